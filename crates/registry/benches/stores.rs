@@ -1,4 +1,4 @@
-//! Swaps, listings and failovers, timed: `cargo bench -p tidewater-registry`.
+//! Times compare-and-swaps, listings and failovers: `cargo bench -p tidewater-registry`.
 
 use std::{
     sync::Arc,
@@ -14,7 +14,11 @@ type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 const RECORD: &[u8] = &[7; 400];
 const TRIALS: usize = 5;
 
-async fn swap(store: &dyn Registry, key: &str, version: Option<Revision>) -> Result<Revision> {
+async fn compare_and_swap(
+    store: &dyn Registry,
+    key: &str,
+    version: Option<Revision>,
+) -> Result<Revision> {
     match store
         .commit(
             Transaction::new()
@@ -48,7 +52,7 @@ async fn throughput(name: &str, store: &dyn Registry) -> Result<()> {
         try_join_all(entries.iter().map(async |entry| {
             let mut version = entry.version;
             for _ in 0..200 {
-                version = swap(store, &entry.key, Some(version)).await?;
+                version = compare_and_swap(store, &entry.key, Some(version)).await?;
             }
             Result::Ok(())
         }))
@@ -59,33 +63,34 @@ async fn throughput(name: &str, store: &dyn Registry) -> Result<()> {
     Ok(())
 }
 
-/// Times one swap, sent first to a member that has just failed.
+/// Times one compare-and-swap that is sent first to a member that has just failed.
 async fn failover(etcd: &mut Etcd, member: usize, fault: fn(&mut Etcd, usize)) -> Result<Duration> {
     let mut addresses = [0, 1, 2].map(|n| etcd.address(n).to_string());
     addresses.rotate_left(member);
     let store = open(&format!("etcd://{}", addresses.join(",")), None).await?;
     let version = store.get("failover").await?.map(|entry| entry.version);
-    let version = swap(&*store, "failover", version).await?;
+    let version = compare_and_swap(&*store, "failover", version).await?;
     fault(etcd, member);
     let start = Instant::now();
-    swap(&*store, "failover", Some(version)).await?;
+    compare_and_swap(&*store, "failover", Some(version)).await?;
     let elapsed = start.elapsed();
     etcd.restart(member);
     etcd.wait_until_healthy();
     Ok(elapsed)
 }
 
-/// Times a rival's wait after the leader's runtime, which stands for its process, is ended.
+/// Times how long another candidate waits to lead after the leader's process has died. Shutting
+/// down the leader's runtime simulates that death.
 async fn succession(url: String, store: &Arc<dyn Registry>) -> Result<Duration> {
     let process = tokio::runtime::Runtime::new()?;
     let leader =
         process.spawn(async move { open(&url, None).await.map(|store| store.campaign("old")) });
     let leader = leader.await??;
     leader.won().await;
-    let rival = store.campaign("new");
+    let successor = store.campaign("new");
     process.shutdown_background();
     let start = Instant::now();
-    rival.won().await;
+    successor.won().await;
     Ok(start.elapsed())
 }
 

@@ -1,4 +1,4 @@
-//! Who gets through a handshake, and what becomes of the connection.
+//! Tests of which certificates pass a handshake, and of what happens to the connection afterwards.
 
 use std::future::pending;
 use std::io::{self, ErrorKind};
@@ -80,8 +80,8 @@ impl Cluster {
     }
 }
 
-/// Both ends, if both accept the other: the client's, then the server's.
-async fn meet(
+/// Connects `client` to `server`, and returns the client's end and then the server's.
+async fn connect_pair(
     client: &Security,
     server: &Security,
     host_name: &str,
@@ -92,7 +92,7 @@ async fn meet(
     tokio::try_join!(client.connect(&address, host_name), accept)
 }
 
-/// As an HTTP client does it.
+/// Makes a TLS handshake with `config`, as an HTTP client would.
 async fn call(config: &ClientConfig, server: &Security) -> io::Result<()> {
     let (near, far) = UnixStream::pair()?;
     let connector = TlsConnector::from(Arc::new(config.clone()));
@@ -105,7 +105,7 @@ async fn each_side_learns_who_the_other_is() {
     let cluster = Cluster::new();
     let ash = cluster.member(Role::Host, "ash");
     let birch = cluster.member(Role::Host, "birch");
-    let (near, far) = meet(&ash, &birch, "birch").await.unwrap();
+    let (near, far) = connect_pair(&ash, &birch, "birch").await.unwrap();
     assert_eq!(
         (near.peer().cloned(), far.peer().cloned()),
         (birch.identity(), ash.identity())
@@ -113,7 +113,7 @@ async fn each_side_learns_who_the_other_is() {
     assert!(near.peer().unwrap().is(Role::Host, "birch"));
 
     let insecure = Security::insecure();
-    let (near, far) = meet(&insecure, &insecure, "birch").await.unwrap();
+    let (near, far) = connect_pair(&insecure, &insecure, "birch").await.unwrap();
     assert_eq!((near.peer(), far.peer()), (None, None));
 }
 
@@ -121,7 +121,7 @@ async fn each_side_learns_who_the_other_is() {
 async fn only_the_named_host_passes_as_a_peer() {
     let cluster = Cluster::new();
     let ash = cluster.member(Role::Host, "ash");
-    let error = meet(&ash, &cluster.member(Role::Host, "cedar"), "birch")
+    let error = connect_pair(&ash, &cluster.member(Role::Host, "cedar"), "birch")
         .await
         .unwrap_err();
     assert!(
@@ -131,8 +131,8 @@ async fn only_the_named_host_passes_as_a_peer() {
         "{error}"
     );
     for role in Role::ALL {
-        let met = meet(&ash, &cluster.member(role, "birch"), "birch").await;
-        assert_eq!(met.is_ok(), role == Role::Host, "{role}");
+        let connected = connect_pair(&ash, &cluster.member(role, "birch"), "birch").await;
+        assert_eq!(connected.is_ok(), role == Role::Host, "{role}");
     }
 }
 
@@ -160,8 +160,8 @@ async fn a_stranger_passes_in_neither_direction() {
     // The stranger trusts us, so every refusal is ours.
     let trusted = |cluster: &Cluster, name| cluster.path(name).join(AUTHORITY_FILE);
     std::fs::copy(trusted(&ours, "ash"), trusted(&theirs, "birch")).unwrap();
-    meet(&ash, &stranger, "birch").await.unwrap_err();
-    meet(&stranger, &ash, "ash").await.unwrap_err();
+    connect_pair(&ash, &stranger, "birch").await.unwrap_err();
+    connect_pair(&stranger, &ash, "ash").await.unwrap_err();
 
     // Until its authority is added to ours, which takes no restart.
     let both = [trusted(&ours, "authority"), trusted(&theirs, "authority")];
@@ -170,8 +170,8 @@ async fn a_stranger_passes_in_neither_direction() {
         both.map(|path| std::fs::read(path).unwrap()).concat(),
     )
     .unwrap();
-    meet(&ash, &stranger, "birch").await.unwrap();
-    meet(&stranger, &ash, "ash").await.unwrap();
+    connect_pair(&ash, &stranger, "birch").await.unwrap();
+    connect_pair(&stranger, &ash, "ash").await.unwrap();
 }
 
 #[tokio::test]
@@ -184,11 +184,11 @@ async fn an_expired_certificate_is_refused_until_it_is_renewed_in_place() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     call(&config, &controller).await.unwrap_err();
-    meet(&controller, &ash, "ash").await.unwrap_err();
+    connect_pair(&controller, &ash, "ash").await.unwrap_err();
 
     cluster.member(Role::Host, "ash");
     call(&config, &controller).await.unwrap();
-    meet(&controller, &ash, "ash").await.unwrap();
+    connect_pair(&controller, &ash, "ash").await.unwrap();
     assert!(ash.expires_at().unwrap() > Timestamp::now() + DEFAULT_VALIDITY / 2);
 }
 
@@ -202,7 +202,7 @@ async fn a_half_finished_renewal_leaves_the_old_certificate_in_use() {
         cluster.path("ash").join(KEY_FILE),
     )
     .unwrap();
-    meet(&birch, &ash, "ash").await.unwrap();
+    connect_pair(&birch, &ash, "ash").await.unwrap();
 }
 
 #[tokio::test]
@@ -210,7 +210,7 @@ async fn a_revoked_host_is_out_until_it_is_issued_a_new_certificate() {
     let cluster = Cluster::new();
     let ash = cluster.member(Role::Host, "ash");
     let birch = cluster.member(Role::Host, "birch");
-    let (_near, far) = meet(&birch, &ash, "ash").await.unwrap();
+    let (_near, far) = connect_pair(&birch, &ash, "ash").await.unwrap();
     let cut_off = tokio::spawn(ash.revoked(far.peer()));
 
     let issued_until = Some(Timestamp::now());
@@ -221,14 +221,14 @@ async fn a_revoked_host_is_out_until_it_is_issued_a_new_certificate() {
         serials: [].into(),
     }]);
     cut_off.await.unwrap();
-    meet(&birch, &ash, "ash").await.unwrap_err();
-    meet(&ash, &birch, "birch").await.unwrap_err();
-    meet(&cluster.member(Role::Host, "cedar"), &ash, "ash")
+    connect_pair(&birch, &ash, "ash").await.unwrap_err();
+    connect_pair(&ash, &birch, "birch").await.unwrap_err();
+    connect_pair(&cluster.member(Role::Host, "cedar"), &ash, "ash")
         .await
         .unwrap();
 
     cluster.member(Role::Host, "birch");
-    meet(&birch, &ash, "ash").await.unwrap();
+    connect_pair(&birch, &ash, "ash").await.unwrap();
     assert!(
         ash.is_revoked(far.peer().unwrap()),
         "the old certificate stays revoked"
@@ -273,8 +273,8 @@ async fn an_operators_own_authority_works() {
         .issue_by_hand("ash", "/O=Example/OU=host/CN=ash")
         .unwrap();
     let birch = cluster.member(Role::Host, "birch");
-    meet(&ash, &birch, "birch").await.unwrap();
-    meet(&birch, &ash, "ash").await.unwrap();
+    connect_pair(&ash, &birch, "birch").await.unwrap();
+    connect_pair(&birch, &ash, "ash").await.unwrap();
 
     for (directory, subject) in [("none", "/CN=ash"), ("two", "/OU=guest/OU=operator/CN=ash")] {
         let error = cluster.issue_by_hand(directory, subject).unwrap_err();
@@ -323,7 +323,7 @@ fn a_connection_on_its_own_thread_needs_nothing_of_the_runtime_that_accepted_it(
     let cluster = Cluster::new();
     let ash = cluster.member(Role::Host, "ash");
     let accepting = runtime();
-    let (near, far) = accepting.block_on(meet(&ash, &ash, "ash")).unwrap();
+    let (near, far) = accepting.block_on(connect_pair(&ash, &ash, "ash")).unwrap();
     drop(accepting);
 
     let message: Vec<u8> = (0..=250).cycle().take(8 << 20).collect();
@@ -343,15 +343,15 @@ fn a_connection_on_its_own_thread_needs_nothing_of_the_runtime_that_accepted_it(
 }
 
 #[tokio::test]
-async fn a_full_lobby_evicts_whoever_has_waited_longest() {
-    let lobby = HandshakeLimiter::new(2, Duration::MAX);
-    let oldest = lobby.admit(None, pending::<io::Result<()>>());
-    let second = lobby.admit(None, async {
+async fn a_full_limiter_evicts_the_oldest_handshake() {
+    let limiter = HandshakeLimiter::new(2, Duration::MAX);
+    let oldest = limiter.admit(None, pending::<io::Result<()>>());
+    let second = limiter.admit(None, async {
         tokio::task::yield_now().await;
         Ok(())
     });
     for _ in 0..3 {
-        lobby.admit(None, async { Ok(()) }).await.unwrap();
+        limiter.admit(None, async { Ok(()) }).await.unwrap();
     }
     assert_eq!(
         oldest.await.unwrap_err().kind(),
@@ -362,10 +362,10 @@ async fn a_full_lobby_evicts_whoever_has_waited_longest() {
 
 #[tokio::test]
 async fn a_flood_from_one_address_evicts_only_itself() {
-    let lobby = HandshakeLimiter::new(3, Duration::MAX);
+    let limiter = HandshakeLimiter::new(3, Duration::MAX);
     let [honest, flooder] = [1, 2].map(|last| Some([10, 0, 0, last].into()));
-    let slow = lobby.admit(honest, async { Ok(()) });
-    let flood = Vec::from_iter((0..100).map(|_| lobby.admit(flooder, async { Ok(()) })));
+    let slow = limiter.admit(honest, async { Ok(()) });
+    let flood = Vec::from_iter((0..100).map(|_| limiter.admit(flooder, async { Ok(()) })));
     slow.await.unwrap();
     for (number, handshake) in flood.into_iter().enumerate() {
         assert_eq!(handshake.await.is_ok(), number >= 98);

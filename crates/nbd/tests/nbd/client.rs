@@ -1,4 +1,4 @@
-//! Our own client, against our server and against a liar.
+//! This crate's client, against this crate's server and against a server that breaks the protocol.
 
 use std::io::ErrorKind;
 

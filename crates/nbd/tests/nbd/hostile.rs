@@ -1,4 +1,4 @@
-//! Clients that lie, stall or flood. Other guests carry on.
+//! Clients that send malformed input, stall or flood must not affect other clients.
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater_device::PAYLOAD_BYTES_MAX;
@@ -124,7 +124,7 @@ fn session() -> Vec<u8> {
     parts.concat()
 }
 
-/// The first sector, after a client has sent `input` and hung up.
+/// Returns the disk's first sector after a client has sent `input` and hung up.
 async fn replay(input: &[u8]) -> Vec<u8> {
     let disks = Disks::new();
     let _ = serve_stream(tokio::io::join(input, tokio::io::sink()), disks.clone()).await;

@@ -1,4 +1,4 @@
-//! The server and the client, against each other, against real tools, and against malice.
+//! Tests of the server and the client, against each other, real tools and hostile peers.
 
 mod client;
 mod hostile;

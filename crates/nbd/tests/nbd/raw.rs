@@ -51,7 +51,7 @@ impl Raw {
         raw
     }
 
-    /// In the transmission phase, with simple replies.
+    /// Connects and completes a handshake that leaves the connection with simple replies.
     pub(crate) async fn attached(address: SocketAddr, export: &str) -> Self {
         let mut raw = Self::greeted(address).await;
         raw.send(&option(EXPORT_NAME, export.as_bytes())).await;

@@ -1,4 +1,4 @@
-//! QEMU, libnbd and fio.
+//! The server, tested with real clients: QEMU, libnbd and fio.
 
 use std::os::unix::fs::FileExt;
 
@@ -7,7 +7,7 @@ use tokio::process::Command;
 
 use crate::rig::{DISK_BYTES, Server, noise, seeded};
 
-/// What the program printed: as an error, if it failed.
+/// Runs a program and returns its output, as an error if the program failed.
 async fn attempt(program: &str, arguments: &[&str]) -> Result<String, String> {
     let output = Command::new(program)
         .args(arguments)

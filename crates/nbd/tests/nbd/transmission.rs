@@ -15,36 +15,41 @@ use tokio::task::JoinHandle;
 use crate::raw::{DISCONNECT, FLUSH, READ, TRIM, remainder, request};
 use crate::rig::{Disk, assert_usable, until};
 
-struct Link {
+/// A running `transmit`, and the client's end of its stream.
+struct Served {
     stream: DuplexStream,
     /// Dropping it stops the server.
     stop: oneshot::Sender<()>,
     server: JoinHandle<io::Result<()>>,
 }
 
-fn link(disk: &Disk) -> Link {
+fn serve_disk(disk: &Disk) -> Served {
     let (stream, far) = duplex(64 << 10);
     let (stop, stopped) = oneshot::channel();
     let disk = disk.clone();
     let server = tokio::spawn(async move { transmit(far, &disk, stopped.map(drop)).await });
-    Link {
+    Served {
         stream,
         stop,
         server,
     }
 }
 
-/// A link with one flush stuck in the disk.
-async fn stalled_link(disk: &Disk) -> Link {
-    let mut link = link(disk);
+/// Serves `disk`, and sends one flush that stays stuck in it.
+async fn serve_with_stalled_flush(disk: &Disk) -> Served {
+    let mut served = serve_disk(disk);
     disk.stalled.send_replace(true);
-    link.stream.write_all(&request(FLUSH, 0, 0)).await.unwrap();
+    served
+        .stream
+        .write_all(&request(FLUSH, 0, 0))
+        .await
+        .unwrap();
     until("the flush", async || disk.started.get() == 1).await;
-    link
+    served
 }
 
-/// On this single-threaded runtime, lets the server do all that it can.
-async fn settle() {
+/// Yields often enough for the server, on this single-threaded runtime, to do all that it can.
+async fn run_until_idle() {
     for _ in 0..100 {
         tokio::task::yield_now().await;
     }
@@ -53,11 +58,11 @@ async fn settle() {
 #[tokio::test]
 async fn a_slow_request_holds_up_no_other() {
     let disk = Disk::default();
-    let Link {
+    let Served {
         stream,
         stop: _stop,
         ..
-    } = link(&disk);
+    } = serve_disk(&disk);
     let client = Client::over(stream);
     disk.stalled.send_replace(true);
     let others = async {
@@ -72,14 +77,14 @@ async fn a_slow_request_holds_up_no_other() {
 #[tokio::test]
 async fn once_stopped_it_finishes_what_it_started_and_starts_nothing() {
     let disk = Disk::default();
-    let Link {
+    let Served {
         mut stream,
         stop,
         server,
-    } = stalled_link(&disk).await;
+    } = serve_with_stalled_flush(&disk).await;
     stream.write_all(&request(TRIM, 0, 512)).await.unwrap();
     drop(stop);
-    settle().await;
+    run_until_idle().await;
     assert!(!server.is_finished());
 
     disk.stalled.send_replace(false);
@@ -90,13 +95,13 @@ async fn once_stopped_it_finishes_what_it_started_and_starts_nothing() {
 #[tokio::test]
 async fn a_request_runs_to_its_end_though_its_client_has_gone() {
     let disk = Disk::default();
-    let Link {
+    let Served {
         stream,
         stop: _stop,
         server,
-    } = stalled_link(&disk).await;
+    } = serve_with_stalled_flush(&disk).await;
     drop(stream);
-    settle().await;
+    run_until_idle().await;
     assert!(!server.is_finished());
 
     disk.stalled.send_replace(false);
@@ -124,31 +129,31 @@ async fn a_client_that_dies_with_a_full_queue_is_noticed_and_its_unread_writes_n
 }
 
 #[tokio::test]
-async fn a_goodbye_waits_for_the_replies_that_are_owed() {
+async fn a_disconnect_request_waits_for_the_outstanding_replies() {
     let disk = Disk::default();
-    let Link {
+    let Served {
         mut stream,
         stop: _stop,
         server,
-    } = stalled_link(&disk).await;
+    } = serve_with_stalled_flush(&disk).await;
     stream.write_all(&request(DISCONNECT, 0, 0)).await.unwrap();
-    settle().await;
+    run_until_idle().await;
     disk.stalled.send_replace(false);
     assert_eq!(remainder(stream).await.len(), 16);
     server.await.unwrap().unwrap();
 }
 
 #[tokio::test]
-async fn a_severed_connection_closes_at_once_without_an_answer() {
+async fn a_must_disconnect_error_closes_the_connection_at_once_without_a_reply() {
     let disk = Disk::default();
     disk.faults
         .lock()
         .insert(0, Error::MustDisconnect("writes may have been lost".into()));
-    let Link {
+    let Served {
         mut stream,
         stop: _stop,
         server,
-    } = stalled_link(&disk).await;
+    } = serve_with_stalled_flush(&disk).await;
     stream
         .write_all(&[request(READ, 0, 512), request(TRIM, 0, 512)].concat())
         .await
@@ -164,16 +169,16 @@ async fn a_severed_connection_closes_at_once_without_an_answer() {
 async fn a_client_that_never_reads_stops_being_read_and_cannot_delay_a_stop() {
     for (length, started_max) in [(512, 512), (1 << 20, 32)] {
         let disk = Disk::default();
-        let Link {
+        let Served {
             mut stream,
             stop,
             server,
-        } = link(&disk);
+        } = serve_disk(&disk);
         stream
             .write_all(&request(READ, 0, length).repeat(2000))
             .await
             .unwrap();
-        settle().await;
+        run_until_idle().await;
         assert!(
             (1..=started_max).contains(&disk.started.get()),
             "{}",

@@ -3,23 +3,23 @@
 use futures_util::future::{join, join_all};
 use tidewater_registry::{Change, Entry, Error, Outcome, Relist, Revision, Transaction, backup};
 
-use crate::support::{Store, changes_until, commit, increment, open, parse, patiently, put};
+use crate::support::{Store, changes_until, commit, increment, open, parse, put, with_timeout};
 
 macro_rules! on_both_stores {
     ($($name:ident),* $(,)?) => {$(
         mod $name {
-            use crate::support::{open, patiently};
+            use crate::support::{open, with_timeout};
 
             #[tokio::test]
             async fn embedded() {
                 let directory = tempfile::tempdir().unwrap();
-                patiently(super::$name(&open(directory.path().to_str().unwrap()).await)).await;
+                with_timeout(super::$name(&open(directory.path().to_str().unwrap()).await)).await;
             }
 
             #[tokio::test]
             async fn etcd() {
                 let etcd = tidewater_rig::Etcd::start(1);
-                patiently(super::$name(&open(&etcd.url()).await)).await;
+                with_timeout(super::$name(&open(&etcd.url()).await)).await;
             }
         }
     )*};
@@ -28,7 +28,7 @@ macro_rules! on_both_stores {
 on_both_stores! {
     a_transaction_applies_whole_or_not_at_all,
     a_version_never_comes_back,
-    racing_swaps_have_one_winner_each,
+    racing_compare_and_swaps_have_one_winner_each,
     the_limits_are_the_same_everywhere,
     a_long_listing_is_of_one_instant,
     a_watch_gives_every_change_under_its_prefix_in_order,
@@ -96,7 +96,7 @@ async fn a_version_never_comes_back(store: &Store) {
     assert_eq!(store.commit(stale).await, Ok(Outcome::Conflict));
 }
 
-async fn racing_swaps_have_one_winner_each(store: &Store) {
+async fn racing_compare_and_swaps_have_one_winner_each(store: &Store) {
     let racers = (0..16).map(|_| async {
         for _ in 0..5 {
             while increment(store, "racer").await == Ok(Ok(Outcome::Conflict)) {}
@@ -230,7 +230,7 @@ async fn a_sole_candidate_leads_until_it_resigns(store: &Store) {
     );
 
     drop(campaign);
-    patiently(async { while store.leader().await != Ok(None) {} }).await;
+    with_timeout(async { while store.leader().await != Ok(None) {} }).await;
 }
 
 async fn a_backup_has_the_same_contents_and_another_identity(store: &Store) {

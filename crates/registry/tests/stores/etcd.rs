@@ -1,4 +1,4 @@
-//! Members that fail, rival candidates, and TLS.
+//! Tests of the etcd store: failing members, competing candidates, and TLS.
 
 use std::{
     collections::BTreeMap,
@@ -14,7 +14,7 @@ use tidewater_registry::{Error, Outcome, Relist, Transaction};
 use tidewater_rig::{Etcd, EtcdTls};
 use tokio::{sync::watch, task::JoinSet};
 
-use crate::support::{Store, changes_until, commit, increment, open, parse, patiently, put};
+use crate::support::{Store, changes_until, commit, increment, open, parse, put, with_timeout};
 
 /// A client that asks `member` first.
 async fn open_through(etcd: &Etcd, member: usize) -> Store {
@@ -22,10 +22,10 @@ async fn open_through(etcd: &Etcd, member: usize) -> Store {
     open(&format!("etcd://{a},{b},{c}")).await
 }
 
-/// Clients on every member race swaps while each member in turn is paused and killed. What
-/// each was told must agree with the history that a watcher saw meanwhile.
+/// Clients on every member race to compare-and-swap one key, while each member in turn is paused
+/// and killed. Every result that they get must agree with the history that a watcher saw.
 #[tokio::test(flavor = "multi_thread")]
-async fn swaps_go_on_and_answers_stay_true_while_members_are_killed_and_paused() {
+async fn commits_continue_and_results_stay_true_while_members_are_killed_and_paused() {
     let mut etcd = Etcd::start(3);
     let watcher = open_through(&etcd, etcd.leader()).await;
     let mut watch = watcher.watch("counter", watcher.status().await.unwrap().revision);
@@ -49,23 +49,23 @@ async fn swaps_go_on_and_answers_stay_true_while_members_are_killed_and_paused()
         let running = running.clone();
         let wins = wins.clone();
         clients.spawn(async move {
-            let mut answers = Vec::new();
+            let mut results = Vec::new();
             while running.load(SeqCst) {
-                let author = format!("{client}-{}", answers.len());
-                let Ok(answer) = increment(&store, &author).await else {
+                let author = format!("{client}-{}", results.len());
+                let Ok(result) = increment(&store, &author).await else {
                     continue;
                 };
-                if let Ok(Outcome::Committed(_)) = answer {
+                if let Ok(Outcome::Committed(_)) = result {
                     wins.send_modify(|wins| *wins += 1);
                 }
-                answers.push((author, answer));
+                results.push((author, result));
             }
-            answers
+            results
         });
     }
     let progress = async || {
         let target = *wins.borrow() + 30;
-        patiently(wins.subscribe().wait_for(|wins| *wins >= target))
+        with_timeout(wins.subscribe().wait_for(|wins| *wins >= target))
             .await
             .unwrap();
     };
@@ -84,20 +84,21 @@ async fn swaps_go_on_and_answers_stay_true_while_members_are_killed_and_paused()
         etcd.wait_until_healthy();
     }
     running.store(false, SeqCst);
-    let answers = clients.join_all().await.concat();
+    let results = clients.join_all().await.concat();
     commit(&watcher, Transaction::new().delete("counter")).await;
 
     let mut applied = BTreeMap::new();
-    for (expected, ((number, author), revision)) in (1..).zip(patiently(history).await.unwrap()) {
+    for (expected, ((number, author), revision)) in (1..).zip(with_timeout(history).await.unwrap())
+    {
         assert_eq!(number, expected, "a change was lost or repeated");
         assert_eq!(
             applied.insert(author, revision),
             None,
-            "a swap was applied twice"
+            "a transaction was applied twice"
         );
     }
-    for (author, answer) in answers {
-        match answer {
+    for (author, result) in results {
+        match result {
             Ok(Outcome::Committed(revision)) => assert_eq!(applied.get(&author), Some(&revision)),
             Err(error) if error.may_have_applied() => {}
             denied => assert_eq!(applied.get(&author), None, "{author} was told {denied:?}"),
@@ -109,17 +110,17 @@ async fn swaps_go_on_and_answers_stay_true_while_members_are_killed_and_paused()
 async fn one_call_gets_past_a_member_that_is_paused() {
     let mut etcd = Etcd::start(3);
     let follower = (etcd.leader() + 1) % 3;
-    let swapper = open_through(&etcd, follower).await;
+    let updater = open_through(&etcd, follower).await;
     let creator = open_through(&etcd, follower).await;
     let mut watch = open_through(&etcd, follower)
         .await
         .watch("", put(&creator, "a", "0").await);
-    let version = put(&swapper, "a", "1").await;
+    let version = put(&updater, "a", "1").await;
     changes_until(&mut watch, version).await;
 
     etcd.pause(follower);
     commit(
-        &swapper,
+        &updater,
         Transaction::new()
             .if_unchanged("a", Some(version))
             .put("a", "2"),
@@ -129,7 +130,8 @@ async fn one_call_gets_past_a_member_that_is_paused() {
     assert_eq!(changes_until(&mut watch, created).await.len(), 2);
 }
 
-/// To a client, the last member of a ruined cluster is just like one that is cut off.
+/// To a client, the last member of a cluster that has lost its quorum looks like a member that is
+/// cut off.
 #[tokio::test]
 async fn one_call_gets_past_a_member_that_is_cut_off() {
     let mut ruined = Etcd::start(3);
@@ -154,26 +156,26 @@ async fn one_call_gets_past_a_member_that_is_cut_off() {
 }
 
 #[tokio::test]
-async fn only_a_swap_that_was_sent_is_in_doubt() {
+async fn only_a_transaction_that_was_sent_is_in_doubt() {
     let mut etcd = Etcd::start(1);
     let store = open(&etcd.url()).await;
-    let swap = Transaction::new()
+    let cas = Transaction::new()
         .if_unchanged("a", Some(put(&store, "a", "1").await))
         .put("a", "2");
 
     etcd.pause(0);
-    let answers = tokio::join!(store.commit(swap.clone()), store.get("a"));
+    let results = tokio::join!(store.commit(cas.clone()), store.get("a"));
     assert!(
         matches!(
-            answers,
+            results,
             (Err(Error::OutcomeUnknown(_)), Err(Error::Unavailable(_)))
         ),
-        "{answers:?}"
+        "{results:?}"
     );
 
     etcd.kill(0);
-    let answer = open(&etcd.url()).await.commit(swap).await;
-    assert!(matches!(answer, Err(Error::Unavailable(_))), "{answer:?}");
+    let result = open(&etcd.url()).await.commit(cas).await;
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
 }
 
 #[tokio::test]
@@ -183,7 +185,10 @@ async fn a_watch_does_not_skip_a_delete_that_was_compacted() {
     let listed = put(&store, "a", "1").await;
     etcd.compact(commit(&store, Transaction::new().delete("a")).await.0);
     put(&store, "b", "2").await;
-    assert_eq!(patiently(store.watch("", listed).next()).await, Err(Relist));
+    assert_eq!(
+        with_timeout(store.watch("", listed).next()).await,
+        Err(Relist)
+    );
 }
 
 #[tokio::test]
@@ -195,13 +200,13 @@ async fn a_rival_takes_over_from_a_leader_that_died() {
         .spawn(async move { open(&url).await.campaign("ash") })
         .await
         .unwrap();
-    patiently(first.won()).await;
+    with_timeout(first.won()).await;
     let store = open(&etcd.url()).await;
     let second = store.campaign("birch");
     assert_eq!(store.leader().await, Ok(Some("ash".into())));
 
     process.shutdown_background();
-    patiently(second.won()).await;
+    with_timeout(second.won()).await;
     assert_eq!(store.leader().await, Ok(Some("birch".into())));
 }
 
@@ -211,22 +216,22 @@ async fn a_restarted_leader_does_not_wait_for_its_old_lease() {
     let etcd = Etcd::start(1);
     let store = open(&etcd.url()).await;
     let previous_life = store.campaign("ash");
-    patiently(previous_life.won()).await;
+    with_timeout(previous_life.won()).await;
 
     let restarted = store.campaign("ash");
-    patiently(restarted.won()).await;
-    patiently(previous_life.lost()).await;
+    with_timeout(restarted.won()).await;
+    with_timeout(previous_life.lost()).await;
 }
 
 #[tokio::test]
 async fn a_leader_that_cannot_renew_steps_down_and_stands_again() {
     let mut etcd = Etcd::start(1);
     let campaign = open(&etcd.url()).await.campaign("ash");
-    patiently(campaign.won()).await;
+    with_timeout(campaign.won()).await;
     etcd.pause(0);
-    patiently(campaign.lost()).await;
+    with_timeout(campaign.lost()).await;
     etcd.resume(0);
-    patiently(campaign.won()).await;
+    with_timeout(campaign.won()).await;
 }
 
 #[tokio::test]
@@ -274,7 +279,7 @@ async fn mutual_tls_lets_in_only_a_client_with_a_certificate() {
         .unwrap();
     let mut watch = store.watch("", put(&store, "a", "1").await);
     changes_until(&mut watch, put(&store, "a", "2").await).await;
-    patiently(store.campaign("ash").won()).await;
+    with_timeout(store.campaign("ash").won()).await;
 
     let anonymous = Some(tls.with_no_client_auth());
     let stranger = tidewater_registry::open(&etcd.url(), anonymous)

@@ -13,7 +13,7 @@ pub(crate) async fn open(location: &str) -> Store {
 }
 
 /// Turns a hang into a failure. It is no claim about speed.
-pub(crate) async fn patiently<T>(work: impl Future<Output = T>) -> T {
+pub(crate) async fn with_timeout<T>(work: impl Future<Output = T>) -> T {
     tokio::time::timeout(Duration::from_secs(120), work)
         .await
         .expect("waited two minutes")
@@ -36,12 +36,17 @@ pub(crate) async fn changes_until(watch: &mut Watch, revision: Revision) -> Chan
         .last()
         .is_none_or(|change| change.revision < revision)
     {
-        changes.extend(patiently(watch.next()).await.expect("the history is whole"));
+        changes.extend(
+            with_timeout(watch.next())
+                .await
+                .expect("the history is whole"),
+        );
     }
     changes
 }
 
-/// Adds one to the counter by a swap that also records `author`. The outer error is the read's.
+/// Adds one to the counter with a compare-and-swap that also records `author`. The outer error is
+/// the read's, and the inner one is the commit's.
 pub(crate) async fn increment(
     store: &Store,
     author: &str,
@@ -51,10 +56,10 @@ pub(crate) async fn increment(
         .as_ref()
         .map_or(0, |counter| parse(&counter.value).0)
         + 1;
-    let swap = Transaction::new()
+    let cas = Transaction::new()
         .if_unchanged("counter", counter.map(|counter| counter.version))
         .put("counter", format!("{next} {author}"));
-    Ok(store.commit(swap).await)
+    Ok(store.commit(cas).await)
 }
 
 /// A counter's number and author.

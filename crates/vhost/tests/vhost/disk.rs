@@ -1,4 +1,4 @@
-//! A disk in memory that tells what it was asked, and can hold a request back.
+//! A disk in memory that records its requests, and can delay or lose a write.
 
 use std::sync::Arc;
 
@@ -8,20 +8,24 @@ use tidewater_vhost::{Disk, WriteSessionId};
 use tokio::sync::watch;
 
 pub(crate) const SIZE_BYTES: usize = 1 << 20;
-/// Writes here wait while the disk is holding, and are lost if their server goes meanwhile.
+/// Writes to this offset are treated as [`Slow`] says.
 pub(crate) const SLOW_OFFSET: u64 = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct State {
     pub bytes: Vec<u8>,
-    pub stamp: WriteSessionId,
+    pub write_session: WriteSessionId,
     pub executed: Vec<Request>,
 }
 
+/// What happens to writes to [`SLOW_OFFSET`].
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Slow {
+    /// They are executed like any other.
     Passes,
+    /// They wait until the setting changes.
     Held,
+    /// They fail without being executed, as if their server had died first.
     Lost,
 }
 
@@ -29,7 +33,7 @@ pub(crate) enum Slow {
 pub(crate) struct Ram {
     pub state: Arc<Mutex<State>>,
     pub slow: watch::Sender<Slow>,
-    /// The stamp that it was opened with.
+    /// The write session that this device was opened for.
     opened_with: WriteSessionId,
 }
 
@@ -48,7 +52,7 @@ impl Ram {
     }
 
     pub(crate) fn lose_writes(&self) {
-        self.state.lock().stamp[0] += 1;
+        self.state.lock().write_session[0] += 1;
     }
 }
 
@@ -64,12 +68,12 @@ impl Disk for Ram {
     }
 
     async fn current_write_session(&self) -> WriteSessionId {
-        self.state.lock().stamp
+        self.state.lock().write_session
     }
 
-    fn open(&self, stamp: WriteSessionId) -> Self {
+    fn open(&self, write_session: WriteSessionId) -> Self {
         Self {
-            opened_with: stamp,
+            opened_with: write_session,
             ..self.clone()
         }
     }
@@ -98,7 +102,7 @@ impl BlockDevice for Ram {
             }
         }
         let state = &mut *self.state.lock();
-        if state.stamp != self.opened_with {
+        if state.write_session != self.opened_with {
             return Err(Error::MustDisconnect("writes were lost".into()));
         }
         state.executed.push(request.clone());

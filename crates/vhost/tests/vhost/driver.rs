@@ -1,4 +1,5 @@
-//! A hypervisor and its guest's driver. The guest's memory is a file, and its addresses offsets.
+//! A simulated hypervisor and guest driver. The guest's memory is a file, and guest addresses are
+//! offsets in that file.
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
@@ -27,28 +28,28 @@ pub(crate) const UNSUPPORTED: u8 = 2;
 pub(crate) const LOG_ALL: u64 = VhostUserVirtioFeatures::LOG_ALL.bits();
 
 const RINGS: u16 = 2;
-/// Within a ring's pages, which start with its descriptors.
+/// The offsets of the available and used rings from a ring's descriptor table.
 const AVAILABLE: u64 = 0x800;
 pub(crate) const USED: u64 = 0x1000;
 const HYPERVISOR_ADDRESS: u64 = 0x7000_0000;
 
-/// Address, length, flags, next.
+/// A descriptor's address, length, flags and next index.
 pub(crate) type Descriptor = (u64, u32, u16, u16);
 
 pub(crate) struct Driver {
     pub memory: File,
-    /// What the guest accepts of what is offered.
+    /// A mask of the offered features that the guest accepts.
     pub features: u64,
     /// The ring that requests go to.
     pub ring: u16,
-    notes: Option<(VhostUserInflight, File)>,
+    inflight: Option<(VhostUserInflight, File)>,
     connection: Option<(Frontend, JoinHandle<std::io::Result<()>>)>,
     kicks: [EventFd; 2],
     free: u64,
     next_head: u16,
 }
 
-/// A request that has been made.
+/// A submitted request: its head, and the addresses of its data and its status byte.
 #[derive(Clone, Copy)]
 pub(crate) struct Ticket {
     pub head: u16,
@@ -80,7 +81,7 @@ impl Driver {
             memory,
             features,
             ring: 0,
-            notes: None,
+            inflight: None,
             connection: None,
             kicks,
             free,
@@ -106,11 +107,11 @@ impl Driver {
         frontend.set_protocol_features(protocol).unwrap();
         frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
         let asked = VhostUserInflight::new(0, 0, RINGS, RING_SIZE);
-        let notes = self
-            .notes
+        let inflight = self
+            .inflight
             .get_or_insert_with(|| frontend.get_inflight_fd(&asked).unwrap());
         frontend
-            .set_inflight_fd(&notes.0, notes.1.as_raw_fd())
+            .set_inflight_fd(&inflight.0, inflight.1.as_raw_fd())
             .unwrap();
         let region = VhostUserMemoryRegionInfo {
             memory_size: MEMORY_BYTES,
@@ -132,7 +133,7 @@ impl Driver {
             };
             frontend.set_vring_num(index, RING_SIZE).unwrap();
             frontend.set_vring_addr(index, &layout).unwrap();
-            // As QEMU does after a server's death.
+            // QEMU also passes the used index here after a server has died.
             frontend
                 .set_vring_base(index, self.index(start_of(ring) + USED))
                 .unwrap();
@@ -147,17 +148,18 @@ impl Driver {
         &mut self.connection.as_mut().unwrap().0
     }
 
-    /// The server answers nothing more once it has seen this. The thread is its last requests'.
+    /// Closes the connection, after which the server completes nothing. Returns the server's
+    /// thread, which ends when its running requests have finished.
     pub(crate) fn hang_up(&mut self) -> JoinHandle<std::io::Result<()>> {
         self.connection.take().unwrap().1
     }
 
-    /// As after a migration, or a reset.
-    pub(crate) fn forget_notes(&mut self) {
-        self.notes = None;
+    /// Drops the inflight region, as a migration or a device reset does.
+    pub(crate) fn discard_inflight_region(&mut self) {
+        self.inflight = None;
     }
 
-    /// Returns the log.
+    /// Turns on the dirty log, as a migration does, and returns the log's file.
     pub(crate) fn start_logging(&mut self) -> File {
         let log = shared(4096);
         let frontend = self.frontend();
@@ -173,7 +175,7 @@ impl Driver {
         log
     }
 
-    /// Returns the rings' bases.
+    /// Stops both rings, and returns the number of requests that each has completed.
     pub(crate) fn stop(&mut self) -> [u16; 2] {
         [0, 1].map(|ring| {
             self.frontend()
@@ -263,8 +265,8 @@ impl Driver {
         self.request(VIRTIO_BLK_T_OUT, offset, &[byte; 512], 0)
     }
 
-    /// The heads that have been answered, in order, as far back as the ring goes.
-    pub(crate) fn answers(&self) -> Vec<u16> {
+    /// Returns the heads of the completed requests in order, as far back as the ring goes.
+    pub(crate) fn completed_heads(&self) -> Vec<u16> {
         let used = start_of(self.ring) + USED;
         let count = self.index(used);
         let head = |entry| self.index(used + 2 + 8 * u64::from(entry));
@@ -273,10 +275,10 @@ impl Driver {
             .collect()
     }
 
-    /// A test that waits for a head makes too few requests to have used it twice.
-    pub(crate) fn await_answer(&self, head: u16) {
+    /// Waits until `head` is in the used ring. The test must not have used that head before.
+    pub(crate) fn await_completion(&self, head: u16) {
         let start = Instant::now();
-        while !self.answers().contains(&head) {
+        while !self.completed_heads().contains(&head) {
             assert!(
                 start.elapsed() < Duration::from_secs(120),
                 "{head} was never answered"
@@ -286,7 +288,7 @@ impl Driver {
     }
 
     pub(crate) fn status(&self, ticket: Ticket) -> u8 {
-        self.await_answer(ticket.head);
+        self.await_completion(ticket.head);
         self.read(ticket.status, 1)[0]
     }
 

@@ -1,4 +1,4 @@
-//! A guest that keeps to no rules harms only itself.
+//! A guest that breaks the rules of virtio harms only itself.
 
 use std::os::unix::fs::FileExt;
 
@@ -38,7 +38,7 @@ fn no_malformed_request_reaches_the_disk_or_stops_the_ring() {
     ];
     for chain in chains {
         let head = driver.submit(chain);
-        driver.await_answer(head);
+        driver.await_completion(head);
         assert!(
             [0xff, FAILED].contains(&driver.read(status.0, 1)[0]),
             "{chain:?}"
@@ -92,7 +92,8 @@ fn memory_full_of_noise_never_ends_the_server() {
         driver.offer(0);
         driver.ring = 1;
         driver.offer(0);
-        // A message goes before the rings, so the first gives them their turn.
+        // The server handles a message before it looks at the rings. This extra message makes it
+        // look at them before they are stopped.
         vhost::VhostBackend::get_features(driver.frontend()).unwrap();
         driver.stop();
         driver.hang_up().join().unwrap().unwrap();

@@ -1,4 +1,4 @@
-//! A guest that keeps to the rules.
+//! Requests from a guest that follows the rules of virtio.
 
 use std::os::unix::fs::FileExt;
 
@@ -88,7 +88,7 @@ fn every_page_that_is_written_during_a_migration_is_logged() {
     let mut driver = Driver::on(&Ram::new());
     let log = driver.start_logging();
     let read = driver.request(VIRTIO_BLK_T_IN, 0, &[1; 4608], WRITABLE);
-    driver.await_answer(read.head);
+    driver.await_completion(read.head);
     driver.stop();
     let mut bits = [0; 8];
     log.read_exact_at(&mut bits, 0).unwrap();

@@ -1,4 +1,4 @@
-//! A guest outlives its server, and may change hosts.
+//! A guest keeps running when its server restarts, and when it migrates to another host.
 
 use std::os::unix::fs::FileExt;
 
@@ -20,7 +20,7 @@ fn only_unanswered_requests_are_replayed_though_later_ones_overtook_them() {
     let slow = driver.write(SLOW_OFFSET, 1);
     let old = driver.write(0, 2);
     assert_eq!(driver.status(old), OK);
-    // Replaying the old write would bury this one, which the other ring has had its answer to.
+    // If the old write were replayed, it would overwrite this one, which has completed.
     driver.ring = 1;
     assert_eq!(driver.write_and_wait(0, 3), OK);
     driver.ring = 0;
@@ -34,7 +34,7 @@ fn only_unanswered_requests_are_replayed_though_later_ones_overtook_them() {
 
     assert_eq!((driver.status(slow), driver.status(late)), (OK, OK));
     driver.stop();
-    assert_eq!(driver.answers(), [old.head, slow.head, late.head]);
+    assert_eq!(driver.completed_heads(), [old.head, slow.head, late.head]);
     let state = disk.state.lock();
     assert_eq!(
         (
@@ -57,7 +57,7 @@ fn a_ring_stops_only_once_its_requests_are_answered() {
     disk.slow.send_replace(Slow::Held);
     driver.write(SLOW_OFFSET, 1);
     assert_eq!(driver.write_and_wait(0, 2), OK);
-    let stopping = std::thread::spawn(move || (driver.stop(), driver.answers().len()));
+    let stopping = std::thread::spawn(move || (driver.stop(), driver.completed_heads().len()));
     disk.slow.send_replace(Slow::Passes);
     assert_eq!(stopping.join().unwrap(), ([2, 0], 2));
 }
@@ -83,14 +83,15 @@ fn a_loss_before_the_first_request_is_none_of_the_guests() {
     assert_eq!(driver.write_and_wait(0, 1), OK);
 }
 
-/// The status of a guest's first write on another host, after `leave` on the first.
+/// Runs `leave` on a guest's first host, migrates the guest, and returns the status of its first
+/// write on the second host.
 fn status_after_migration(leave: impl FnOnce(&mut Driver, &Ram)) -> u8 {
     let disk = Ram::new();
     let mut driver = Driver::on(&disk);
     assert_eq!(driver.write_and_wait(0, 1), OK);
     leave(&mut driver, &disk);
     driver.hang_up().join().unwrap().unwrap();
-    driver.forget_notes();
+    driver.discard_inflight_region();
     driver.connect(&disk);
     driver.write_and_wait(0, 2)
 }
@@ -158,7 +159,7 @@ fn expect_each_done_once(mut driver: Driver, unanswered: [Ticket; 2], disk: &Ram
 fn a_guest_that_left_a_dead_server_has_its_unanswered_requests_done_on_the_other_host() {
     let disk = Ram::new();
     let (mut driver, unanswered) = die_with_two_unanswered(&disk);
-    driver.forget_notes();
+    driver.discard_inflight_region();
     driver.connect(&disk);
     expect_each_done_once(driver, unanswered, &disk);
 }
