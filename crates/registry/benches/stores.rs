@@ -35,9 +35,8 @@ async fn compare_and_swap(
 async fn throughput(name: &str, store: &dyn Registry) -> Result<()> {
     for hundred in 0..400 {
         let keys = (0..100).map(|n| format!("disk/{hundred}-{n}"));
-        let _ = store
-            .commit(keys.fold(Transaction::new(), |all, key| all.put(key, RECORD)))
-            .await?;
+        let transaction = keys.fold(Transaction::new(), |all, key| all.put(key, RECORD));
+        assert_ne!(store.commit(transaction).await?, Outcome::Conflict);
     }
     let start = Instant::now();
     let entries = store.list("disk/").await?.entries;

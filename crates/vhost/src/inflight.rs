@@ -73,7 +73,7 @@ impl InflightRegion {
     /// would make an access to the mapping end the process.
     pub(crate) fn blank_file(rings: u16) -> io::Result<File> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
-        let file = File::from(memfd_create("tidewater-notes", flags)?);
+        let file = File::from(memfd_create("tidewater-inflight", flags)?);
         file.set_len(Self::size_bytes(rings))?;
         fcntl_add_seals(&file, SealFlags::SHRINK)?;
         Ok(file)

@@ -323,7 +323,8 @@ async fn execute(device: &impl BlockDevice, request: Request) -> Result<Outcome,
 }
 
 /// Records that the guest must get errors from now on, and returns the first of them.
-fn mark_writes_lost(setup: &Setup, WritesLost(why): &WritesLost) -> Outcome {
+fn mark_writes_lost(setup: &Setup, lost: &WritesLost) -> Outcome {
+    let WritesLost(why) = lost;
     if let Some(inflight) = &setup.inflight {
         inflight.mark_writes_lost(why);
     }

@@ -127,7 +127,8 @@ fn session() -> Vec<u8> {
 /// Returns the disk's first sector after a client has sent `input` and hung up.
 async fn replay(input: &[u8]) -> Vec<u8> {
     let disks = Disks::new();
-    let _ = serve_stream(tokio::io::join(input, tokio::io::sink()), disks.clone()).await;
+    // Most inputs are malformed, so an error is expected. The callers check only the disk.
+    let _outcome = serve_stream(tokio::io::join(input, tokio::io::sink()), disks.clone()).await;
     disks.0["db"].read(0, 512)
 }
 

@@ -67,7 +67,8 @@ impl Cluster {
 
     /// Sends a request that is harmless to repeat, and returns the first response.
     pub(super) async fn ask<M: Method>(&self, request: M) -> Result<M::Response, Error> {
-        Ok(self.first_response(request).await?.1)
+        let (_member, response) = self.first_response(request).await?;
+        Ok(response)
     }
 
     /// Finds a member that has just been in touch with a quorum.

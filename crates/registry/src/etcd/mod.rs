@@ -100,7 +100,8 @@ impl Registry for Etcd {
     }
 
     async fn status(&self) -> Result<Status, Error> {
-        let header = self.0.probe().await?.1.header;
+        let (_member, response) = self.0.probe().await?;
+        let header = response.header;
         let identity = format!("etcd-{:x}", header.cluster_id);
         Ok(Status {
             revision: Revision(header.revision),

@@ -74,8 +74,12 @@ impl Watcher {
 
     /// Starts a watch on a healthy member. Returns `None` if there is none at the moment.
     async fn connect(&mut self) -> Result<Option<Source>, Relist> {
-        let Ok((member, probe)) = self.cluster.probe().await else {
-            return Ok(None);
+        let (member, probe) = match self.cluster.probe().await {
+            Ok(healthy) => healthy,
+            Err(error) => {
+                tracing::debug!(%error, "no member of etcd can be watched");
+                return Ok(None);
+            }
         };
         let cluster_id = *self.cluster_id.get_or_insert(probe.header.cluster_id);
         // The cluster has been restored. A watch on it would wait silently until a different
@@ -119,7 +123,10 @@ impl Watcher {
                 Ok(response) => Ok(response.map(|response| response.events)),
                 // The missed changes are too large to receive in one response.
                 Err(status) if status.code() == Code::OutOfRange => Err(Relist),
-                Err(_) => Ok(None),
+                Err(status) => {
+                      tracing::debug!(%status, "a watch has lost its member of etcd");
+                      Ok(None)
+                  }
             },
             () = member_lost => Ok(None),
         }

@@ -46,8 +46,15 @@ pub(super) struct ProgressDisplay {
     screen: MultiProgress,
     bars: Vec<ProgressBar>,
     /// Each subject's phase, and when it was last written to a log.
-    logged: HashMap<String, (String, Instant)>,
+    logged: HashMap<String, Logged>,
     last_remark: Option<&'static str>,
+}
+
+/// The last plain line that was printed for one subject.
+#[derive(Debug)]
+struct Logged {
+    phase: String,
+    at: Instant,
 }
 
 impl ProgressDisplay {
@@ -85,11 +92,16 @@ impl ProgressDisplay {
             ..
         } in lines
         {
-            let is_stale =
-                |(old, at): &(String, Instant)| *old != phase || at.elapsed() > LOG_INTERVAL;
+            let is_stale = |last: &Logged| last.phase != phase || last.at.elapsed() > LOG_INTERVAL;
             if self.logged.get(&subject).is_none_or(is_stale) {
                 remark(format!("{subject}: {phase}  {detail}").trim_end());
-                self.logged.insert(subject, (phase, Instant::now()));
+                self.logged.insert(
+                    subject,
+                    Logged {
+                        phase,
+                        at: Instant::now(),
+                    },
+                );
             }
         }
     }
