@@ -24,6 +24,11 @@ const COMPARED_BYTES_MAX: u64 = 64 << 20;
 /// has three at most: for a standby, for its replacement and for the source's successor.
 const INHERITED_BACKLOGS_MAX: usize = 8;
 
+/// Bounds the number of buffers in one coalesced write. The value is a judgement.
+const COALESCED_PARTS_MAX: usize = 256;
+/// Bounds the memory of one coalesced write, which decompression can make larger than its frames.
+const COALESCED_BYTES_MAX: u64 = 16 << 20;
+
 /// What the caller of [`Inbound::apply`] must still do about a frame.
 #[derive(Debug)]
 pub enum Step {
@@ -70,7 +75,8 @@ struct CoalescedWrite {
 
 impl CoalescedWrite {
     fn is_full(&self) -> bool {
-        self.parts.len() >= 256 || self.bytes.end - self.bytes.start >= 16 << 20
+        self.parts.len() >= COALESCED_PARTS_MAX
+            || self.bytes.end - self.bytes.start >= COALESCED_BYTES_MAX
     }
 
     fn push(&mut self, data: Bytes) {

@@ -17,6 +17,10 @@ use crate::sender::planner::SendAllowance;
 /// Frames are sized to take about this long on the link, so that urgent traffic never waits longer
 /// behind one. It is less than a step of the token bucket.
 const FRAME_TIME: Duration = Duration::from_millis(3);
+/// On a slow link, frames stay large enough that their headers and system calls cost little.
+const FRAME_DATA_BYTES_MIN: u64 = 16 << 10;
+/// The data in one frame on a fast link. It is also the most that the receiver will decompress.
+const FRAME_DATA_BYTES_MAX: u64 = 1 << 20;
 /// After a wait for a shared link, that link counts as the bottleneck for this long.
 const LINK_BOUND_TIME: Duration = Duration::from_millis(500);
 /// The longest sleep for tokens, so that a change of rate is soon noticed.
@@ -103,7 +107,10 @@ impl<'a> Budget<'a> {
             .min();
         let frame_bytes = bytes_per_second.map_or(u64::MAX, |rate| bytes_in(FRAME_TIME, rate));
         SendAllowance {
-            frame_bytes: 1 << frame_bytes.clamp(16 << 10, 1 << 20).ilog2(),
+            frame_bytes: 1
+                << frame_bytes
+                    .clamp(FRAME_DATA_BYTES_MIN, FRAME_DATA_BYTES_MAX)
+                    .ilog2(),
             may_copy: self.copy_delay(now).is_zero(),
             bytes_per_second: links().filter_map(PriorityTokenBucket::guest_share).min(),
             other_moves: moves.map_or(0, |moves| moves.count() - 1),

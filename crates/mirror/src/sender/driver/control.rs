@@ -24,6 +24,11 @@ const LOST_AFTER: Duration = Duration::from_millis(1500);
 /// send. That time becomes part of the guest's pause. The value is a judgement.
 const SMALL_LAG_TIME: Duration = Duration::from_millis(4);
 
+/// A lag of this size always counts as small, however slow the link is.
+const SMALL_LAG_BYTES_MIN: u64 = 64 << 10;
+/// How many commands may wait. A handoff and a verification each have only one at a time.
+const COMMANDS_MAX: usize = 16;
+
 /// The state of the control loop. Dropping it releases the guest from backpressure, and marks the
 /// mirror as disconnected.
 pub(super) struct ControlLoop<'a> {
@@ -82,7 +87,7 @@ impl<'a> ControlLoop<'a> {
             replied,
             ..
         } = self.stream;
-        let (sender, mut commands) = mpsc::channel(16);
+        let (sender, mut commands) = mpsc::channel(COMMANDS_MAX);
         *mirror.commands.lock() = Some(sender);
         let mut mirror_config = mirror.mirror_config.subscribe();
         let peer_tracker = Arc::clone(outbound.borrow().peer_tracker());
@@ -188,7 +193,7 @@ impl<'a> ControlLoop<'a> {
         self.final_throttle
             .take_if(|final_throttle| final_throttle.is_lag_small.is_closed());
         self.apply_backpressure(outbound, &allowance);
-        budget.set_queued(outbound.peer_tracker().backlog().has_blocks_to_copy());
+        budget.set_queued(outbound.has_blocks_to_copy());
         self.publish(outbound, now);
 
         Ok(if self.has_sent_cutover {
@@ -267,7 +272,9 @@ impl<'a> ControlLoop<'a> {
             .backpressure_limit(Instant::now(), allowance)
             .filter(|_| must_converge);
         if let Some(final_throttle) = &self.final_throttle {
-            let small_lag_bytes = outbound.bytes_in(SMALL_LAG_TIME, allowance).max(64 << 10);
+            let small_lag_bytes = outbound
+                .bytes_in(SMALL_LAG_TIME, allowance)
+                .max(SMALL_LAG_BYTES_MIN);
             let is_lag_small = outbound.lag_bytes() <= small_lag_bytes;
             final_throttle
                 .is_lag_small
@@ -287,13 +294,8 @@ impl<'a> ControlLoop<'a> {
     /// Updates the mirror's statistics and status.
     fn publish(&self, outbound: &Outbound, now: Instant) {
         let mirror = self.stream.mirror;
-        let (resume_state, is_mirroring) = {
-            let backlog = outbound.peer_tracker().backlog();
-            (
-                backlog.resume_state(),
-                backlog.is_mirroring() && backlog.unscanned().is_empty(),
-            )
-        };
+        let resume_state = outbound.resume_state();
+        let is_mirroring = outbound.is_mirroring_whole_disk();
         let bytes_remaining = outbound.bytes_remaining();
         let is_yielding = bytes_remaining > 0 && self.stream.budget.device_rate().is_some();
         {

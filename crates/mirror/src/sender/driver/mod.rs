@@ -163,11 +163,7 @@ impl Stream<'_> {
             if self.cas_result.borrow().is_some() && queue.is_empty() {
                 crash::point("source-after-go");
             }
-            self.outbound
-                .borrow()
-                .peer_tracker()
-                .backlog()
-                .count_sent(bytes);
+            self.outbound.borrow().count_sent(bytes);
             self.budget.charge_frame(bytes, charged);
         }
     }
@@ -229,13 +225,8 @@ impl Stream<'_> {
         loop {
             saved.changed().await.map_err(io::Error::other)?;
             let number = *saved.borrow_and_update();
-            let (tracker, peer_tracker) = {
-                let outbound = self.outbound.borrow();
-                (
-                    Arc::clone(outbound.tracker()),
-                    Arc::clone(outbound.peer_tracker()),
-                )
-            };
+            let tracker = Arc::clone(self.outbound.borrow().tracker());
+            let peer_tracker = Arc::clone(self.outbound.borrow().peer_tracker());
             unblock(move || tracker.complete_checkpoint(&peer_tracker, number)).await?;
         }
     }

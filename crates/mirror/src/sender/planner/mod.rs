@@ -52,6 +52,8 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(600);
 /// The time between a standby's durable recovery points, and between the pings of a quiet stream.
 /// With this value the 99th percentile of a standby's lag was 0.27 s (`journal/standby.md`).
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+/// The smallest window, which lets a guest make progress however low the rate limit is.
+const WINDOW_BYTES_MIN: u64 = 64 << 10;
 /// The largest window. It is half of what the mirror queue holds, so that backpressure sets in
 /// before the queue overflows.
 const WINDOW_BYTES_MAX: u64 = 32 << 20;
@@ -318,10 +320,31 @@ impl Outbound {
         unscanned + backlog.dirty_bytes()
     }
 
+    /// Adds a frame of `bytes` to the peer's count of bytes sent.
+    pub(crate) fn count_sent(&self, bytes: u64) {
+        self.peer_tracker.backlog().count_sent(bytes);
+    }
+
+    /// Returns where a later stream would resume, with the counts of passes and bytes so far.
+    pub(crate) fn resume_state(&self) -> ResumeState {
+        self.peer_tracker.backlog().resume_state()
+    }
+
+    /// Returns whether any block has yet to be read from the image and sent.
+    pub(crate) fn has_blocks_to_copy(&self) -> bool {
+        self.peer_tracker.backlog().has_blocks_to_copy()
+    }
+
+    /// Returns whether the first pass is over, and the guest's writes are being mirrored.
+    pub(crate) fn is_mirroring_whole_disk(&self) -> bool {
+        let backlog = self.peer_tracker.backlog();
+        backlog.is_mirroring() && backlog.unscanned().is_empty()
+    }
+
     /// Returns whether a planning round would copy blocks, if the rate limits allowed it.
     pub fn wants_to_copy(&self) -> bool {
         let has_room = self.in_flight.has_room() && self.checkpoints.may_copy();
-        has_room && self.peer_tracker.backlog().has_blocks_to_copy()
+        has_room && self.has_blocks_to_copy()
     }
 
     /// Returns whether the peer lacks only the guest's latest writes, and those are on their way.
@@ -400,7 +423,7 @@ impl Outbound {
             .map_or(u64::MAX, |rate| bytes_in(STALL_TIMEOUT / 4, rate));
         by_limit
             .min(WINDOWS_BYTES_MAX / (allowance.other_moves + 1))
-            .clamp(64 << 10, WINDOW_BYTES_MAX)
+            .clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
     }
 
     /// Handles the peer's acknowledgement of its next frame. The `differing` blocks become dirty.
