@@ -1,7 +1,11 @@
-//! What an agent and the controllers say to each other.
+//! The protocol between an agent and the controllers.
 //!
-//! Reports and orders are soft state, and go through the leading controller. Swaps and look-ups
-//! go to the registry through any controller, so a handoff never waits for an election.
+//! An agent sends the leading controller a [`Report`] of what its host has and does, and long-polls
+//! it for [`Orders`], which say what the host should have and do. Both are soft state: each message
+//! is complete, so a new leader needs no history.
+//!
+//! A [`CasRequest`] changes a disk's record, and a look-up reads one. Any controller passes these
+//! straight to the registry, so a handoff never waits for an election.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -15,46 +19,59 @@ use tidewater_ownership::{
 
 use crate::OwnerWait;
 
-/// Agents and controllers that disagree on this refuse each other.
+/// The version of this protocol. A controller refuses the reports of an agent with another.
 pub const PROTOCOL_VERSION: u32 = 2;
 
-/// Where a host keeps a copy, and the image's name in there unless it was imported.
+/// The directory in which a host keeps a copy's files.
 pub fn copy_directory(data_directory: &Path, copy: CopyId) -> PathBuf {
     data_directory.join("copies").join(copy.to_string())
 }
 
+/// The name of the raw image in a copy's directory. An imported image stays where it was.
 pub const IMAGE_FILE: &str = "image.raw";
 
-/// What an agent was started with.
+/// The settings that an agent was started with, which the registry stores for its host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registration {
+    /// The rack that the host is in.
     pub rack: String,
-    /// `NAME:PORT`, for peers.
+    /// The `NAME:PORT` at which other agents reach this one.
     pub peer_address: String,
-    /// `NAME:PORT`, for guests.
+    /// The `NAME:PORT` at which guests reach this agent's NBD server.
     pub nbd_address: String,
+    /// The directory that holds the host's copies.
     pub data_directory: PathBuf,
+    /// How fast the host may send to other hosts, if that was configured.
     pub uplink_bytes_per_second: Option<u64>,
 }
 
-/// A host's heartbeat: all its soft state. Sent every second, more often while it owns a disk
-/// with a standby or a move, and at once when a move changes phase or an errand ends.
+/// A host's heartbeat, which carries all its soft state.
+///
+/// An agent reports every second, more often while it owns a disk with a standby or a move, and at
+/// once when a move changes phase or a host task ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
+    /// The agent's [`PROTOCOL_VERSION`].
     pub protocol_version: u32,
+    /// The agent's settings. The first report registers the host.
     pub registration: Registration,
-    /// Random, for each start of the agent.
+    /// A random number that is chosen each time the agent starts.
     pub incarnation: u64,
-    /// Rises within an incarnation. A report that was overtaken is ignored.
+    /// Rises with each report of an incarnation. A report that arrives after a later one is
+    /// ignored.
     pub number: u64,
-    /// The last receipt's stamp, and how many microseconds after its arrival this was measured. That
-    /// bounds the report's age on the controller's own clock, however long it was delayed.
+    /// The last receipt's timestamp, and how many microseconds after that receipt's arrival this
+    /// report was measured. Together they bound the report's age on the controller's own clock,
+    /// however long the report was delayed.
     pub echo: Option<(MonotonicTimestamp, u64)>,
-    /// The newest state of the registry that this host has ever seen, remembered through
-    /// restarts. A registry that is behind it was restored from a backup.
+    /// The newest state of the registry that this host has ever seen, which it persists across
+    /// restarts. A registry that is behind this mark was restored from a backup.
     pub seen: RegistryMark,
+    /// When the agent's certificate expires, in seconds of Unix time.
     pub certificate_expires_at: Option<u64>,
+    /// The size of the file system that holds the data directory.
     pub capacity_bytes: u64,
+    /// The free space on that file system.
     pub free_bytes: u64,
     /// Guest connections to this host, by disk.
     pub guests: BTreeMap<DiskName, u32>,
@@ -64,16 +81,18 @@ pub struct Report {
     /// The vhost-user-blk socket of each attached disk, or why there is none.
     #[serde(default)]
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
-    /// For each disk in `sockets`, the live attachment to this host that the agent has heard of.
+    /// For each disk in `sockets`, the live attachment to this host that the agent knows of.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,
-    /// Guests' traffic to and from other hosts.
+    /// The traffic of guests' requests that are forwarded to or from other hosts.
     pub forwarded_bytes_per_second: u64,
     /// The bytes a second that this host wants to send to each host for forwarded guests.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub forwarding_demand: BTreeMap<HostName, u64>,
-    /// With the number of an earlier report, `copies` leaves out those that are as they were then.
+    /// The number of an earlier report. If it is set, `copies` leaves out every copy that has not
+    /// changed since that report.
     pub changed_since: Option<u64>,
+    /// The state of the copies on this host.
     pub copies: Vec<CopyReport>,
     /// The moves that leave this host, and those that were completed in the last few seconds.
     pub moves: Vec<MoveReport>,
@@ -82,7 +101,8 @@ pub struct Report {
     /// For each standby on this host, the last [`Receipt::lag_bounds`] plus the time since then.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub lag_bounds: BTreeMap<CopyId, LagBound>,
-    /// Repeated for as long as the orders list the errand.
+    /// The results of finished [`HostTask`]s, by id. Each is repeated for as long as the orders
+    /// list the task.
     #[serde(rename = "errands")]
     pub host_tasks: Vec<(u64, Result<Verified, String>)>,
 }
@@ -90,10 +110,13 @@ pub struct Report {
 /// A moment on one controller's monotonic clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MonotonicTimestamp {
+    /// Identifies the clock. Timestamps of different clocks cannot be compared.
     pub clock: u64,
+    /// The microseconds since that clock started.
     pub micros: u64,
 }
 
+/// A point in the registry's history. Marks are ordered by generation, and then by revision.
 #[derive(
     Clone,
     Copy,
@@ -110,15 +133,20 @@ pub struct MonotonicTimestamp {
 pub struct RegistryMark {
     /// Rises each time the registry is found to have been restored.
     pub generation: u64,
+    /// Rises with each transaction within a generation.
     pub revision: u64,
 }
 
+/// The leader's response to a [`Report`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Receipt {
+    /// The time on the leader's clock, which the agent returns in [`Report::echo`].
     pub stamp: MonotonicTimestamp,
-    /// The report was not taken, since the leader lacks the one that it builds on.
+    /// The report was not applied, because the leader lacks the one that [`Report::changed_since`]
+    /// names. The agent must send a full report.
     pub wants_every_copy: bool,
-    /// The registry's. The next report may be taken as all that the host has won in earlier ones.
+    /// The registry's generation. The leader may take the host's next report as a complete account
+    /// of the epochs that its copies won in earlier generations.
     #[serde(default)]
     pub generation: u64,
     /// The lag of the standbys on this host, as their owners have reported it. The host keeps
@@ -139,40 +167,54 @@ pub struct LagBound {
     pub durable: Position,
 }
 
-/// One for each copy on the host, and one for each that the orders expect and the host lacks.
+/// The state of one copy. A host reports each copy that it has, and each that its orders expect and
+/// it lacks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CopyReport {
+    /// The disk that this is a copy of.
     pub disk: DiskId,
+    /// The disk's name, from which a lost registry is rebuilt.
     pub name: DiskName,
+    /// The copy's id.
     pub copy: CopyId,
+    /// The size of this copy, which trails the record's while the disk grows.
     pub size_bytes: u64,
+    /// The path of the image, if it was imported and so lies outside the copy's directory.
     pub imported_path: Option<PathBuf>,
+    /// What the copy is doing.
     pub state: CopyState,
+    /// What the copy has persisted about the epochs that it has asked for and won.
     #[serde(rename = "memory")]
     pub epochs: DurableEpochs,
-    /// Survives power loss. Controllers keep the highest that they hear of, as its witness.
+    /// The position that the copy keeps through a power loss. Controllers store the highest that
+    /// was reported, as the copy's high-water mark.
     pub durable: Position,
-    /// Random, for each time that the copy is opened. Within one, `durable` never falls.
+    /// A random number that is chosen each time the copy is opened. While it stays the same,
+    /// `durable` never falls.
     #[serde(default)]
     #[serde(rename = "opening")]
     pub open_id: u64,
+    /// The space that the sparse image takes up.
     pub allocated_bytes: u64,
-    /// What the guest writes.
+    /// How many bytes the guest writes each second.
     pub write_bytes_per_second: u64,
+    /// How many write requests the guest makes each second.
     pub writes_per_second: u64,
+    /// How many flushes the guest makes each second.
     #[serde(default)]
     pub flushes_per_second: u64,
     /// For an incoming copy: how much its move's source had sent, up to the last frame that came.
     #[serde(default)]
     pub bytes_received: u64,
-    /// A standby's newest point, as milliseconds of Unix time on the owner's clock. The time is a
-    /// label for people, and is never used to work out a lag.
+    /// When a standby's newest recovery point was taken, in milliseconds of Unix time on the
+    /// owner's clock. The time is a label for people, and is never used to work out a lag.
     pub point_taken_at: Option<u64>,
-    /// As the record had it when this copy last opened. Only a restored registry needs telling.
+    /// The epoch since which the disk has lost no writes, as the record had it when this copy last
+    /// opened. Only a restored registry needs to be told.
     #[serde(rename = "unbroken_since")]
     pub no_loss_since: Option<Epoch>,
-    /// The latest owner that the agent has heard of since it started, unless that is at the epoch
-    /// which this copy has won. It too is for a restored registry.
+    /// The latest owner that the agent has learned of since it started, unless that owner has the
+    /// epoch which this copy has won. Only a restored registry needs to be told.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_heard: Option<OwnerEpoch>,
     /// For an owner: the replicas that could have taken the disk from it without its knowledge.
@@ -187,7 +229,7 @@ pub struct CopyReport {
     /// stream. A standby may then be older than the record says.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_replaced: bool,
-    /// Whether the copy waits for the verdict of a swap that would win it an epoch.
+    /// Whether the copy waits for the result of a compare-and-swap that would win it an epoch.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_claiming: bool,
     /// Why a registry has kept this copy, in case that registry has been lost.
@@ -206,36 +248,49 @@ pub struct CopyReport {
     /// Set once this replica has refused an owner that lacks writes which the replica holds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ahead_of_owner: Option<ReplicaAhead>,
-    /// Why the copy can't do its part. For an unborn disk this is final: creation has failed.
+    /// Why the copy cannot fulfil its role. For an uninitialized disk this is final: the disk's
+    /// creation has failed.
     pub error: Option<String>,
 }
 
+/// What a copy is doing, as its own agent sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CopyState {
+    /// The copy is the owner, and serves guests.
     Serving,
-    /// An owner that has yet to win its epoch, or is handing over.
+    /// The copy is an owner that has yet to win its epoch, or is handing over.
     Closed,
-    /// Incoming, or a standby.
+    /// The copy is the destination of a move, or a standby.
     Replica,
+    /// The copy holds old data, and is no longer kept up to date.
     Stale,
+    /// The copy was found to be older than it once was, and is not trusted.
     Quarantined,
-    /// The directory is gone, or can't be read.
+    /// The copy's directory is gone, or cannot be read.
     Missing,
 }
 
+/// The progress of one move, as its source measures it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MoveReport {
+    /// The disk that is moving.
     pub disk: DiskId,
+    /// The move's id.
     pub id: MoveId,
-    /// Tells this try from one that went to another destination.
+    /// The destination's copy. It tells this attempt from one that went to another destination.
     pub to: CopyId,
+    /// How far the move has got.
     pub phase: Phase,
+    /// The move's totals so far.
     #[serde(rename = "tally")]
     pub move_stats: MoveStats,
+    /// How much is left to send.
     pub bytes_remaining: u64,
+    /// How fast the move sends.
     pub copy_bytes_per_second: u64,
+    /// How fast the guest makes new data for the move to send.
     pub dirty_bytes_per_second: u64,
-    /// The share of the last second in which the guest was held back, from 0 to 1.
+    /// The share of the last second in which the guest was under backpressure, from 0 to 1.
     pub throttled: f64,
     /// Copying is being slowed for guests that wait on the device at either end.
     #[serde(default)]
@@ -244,40 +299,56 @@ pub struct MoveReport {
     pub peer_silent_seconds: f64,
     /// The disk in equal slices, and how much of each is left to send, from 0 to 255.
     pub dirty_map: Vec<u8>,
+    /// What is in the move's way now.
     pub error: Option<String>,
 }
 
+/// How far a move has got at its source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
+    /// The source is sending the disk's existing data.
     Copying,
+    /// The source is sending the guest's writes as they happen, and prepares for the handoff.
     Mirroring,
+    /// The destination has caught up, and the move is held until it is told to hand over.
     Ready,
+    /// The handoff is under way.
     Switching,
-    /// The tally is final, and has the pause as the source measured it.
+    /// The destination owns the disk. The move's statistics are final, and include the guest's
+    /// pause as the source measured it.
     HandedOver,
 }
 
+/// The state of one standby, as the disk's owner measures it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StandbyReport {
+    /// The disk that the standby protects.
     pub disk: DiskId,
+    /// The standby's copy.
     pub copy: CopyId,
-    /// The owner's.
+    /// The epoch of the owner that reports.
     pub epoch: Epoch,
-    /// Whether it has a point, if it has been reached since this owner started.
+    /// Whether the standby has a recovery point. `None` if it has not been reached since this owner
+    /// started.
     pub seeded: Option<bool>,
-    /// Connected, with no backlog. A sync standby is current only if the record lists it too.
+    /// Whether the standby is connected and has no backlog. A sync standby is current only if the
+    /// record also lists it as in sync.
     pub caught_up: bool,
-    /// At the time of the report. `None` until this owner has had a point acknowledged, and again
-    /// when it finds that the standby was rolled back.
+    /// The standby's lag at the time of the report. `None` until this owner has had a recovery
+    /// point acknowledged, and again when it finds that the standby was rolled back.
     pub lag_seconds: Option<f64>,
-    /// What the standby has said it holds durably: the owner is its witness too.
+    /// The position that the standby has said it holds durably. It counts toward the standby's
+    /// high-water mark.
     pub durable: Position,
-    /// The [`CopyReport::open_id`] in which it said that, and of which the lag was measured.
+    /// The standby's [`CopyReport::open_id`] when it said that, and when the lag was measured.
     #[serde(default)]
     #[serde(rename = "opening")]
     pub open_id: u64,
+    /// How fast the owner sends to the standby.
     pub bytes_per_second: u64,
+    /// How much the owner has yet to send to the standby.
     pub bytes_remaining: u64,
+    /// Why the stream to the standby fails.
     pub error: Option<String>,
 }
 
@@ -285,7 +356,9 @@ pub struct StandbyReport {
 /// answered once the orders differ from those, or after about 20 seconds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Orders {
+    /// Identifies these orders, so that the next poll can wait for different ones.
     pub token: u64,
+    /// The state of the registry from which the orders were made.
     pub mark: RegistryMark,
     /// Every record that names a copy on this host, or is attached to it.
     pub records: Vec<DiskRecord>,
@@ -298,55 +371,75 @@ pub struct Orders {
     /// owner that includes its standbys' positions. A rise alone does not change the token.
     #[serde(rename = "witnessed")]
     pub high_water_marks: BTreeMap<CopyId, Position>,
-    /// The owners on this host that the leader has heard at work, with no gap in its listening since.
-    /// For these, `witnessed` is as recent as the last report that could be delivered. A change of
-    /// this alone does not change the token.
+    /// The owners on this host that the leader has seen at work, with no gap in its listening
+    /// since. For these, `high_water_marks` is as recent as the last report that could be
+    /// delivered. A change of this set alone does not change the token.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub monitored: BTreeSet<CopyId>,
-    /// The owners on this host that the leader has heard at work in its present term. The leader
+    /// The owners on this host that the leader has seen at work in its present term. The leader
     /// would know if the registry had gone back since. This does not change the token either.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     #[serde(rename = "vouched_for")]
     pub seen_this_term: BTreeSet<CopyId>,
     /// This host's share of its rack's uplink, and the peers that are behind it.
     pub rack_grant: Option<RackGrant>,
+    /// The tasks that requests are waiting for, by id.
     #[serde(rename = "errands")]
     pub host_tasks: Vec<(u64, HostTask)>,
+    /// Every revoked certificate.
     pub revoked: Vec<crate::Revocation>,
 }
 
+/// One host's share of the cap on its rack's uplink.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RackGrant {
+    /// How fast the host may send to all of `other_racks` together.
     pub bytes_per_second: u64,
+    /// The host's peers that are in other racks.
     pub other_racks: Vec<HostName>,
 }
 
+/// Something that an agent is to do once, on behalf of an operator's request. The result comes back
+/// in [`Report::host_tasks`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HostTask {
     /// For the owner: compare each replica with what it should hold.
     Verify(DiskId),
     /// Fails unless the host's file system allows this copy's image such a size.
-    Fit { copy: CopyId, size_bytes: u64 },
+    Fit {
+        /// The copy that is to grow.
+        copy: CopyId,
+        /// The size that it is to have.
+        size_bytes: u64,
+    },
     /// For an owner that reports [`CopyReport::waiting`]: stop waiting, and serve.
     ForceStart(CopyId),
 }
 
+/// The result of a [`HostTask`] that succeeded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verified {
+    /// One entry for each replica that was verified. It is empty for other tasks.
     pub compared: Vec<Comparison>,
 }
 
+/// The result of comparing one replica with the disk's owner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Comparison {
+    /// The replica's host.
     pub host: HostName,
+    /// How many bytes were compared.
     pub bytes_compared: u64,
-    /// These are sent again.
+    /// How many bytes differed. The owner sends them again.
     pub bytes_different: u64,
 }
 
+/// An agent's request for a compare-and-swap on a disk's record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CasRequest {
+    /// The disk whose record is to change.
     pub disk: DiskId,
+    /// The change, which includes what it expects of the record.
     pub change: Change,
     /// As in [`Report::seen`].
     pub seen: RegistryMark,
@@ -363,23 +456,29 @@ pub struct CasRequest {
 /// One version of a disk's record. Versions compare only within a generation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordMark {
+    /// The registry's generation.
     pub generation: u64,
+    /// The record's own version number.
     pub version: u64,
 }
 
-/// A verdict. When there is none to give (the registry is out of reach, or frozen after a
-/// restore), the request fails instead, and the agent asks again.
+/// The result of a compare-and-swap. If there is none to give, because the registry is out of reach
+/// or frozen after a restore, the request fails instead and the agent asks again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CasResponse {
+    /// Whether the change was made.
     pub won: bool,
-    /// The record that the swap made, or the one that refused it.
+    /// The record that the change made, or the one that ruled the change out.
     pub located: LocatedRecord,
 }
 
 /// A record as the registry has it now, and how to reach the hosts in it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LocatedRecord {
+    /// The state of the registry in which the record was read.
     pub mark: RegistryMark,
+    /// The disk's record.
     pub record: DiskRecord,
+    /// The peer address of each host that the record names.
     pub peers: BTreeMap<HostName, String>,
 }

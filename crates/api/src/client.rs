@@ -1,4 +1,4 @@
-//! One method for each call of the HTTP API.
+//! The client, which has one method for each call of the HTTP API.
 
 use std::sync::Arc;
 
@@ -15,11 +15,14 @@ use crate::wire::{ClientError, ProblemKind};
 
 type ClientResult<T> = Result<T, ClientError>;
 
-/// Sticks to a controller that works. Clones share connections, and that knowledge.
+/// A client of the controllers' HTTP API, which fails over from one controller to the next.
+///
+/// It keeps asking the controller that last gave a final response. Clones share their connections
+/// and that preference.
 #[derive(Clone, Debug)]
 pub struct Client(Arc<Controllers>);
 
-/// For agents. Each makes one pass over the controllers, and leaves trying again to the caller.
+/// Calls for agents. Each makes one pass over the controllers, and leaves retrying to the caller.
 impl Client {
     /// Makes later requests use new connections, so that each controller's certificate is checked
     /// again.
@@ -27,6 +30,7 @@ impl Client {
         self.0.reconnect();
     }
 
+    /// Sends a host's report to the leader.
     pub async fn report(&self, host: &HostName, report: &Report) -> ClientResult<Receipt> {
         let path = format!("/v1/agents/{host}/report");
         self.call(RetryPolicy::Brief, Method::POST, &path, |request| {
@@ -44,18 +48,20 @@ impl Client {
         .await
     }
 
+    /// Asks for one change to a disk's record, on behalf of a copy on `host`.
     pub async fn compare_and_swap(
         &self,
         host: &HostName,
-        swap: &CasRequest,
+        cas: &CasRequest,
     ) -> ClientResult<CasResponse> {
         let path = format!("/v1/agents/{host}/swap");
         self.call(RetryPolicy::Brief, Method::POST, &path, |request| {
-            request.json(swap)
+            request.json(cas)
         })
         .await
     }
 
+    /// Reads a disk's current record from the registry, with the addresses of the hosts in it.
     pub async fn locate(&self, disk: &DiskName) -> ClientResult<LocatedRecord> {
         let path = format!("/v1/disks/{disk}/location");
         self.call(RetryPolicy::Brief, Method::GET, &path, |request| request)
@@ -63,40 +69,45 @@ impl Client {
     }
 }
 
-/// For operators. Each waits out an election, and makes its change at most once.
+/// Calls for operators. Each retries for long enough to outlast an election, and makes its change
+/// at most once.
 impl Client {
-    /// `controllers` are `NAME:PORT`.
+    /// Makes a client for `controllers`, each of which is `NAME:PORT`. It connects when first used.
     pub fn new(controllers: Vec<String>, security: &Security) -> Self {
         Self(Arc::new(Controllers::new(&controllers, security)))
     }
 
+    /// A summary of the cluster.
     pub async fn status(&self) -> ClientResult<Status> {
-        self.bare(Method::GET, "/v1/status").await
+        self.send_without_body(Method::GET, "/v1/status").await
     }
 
+    /// The hosts that match `filter`, ordered by name.
     pub async fn hosts(&self, filter: &HostFilter) -> ClientResult<Vec<Host>> {
         self.list("/v1/hosts", filter).await
     }
 
+    /// Keeps new copies from being placed on a host.
     pub async fn cordon_host(&self, host: &HostName) -> ClientResult<Host> {
-        self.bare(Method::POST, &format!("/v1/hosts/{host}/cordon"))
+        self.send_without_body(Method::POST, &format!("/v1/hosts/{host}/cordon"))
             .await
     }
 
+    /// Lets new copies be placed on a host again.
     pub async fn uncordon_host(&self, host: &HostName) -> ClientResult<Host> {
-        self.bare(Method::POST, &format!("/v1/hosts/{host}/uncordon"))
+        self.send_without_body(Method::POST, &format!("/v1/hosts/{host}/uncordon"))
             .await
     }
 
     /// Forgets a host that is down, and writes off the disks that only it had.
     pub async fn remove_host(&self, host: &HostName) -> ClientResult<Host> {
-        self.bare(Method::DELETE, &format!("/v1/hosts/{host}"))
+        self.send_without_body(Method::DELETE, &format!("/v1/hosts/{host}"))
             .await
     }
 
-    /// Voids every certificate issued to the host until now.
+    /// Revokes every certificate that was issued to the host until now.
     pub async fn revoke_host(&self, host: &HostName) -> ClientResult<()> {
-        self.bare(Method::POST, &format!("/v1/hosts/{host}/revoke"))
+        self.send_without_body(Method::POST, &format!("/v1/hosts/{host}/revoke"))
             .await
     }
 
@@ -110,10 +121,12 @@ impl Client {
         self.list("/v1/revocations", &()).await
     }
 
+    /// The racks that have hosts or an uplink cap.
     pub async fn racks(&self) -> ClientResult<Vec<Rack>> {
-        self.bare(Method::GET, "/v1/racks").await
+        self.send_without_body(Method::GET, "/v1/racks").await
     }
 
+    /// Caps what a rack's hosts together may send to other racks. `None` lifts the cap.
     pub async fn set_rack_uplink(
         &self,
         rack: &str,
@@ -124,22 +137,28 @@ impl Client {
             .await
     }
 
+    /// The disks that match `filter`, ordered by name.
     pub async fn disks(&self, filter: &DiskFilter) -> ClientResult<Vec<Disk>> {
         self.list("/v1/disks", filter).await
     }
 
+    /// The disk with this name.
     pub async fn disk(&self, disk: &DiskName) -> ClientResult<Disk> {
-        self.bare(Method::GET, &format!("/v1/disks/{disk}")).await
+        self.send_without_body(Method::GET, &format!("/v1/disks/{disk}"))
+            .await
     }
 
+    /// Makes a thin disk of zeroes, and waits until its owner has claimed it.
     pub async fn create_disk(&self, request: &CreateDisk) -> ClientResult<Disk> {
         self.send(Method::POST, "/v1/disks", request).await
     }
 
+    /// Makes a disk of a raw image on a host, without copying the image.
     pub async fn import_disk(&self, request: &ImportDisk) -> ClientResult<Disk> {
         self.send(Method::POST, "/v1/imports", request).await
     }
 
+    /// Makes a new disk from the standby or from an old copy of `disk`.
     pub async fn recover_disk(&self, disk: &DiskName, request: &RecoverDisk) -> ClientResult<Disk> {
         self.send(Method::POST, &format!("/v1/disks/{disk}/recover"), request)
             .await
@@ -147,10 +166,11 @@ impl Client {
 
     /// Deletes the stale copy of `disk` on `host`, or else the kept one, with any writes that only it has.
     pub async fn discard_copy(&self, disk: &DiskName, host: &HostName) -> ClientResult<()> {
-        self.bare(Method::DELETE, &format!("/v1/disks/{disk}/copies/{host}"))
+        self.send_without_body(Method::DELETE, &format!("/v1/disks/{disk}/copies/{host}"))
             .await
     }
 
+    /// Grows a disk. A disk cannot shrink.
     pub async fn resize_disk(&self, disk: &DiskName, size_bytes: u64) -> ClientResult<Disk> {
         self.send(
             Method::PUT,
@@ -173,25 +193,27 @@ impl Client {
         .await
     }
 
-    /// Returns the disk as it last was. Refused while it is attached or a guest is connected.
+    /// Deletes a disk, and returns it as it last was. The request is refused while the disk is
+    /// attached or a guest is connected to it.
     pub async fn delete_disk(&self, disk: &DiskName) -> ClientResult<Disk> {
-        self.bare(Method::DELETE, &format!("/v1/disks/{disk}"))
+        self.send_without_body(Method::DELETE, &format!("/v1/disks/{disk}"))
             .await
     }
 
     /// Has an owner that waits for another host serve without it.
     pub async fn force_start_disk(&self, disk: &DiskName) -> ClientResult<Disk> {
-        self.bare(Method::POST, &format!("/v1/disks/{disk}/force-start"))
+        self.send_without_body(Method::POST, &format!("/v1/disks/{disk}/force-start"))
             .await
     }
 
-    /// Copies that differ are an answer, not an error.
+    /// Compares the disk's replicas with its owner. Copies that differ are a result, not an error.
     pub async fn verify_disk(&self, disk: &DiskName) -> ClientResult<Verification> {
-        self.bare(Method::POST, &format!("/v1/disks/{disk}/verify"))
+        self.send_without_body(Method::POST, &format!("/v1/disks/{disk}/verify"))
             .await
     }
 
-    /// Returns once the disk's owner enforces any fence that the attachment has raised.
+    /// Lets a guest on `host` use the disk. Returns once the disk's owner enforces any fence that
+    /// the attachment has raised.
     pub async fn attach_disk(
         &self,
         disk: &DiskName,
@@ -206,52 +228,62 @@ impl Client {
         .await
     }
 
+    /// Ends the attachment to `host`. The request is refused while a guest there uses the disk.
     pub async fn detach_disk(&self, disk: &DiskName, host: &HostName) -> ClientResult<Disk> {
-        self.bare(
+        self.send_without_body(
             Method::DELETE,
             &format!("/v1/disks/{disk}/attachments/{host}"),
         )
         .await
     }
 
+    /// Gives a disk a standby, and returns without waiting for it to be seeded.
     pub async fn add_standby(&self, disk: &DiskName, request: &AddStandby) -> ClientResult<Disk> {
         self.send(Method::POST, &format!("/v1/disks/{disk}/standby"), request)
             .await
     }
 
+    /// Deletes a disk's standby.
     pub async fn remove_standby(&self, disk: &DiskName) -> ClientResult<Disk> {
-        self.bare(Method::DELETE, &format!("/v1/disks/{disk}/standby"))
+        self.send_without_body(Method::DELETE, &format!("/v1/disks/{disk}/standby"))
             .await
     }
 
+    /// Makes the standby the owner. The request is refused if a flushed write could be lost.
     pub async fn promote_standby(&self, disk: &DiskName) -> ClientResult<Disk> {
-        self.bare(Method::POST, &format!("/v1/disks/{disk}/standby/promote"))
+        self.send_without_body(Method::POST, &format!("/v1/disks/{disk}/standby/promote"))
             .await
     }
 
-    /// Oldest first.
+    /// The moves that match `filter`, oldest first.
     pub async fn moves(&self, filter: &MoveFilter) -> ClientResult<Vec<Move>> {
         self.list("/v1/moves", filter).await
     }
 
+    /// One move, with its map of what is left to send.
     pub async fn show_move(&self, id: MoveId) -> ClientResult<Move> {
-        self.bare(Method::GET, &format!("/v1/moves/{id}")).await
+        self.send_without_body(Method::GET, &format!("/v1/moves/{id}"))
+            .await
     }
 
+    /// Starts to move a disk, and returns without waiting for the move to end.
     pub async fn start_move(&self, request: &StartMove) -> ClientResult<Move> {
         self.send(Method::POST, "/v1/moves", request).await
     }
 
+    /// Lets a held move hand over.
     pub async fn complete_move(&self, id: MoveId) -> ClientResult<Move> {
-        self.bare(Method::POST, &format!("/v1/moves/{id}/complete"))
+        self.send_without_body(Method::POST, &format!("/v1/moves/{id}/complete"))
             .await
     }
 
+    /// Ends a move, and leaves the disk with its source.
     pub async fn abort_move(&self, id: MoveId) -> ClientResult<Move> {
-        self.bare(Method::POST, &format!("/v1/moves/{id}/abort"))
+        self.send_without_body(Method::POST, &format!("/v1/moves/{id}/abort"))
             .await
     }
 
+    /// Changes a move's rate limit. `None` lifts the limit.
     pub async fn limit_move(
         &self,
         id: MoveId,
@@ -262,46 +294,52 @@ impl Client {
             .await
     }
 
+    /// All evacuations, oldest first, without their moves.
     pub async fn evacuations(&self) -> ClientResult<Vec<Evacuation>> {
-        self.bare(Method::GET, "/v1/evacuations").await
+        self.send_without_body(Method::GET, "/v1/evacuations").await
     }
 
+    /// One evacuation, with its moves.
     pub async fn evacuation(&self, id: &str) -> ClientResult<Evacuation> {
-        self.bare(Method::GET, &format!("/v1/evacuations/{}", segment(id)?))
+        self.send_without_body(Method::GET, &format!("/v1/evacuations/{}", segment(id)?))
             .await
     }
 
+    /// Cordons hosts, and starts to move every disk and standby off them.
     pub async fn evacuate(&self, request: &StartEvacuation) -> ClientResult<Evacuation> {
         self.send(Method::POST, "/v1/evacuations", request).await
     }
 
+    /// Stops an evacuation from admitting moves. Moves that were admitted carry on.
     pub async fn pause_evacuation(&self, id: &str) -> ClientResult<Evacuation> {
-        self.bare(
+        self.send_without_body(
             Method::POST,
             &format!("/v1/evacuations/{}/pause", segment(id)?),
         )
         .await
     }
 
+    /// Lets a paused evacuation admit moves again.
     pub async fn resume_evacuation(&self, id: &str) -> ClientResult<Evacuation> {
-        self.bare(
+        self.send_without_body(
             Method::POST,
             &format!("/v1/evacuations/{}/resume", segment(id)?),
         )
         .await
     }
 
-    /// Aborts its moves. Its hosts stay cordoned.
+    /// Ends an evacuation and aborts its moves. Its hosts stay cordoned.
     pub async fn cancel_evacuation(&self, id: &str) -> ClientResult<Evacuation> {
-        self.bare(
+        self.send_without_body(
             Method::POST,
             &format!("/v1/evacuations/{}/cancel", segment(id)?),
         )
         .await
     }
 
+    /// The alerts that are firing now.
     pub async fn alerts(&self) -> ClientResult<Vec<Alert>> {
-        self.bare(Method::GET, "/v1/alerts").await
+        self.send_without_body(Method::GET, "/v1/alerts").await
     }
 
     /// Waits up to about 20 seconds for events later than the cursor `after`.
@@ -313,14 +351,17 @@ impl Client {
 
     /// The whole registry at one revision.
     pub async fn backup_registry(&self) -> ClientResult<serde_json::Value> {
-        self.bare(Method::GET, "/v1/registry/backup").await
+        self.send_without_body(Method::GET, "/v1/registry/backup")
+            .await
     }
 
     /// Says that the registry was restored: each disk is frozen until its hosts have reported.
     pub async fn new_generation(&self) -> ClientResult<Status> {
-        self.bare(Method::POST, "/v1/registry/generation").await
+        self.send_without_body(Method::POST, "/v1/registry/generation")
+            .await
     }
 
+    /// Reads every page of a list.
     async fn list<T: DeserializeOwned>(
         &self,
         path: &str,
@@ -340,7 +381,11 @@ impl Client {
         }
     }
 
-    async fn bare<T: DeserializeOwned>(&self, method: Method, path: &str) -> ClientResult<T> {
+    async fn send_without_body<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+    ) -> ClientResult<T> {
         self.call(RetryPolicy::WaitForLeader, method, path, |request| request)
             .await
     }
@@ -359,12 +404,12 @@ impl Client {
 
     async fn call<T: DeserializeOwned>(
         &self,
-        pace: RetryPolicy,
+        policy: RetryPolicy,
         method: Method,
         path: &str,
         fill: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> ClientResult<T> {
-        let body = self.0.call(pace, method, path, fill).await?;
+        let body = self.0.call(policy, method, path, fill).await?;
         serde_json::from_slice(&body).map_err(|error| {
             ClientError::Unknown(format!(
                 "cannot read the controller's answer ({error}). Check that both run one version"
@@ -373,7 +418,8 @@ impl Client {
     }
 }
 
-/// Free text may go in a path only if it follows the rule for names.
+/// Checks text that is to be one segment of a URL's path. The rule for names leaves nothing that
+/// would need escaping.
 fn segment(text: &str) -> ClientResult<HostName> {
     text.parse()
         .map_err(|error: tidewater_ownership::BadName| ClientError::Refused {

@@ -1,7 +1,9 @@
-//! Getting one verdict from a list of controllers, of which any may be dead, paused or cut off.
+//! Gets one final response from a list of controllers, any of which may be dead, paused or cut off.
 //!
-//! A controller that seems unwell is not given up on: the next is asked as well, and the first
-//! verdict counts. So a slow registry costs time, but never starves a request. That is safe
+//! A *try* is one request to one controller, and a *pass* tries each controller at most once. A
+//! response is *final* if it is a success or a refusal. When a controller is slow or unhealthy, its
+//! try is left running and the next controller is asked as well. The first final response counts. A
+//! slow registry therefore delays a request, but does not make every try time out. This is safe
 //! because every request may be repeated.
 
 use std::error::Error;
@@ -22,47 +24,62 @@ use crate::wire::{
     self, ClientError, FIRST_MARK_HEADER, Problem, ProblemKind, REQUEST_ID_HEADER, RETRY_HEADER,
 };
 
-/// How long a controller has to itself, before the next is asked too.
+/// How long one controller is asked alone before the next is asked too. This and the other
+/// durations here are judgements that were not tuned by measurement.
 const HEAD_START: Duration = Duration::from_secs(1);
+/// How long one try may take under [`RetryPolicy::Brief`].
 const BRIEF_TIMEOUT: Duration = Duration::from_millis(2500);
+/// How long a long poll may take. A controller answers one within about 22 seconds.
 const POLL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A try is abandoned when its controller leaves a health check unanswered for this long.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(5);
-/// Long enough for an election, or if nothing listens, for a restart.
-const TIMEOUT: Duration = Duration::from_secs(12);
-const TIMEOUT_WHEN_ABSENT: Duration = Duration::from_secs(2);
+/// How long an operator's request is retried. This outlasts an election, whose duration is measured
+/// in journal/registry.md.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(12);
+/// How long a request is retried while no controller accepts a connection. This allows for a
+/// restart, and still reports a wrong address quickly.
+const RETRY_TIMEOUT_IF_NOT_SENT: Duration = Duration::from_secs(2);
+/// The pause between two passes.
 const PASS_DELAY: Duration = Duration::from_millis(200);
 
+/// How long a call waits for a controller, and whether it makes more than one pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RetryPolicy {
-    /// One pass over the list, for callers that try again anyway.
+    /// One pass with a short timeout, for callers that have a retry loop of their own.
     Brief,
-    /// One pass, and the answer may be held back until there is news.
+    /// One pass, for a long poll: the controller responds only once something has changed.
     Poll,
-    /// Takes as long as the controller stays healthy, and waits out an election.
+    /// A try lasts as long as its controller stays healthy, and passes are repeated for long enough
+    /// to outlast an election. A change carries a request id, so it is made at most once.
     WaitForLeader,
 }
 
+/// The controllers that a client knows, and its connections to them.
 #[derive(Debug)]
 pub(crate) struct Controllers {
-    /// Replaced as a whole, since that is the only way to empty its pool of connections.
+    /// The client is replaced as a whole, since that is the only way to empty its connection pool.
     http: Mutex<reqwest::Client>,
     security: Security,
     urls: Vec<String>,
-    /// The one to ask first. Touched whenever it proves unwell, which ends the polls on it.
+    /// The index of the controller to ask first. Subscribers are also notified when a brief try
+    /// times out, which ends the long polls, because they may be waiting on the same controller.
     preferred: watch::Sender<usize>,
 }
 
-enum Failure {
+/// Why one try did not succeed.
+enum TryFailure {
+    /// The controller gave a final refusal.
     Refused(ClientError),
-    /// The request cannot have arrived.
-    Absent(String),
-    Unsure(String),
-    /// A controller answered that it cannot give a verdict yet, and said why.
-    Undecided(String),
+    /// No connection was made, so the request cannot have arrived.
+    NotSent(String),
+    /// The request may have arrived, but no controller's response came back.
+    NoResponse(String),
+    /// The controller responded that it cannot give a final response yet, and said why.
+    Unavailable(String),
 }
 
-/// Why one pass over the controllers gave no verdict.
-struct NoVerdict {
+/// Why one pass over the controllers gave no final response.
+struct NoFinalResponse {
     /// What each controller did.
     reasons: Vec<String>,
     /// Whether any of them answered at all.
@@ -95,15 +112,17 @@ impl Controllers {
         self.http.lock().clone()
     }
 
+    /// Sends a request until `policy` gives up, and returns the body of a successful response.
+    /// `fill` adds the query or the body to each try.
     pub(crate) async fn call(
         &self,
-        pace: RetryPolicy,
+        policy: RetryPolicy,
         method: Method,
         path: &str,
         fill: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, ClientError> {
-        let id =
-            (pace == RetryPolicy::WaitForLeader && method != Method::GET).then(uuid::Uuid::new_v4);
+        let id = (policy == RetryPolicy::WaitForLeader && method != Method::GET)
+            .then(uuid::Uuid::new_v4);
         let build = |url: &str, is_retry: bool| {
             let mut request = fill(self.http().request(method.clone(), format!("{url}{path}")));
             if let Some(id) = id {
@@ -116,30 +135,31 @@ impl Controllers {
             }
         };
         let first_mark = id.map(|_| FirstMark::new());
-        let (started, mut delivered) = (Instant::now(), false);
+        let started = Instant::now();
+        let mut may_have_arrived = false;
         let mut first_failure = None;
         loop {
-            let NoVerdict {
+            let NoFinalResponse {
                 reasons,
                 was_answered,
             } = match self
-                .pass(pace, &build, first_mark.as_ref(), &mut delivered)
+                .pass(policy, &build, first_mark.as_ref(), &mut may_have_arrived)
                 .await
             {
-                Ok(verdict) => return verdict,
-                Err(no_verdict) => no_verdict,
+                Ok(response) => return response,
+                Err(failed_pass) => failed_pass,
             };
             // A request that ran long before it failed still gets its full share of retries.
-            let ran_long = started.elapsed() > TIMEOUT;
+            let ran_long = started.elapsed() > RETRY_TIMEOUT;
             let since =
                 *first_failure.get_or_insert(if ran_long { Instant::now() } else { started });
-            let patience = if delivered {
-                TIMEOUT
+            let retry_for = if may_have_arrived {
+                RETRY_TIMEOUT
             } else {
-                TIMEOUT_WHEN_ABSENT
+                RETRY_TIMEOUT_IF_NOT_SENT
             };
-            if pace != RetryPolicy::WaitForLeader || since.elapsed() > patience {
-                let effect = if delivered && id.is_some() {
+            if policy != RetryPolicy::WaitForLeader || since.elapsed() > retry_for {
+                let effect = if may_have_arrived && id.is_some() {
                     "The change may still take effect: look before trying again"
                 } else if was_answered {
                     "Try again"
@@ -158,14 +178,16 @@ impl Controllers {
         }
     }
 
-    /// Asks each controller at most once. Without a verdict, says what each one did.
+    /// Tries each controller at most once, beginning with the preferred one. Sets
+    /// `may_have_arrived` once a try may have reached a controller, which makes all later tries
+    /// retries.
     async fn pass(
         &self,
-        pace: RetryPolicy,
+        policy: RetryPolicy,
         build: impl Fn(&str, bool) -> RequestBuilder,
         first_mark: Option<&FirstMark>,
-        delivered: &mut bool,
-    ) -> Result<Result<Bytes, ClientError>, NoVerdict> {
+        may_have_arrived: &mut bool,
+    ) -> Result<Result<Bytes, ClientError>, NoFinalResponse> {
         let first = *self.preferred.borrow();
         let mut untried = (0..self.urls.len()).map(|step| (first + step) % self.urls.len());
         let mut attempts = FuturesUnordered::new();
@@ -176,37 +198,38 @@ impl Controllers {
             let newest = untried.next();
             if let Some(index) = newest {
                 overlapped |= !attempts.is_empty();
-                let is_retry = *delivered || overlapped;
+                let is_retry = *may_have_arrived || overlapped;
                 let request = build(&self.urls[index], is_retry);
-                let attempt = self.attempt(pace, index, request, first_mark);
+                let attempt = self.attempt(policy, index, request, first_mark);
                 attempts.push(async move { (index, is_retry, attempt.await) });
             }
             let (index, is_retry, outcome) = tokio::select! {
                 biased;
                 ended = attempts.next() => match ended {
                     Some(ended) => ended,
-                    None => return Err(NoVerdict { reasons, was_answered }),
+                    None => return Err(NoFinalResponse { reasons, was_answered }),
                 },
-                () = self.suspect(pace, newest) => continue,
+                () = self.until_next_try(policy, newest) => continue,
             };
-            was_answered |= matches!(outcome, Err(Failure::Undecided(_)));
-            let verdict = match outcome {
+            was_answered |= matches!(outcome, Err(TryFailure::Unavailable(_)));
+            let response = match outcome {
                 Ok(body) => Ok(body),
-                // Only the refusal of a retry rules out the other tries.
-                Err(Failure::Refused(refusal))
-                    if pace == RetryPolicy::WaitForLeader && overlapped && !is_retry =>
+                // A controller stores only the refusal of a retry. After the refusal of a first
+                // try, a try that overlaps it could still take effect.
+                Err(TryFailure::Refused(refusal))
+                    if policy == RetryPolicy::WaitForLeader && overlapped && !is_retry =>
                 {
-                    *delivered = true;
+                    *may_have_arrived = true;
                     reasons.push(format!("{}: {refusal}", self.urls[index]));
                     continue;
                 }
-                Err(Failure::Refused(refusal)) => Err(refusal),
-                Err(Failure::Absent(reason)) => {
+                Err(TryFailure::Refused(refusal)) => Err(refusal),
+                Err(TryFailure::NotSent(reason)) => {
                     reasons.push(format!("{}: {reason}", self.urls[index]));
                     continue;
                 }
-                Err(Failure::Unsure(reason) | Failure::Undecided(reason)) => {
-                    *delivered = true;
+                Err(TryFailure::NoResponse(reason) | TryFailure::Unavailable(reason)) => {
+                    *may_have_arrived = true;
                     reasons.push(format!("{}: {reason}", self.urls[index]));
                     continue;
                 }
@@ -215,39 +238,43 @@ impl Controllers {
                 self.preferred
                     .send_if_modified(|now| std::mem::replace(now, index) != index);
             }
-            return Ok(verdict);
+            return Ok(response);
         }
     }
 
-    /// Ends when it is time to ask the next controller as well.
-    async fn suspect(&self, pace: RetryPolicy, index: Option<usize>) {
-        match (pace, index) {
+    /// Returns when it is time to ask another controller as well as controller `index`.
+    async fn until_next_try(&self, policy: RetryPolicy, index: Option<usize>) {
+        match (policy, index) {
             (RetryPolicy::Brief, Some(_)) => sleep(HEAD_START).await,
-            (RetryPolicy::WaitForLeader, Some(index)) => self.unwell(index, HEAD_START).await,
+            (RetryPolicy::WaitForLeader, Some(index)) => {
+                self.until_unhealthy(index, HEAD_START).await
+            }
             (RetryPolicy::Poll, _) | (_, None) => std::future::pending().await,
         }
     }
 
-    async fn unwell(&self, index: usize, patience: Duration) {
+    /// Returns once controller `index` fails to answer a health check within `probe_timeout`.
+    async fn until_unhealthy(&self, index: usize, probe_timeout: Duration) {
         loop {
             sleep(HEAD_START / 2).await;
             let probe = self
                 .http()
                 .get(format!("{}/healthz", self.urls[index]))
                 .send();
-            if !matches!(timeout(patience, probe).await, Ok(Ok(_))) {
+            if !matches!(timeout(probe_timeout, probe).await, Ok(Ok(_))) {
                 return;
             }
         }
     }
 
+    /// Makes one try on controller `index`, and abandons it when `policy` says so.
     async fn attempt(
         &self,
-        pace: RetryPolicy,
+        policy: RetryPolicy,
         index: usize,
         mut request: RequestBuilder,
         first_mark: Option<&FirstMark>,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<Bytes, TryFailure> {
         let send = async {
             if let Some(first_mark) = first_mark
                 && let Some(mark) = self.learn_first_mark(index, first_mark).await?
@@ -258,19 +285,22 @@ impl Controllers {
         };
         let mut preferred = self.preferred.subscribe();
         let gave_up = async {
-            match pace {
+            match policy {
                 RetryPolicy::Brief => {
                     sleep(BRIEF_TIMEOUT).await;
                     self.preferred.send_modify(|_| ());
                 }
-                RetryPolicy::Poll => drop(timeout(POLL_TIMEOUT, preferred.changed()).await),
-                RetryPolicy::WaitForLeader => self.unwell(index, HEALTH_TIMEOUT).await,
+                RetryPolicy::Poll => tokio::select! {
+                    () = sleep(POLL_TIMEOUT) => {}
+                    _ = preferred.changed() => {}
+                },
+                RetryPolicy::WaitForLeader => self.until_unhealthy(index, HEALTH_TIMEOUT).await,
             }
         };
         tokio::select! {
             biased;
             outcome = send => outcome,
-            () = gave_up => Err(Failure::Unsure("it does not answer".to_owned())),
+            () = gave_up => Err(TryFailure::NoResponse("it does not answer".to_owned())),
         }
     }
 
@@ -279,7 +309,7 @@ impl Controllers {
         &self,
         index: usize,
         first_mark: &FirstMark,
-    ) -> Result<Option<String>, Failure> {
+    ) -> Result<Option<String>, TryFailure> {
         if let Some(known) = first_mark.get() {
             return Ok(known.clone());
         }
@@ -287,20 +317,21 @@ impl Controllers {
         let mark = match exchange(self.http().get(url)).await {
             Ok(body) => {
                 let mark: RegistryMark = serde_json::from_slice(&body).map_err(|error| {
-                    Failure::Unsure(format!("it answered unlike a controller ({error})"))
+                    TryFailure::NoResponse(format!("it answered unlike a controller ({error})"))
                 })?;
                 Some(serde_json::to_string(&mark).expect("a mark is plain data"))
             }
             // An older controller lacks the call. If instead the caller is not allowed to make
             // it, the change is refused too, and that refusal is the one to show.
-            Err(Failure::Refused(_)) => None,
+            Err(TryFailure::Refused(_)) => None,
             Err(failure) => return Err(failure),
         };
         Ok(first_mark.get_or_init(|| mark).clone())
     }
 }
 
-async fn exchange(request: RequestBuilder) -> Result<Bytes, Failure> {
+/// Sends one request and reads its response.
+async fn exchange(request: RequestBuilder) -> Result<Bytes, TryFailure> {
     let response = request.send().await.map_err(|error| classify(&error))?;
     let status = response.status();
     let body = response.bytes().await.map_err(|error| classify(&error))?;
@@ -309,14 +340,15 @@ async fn exchange(request: RequestBuilder) -> Result<Bytes, Failure> {
     }
     Err(
         match serde_json::from_slice::<Problem>(&body).map(ClientError::from) {
-            Ok(ClientError::Unknown(reason)) => Failure::Undecided(reason),
-            Ok(refusal) => Failure::Refused(refusal),
-            Err(_) => Failure::Unsure(format!("it answered {status}, unlike a controller")),
+            Ok(ClientError::Unknown(reason)) => TryFailure::Unavailable(reason),
+            Ok(refusal) => TryFailure::Refused(refusal),
+            Err(_) => TryFailure::NoResponse(format!("it answered {status}, unlike a controller")),
         },
     )
 }
 
-fn classify(error: &reqwest::Error) -> Failure {
+/// Works out from a transport error whether the request can have arrived.
+fn classify(error: &reqwest::Error) -> TryFailure {
     let mut cause: &(dyn Error + 'static) = error;
     // An `io::Error` leaves what it wraps out of its chain of sources.
     while let Some(deeper) = match cause.downcast_ref::<std::io::Error>() {
@@ -330,14 +362,14 @@ fn classify(error: &reqwest::Error) -> Failure {
             "the controller turned this certificate down ({alert:?}). Check that it is from the \
              cluster's authority, and neither expired nor revoked"
         );
-        return Failure::Refused(ClientError::Refused {
+        return TryFailure::Refused(ClientError::Refused {
             kind: ProblemKind::Forbidden,
             message,
         });
     }
     if error.is_connect() || error.is_builder() {
-        Failure::Absent(cause.to_string())
+        TryFailure::NotSent(cause.to_string())
     } else {
-        Failure::Unsure(cause.to_string())
+        TryFailure::NoResponse(cause.to_string())
     }
 }

@@ -1,4 +1,10 @@
-//! The types and the client that controller, agent and CLI share.
+//! The types and the HTTP client that the controller, the agent and the command line share.
+//!
+//! The types at the crate's root are what operators send and are shown. Their doc comments become
+//! the descriptions in `docs/openapi.json`. [`agent`] holds the protocol between agents and
+//! controllers. [`Client`] makes the calls of both kinds, and fails over between controllers.
+
+#![warn(missing_docs)]
 
 pub mod agent;
 mod client;

@@ -1,4 +1,5 @@
-//! What Prometheus is told. Every series is worked out afresh for each scrape, so none goes stale.
+//! Builds the response to a Prometheus scrape. Every series is computed afresh for each scrape, so
+//! none goes stale.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -8,25 +9,30 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+/// The content type of the text that [`Scrape::finish`] returns.
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+/// The metrics of one scrape. Add each metric once, and then call [`Scrape::finish`].
 #[derive(Debug)]
 pub struct Scrape(Registry);
 
 type Labelled<Metric> = Family<[(&'static str, String); 1], Metric>;
 
 impl Scrape {
+    /// Starts a scrape in which every metric's name begins with `prefix` and an underscore.
     pub fn new(prefix: &'static str) -> Self {
         Self(Registry::with_prefix(prefix))
     }
 
+    /// Adds a gauge without labels.
     pub fn gauge(&mut self, name: &str, help: &str, value: f64) {
         let gauge = Gauge::<f64, AtomicU64>::default();
         gauge.set(value);
         self.0.register(name, help, gauge);
     }
 
-    /// A gauge for each value of `label`. Values that share one are added up.
+    /// Adds a gauge with one series for each value of `label`. Values that share a label are
+    /// summed.
     pub fn family<L: ToString>(
         &mut self,
         name: &str,
@@ -43,7 +49,7 @@ impl Scrape {
         self.0.register(name, help, family);
     }
 
-    /// Likewise for counters, whose names get `_total`.
+    /// Like [`Scrape::family`], but adds a counter, whose name gets the suffix `_total`.
     pub fn counters<L: ToString>(
         &mut self,
         name: &str,
@@ -60,6 +66,7 @@ impl Scrape {
         self.0.register(name, help, family);
     }
 
+    /// Encodes the metrics as OpenMetrics text.
     pub fn finish(self) -> String {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.0)
@@ -68,7 +75,8 @@ impl Scrape {
     }
 }
 
-/// How often each of `kinds` occurs, zeroes included, so that a series never vanishes.
+/// Counts how often each of `kinds` occurs in `seen`. Zeroes are included, so that a series never
+/// vanishes.
 pub fn count<K: ToString>(
     kinds: impl IntoIterator<Item = K>,
     seen: impl Iterator<Item = K>,

@@ -4,19 +4,23 @@
 
 use std::time::Duration;
 
+/// Text that could not be parsed. Each message shows how to write the quantity.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadQuantity {
+    /// The text is not a whole number of bytes that fits in 64 bits.
     #[error("write a whole number of bytes, such as 4096, 4K, 512M, 1.5G or 2T")]
     Size,
+    /// The text is not a rate above zero with an unambiguous unit.
     #[error(
         "write a rate above zero with its unit, bits or bytes a second, such as 25Gbit or 300MB"
     )]
     Rate,
+    /// The text is not a time of at least a millisecond.
     #[error("write a time above zero, such as 30s, 10m, 2h or 90d")]
     Duration,
 }
 
-/// In bytes.
+/// Parses a size such as `4096` or `1.5G` into bytes.
 pub fn parse_size(text: &str) -> Result<u64, BadQuantity> {
     let size = || {
         let (number, unit) = Decimal::split(text)?;
@@ -31,7 +35,8 @@ pub fn parse_size(text: &str) -> Result<u64, BadQuantity> {
     size().ok_or(BadQuantity::Size)
 }
 
-/// In bytes a second. `300`, `300M` and `300Mb` could mean bits or bytes, so they are refused.
+/// Parses a rate such as `25Gbit` into bytes per second. `300`, `300M` and `300Mb` could mean bits
+/// or bytes, so they are refused.
 pub fn parse_rate(text: &str) -> Result<u64, BadQuantity> {
     let rate = || {
         let (number, unit) = Decimal::split(text.strip_suffix("/s").unwrap_or(text))?;
@@ -49,7 +54,7 @@ pub fn parse_rate(text: &str) -> Result<u64, BadQuantity> {
     rate().ok_or(BadQuantity::Rate)
 }
 
-/// A bare number is in seconds.
+/// Parses a time such as `30s` or `2h`. A bare number is in seconds.
 pub fn parse_duration(text: &str) -> Result<Duration, BadQuantity> {
     let duration = || {
         let (number, unit) = Decimal::split(text)?;
@@ -67,7 +72,7 @@ pub fn parse_duration(text: &str) -> Result<Duration, BadQuantity> {
     duration().ok_or(BadQuantity::Duration)
 }
 
-/// `1.5 GiB`
+/// Formats a size, for example as `1.5 GiB`.
 pub fn show_size(bytes: u64) -> String {
     scaled(
         bytes,
@@ -76,7 +81,7 @@ pub fn show_size(bytes: u64) -> String {
     )
 }
 
-/// `300 MB/s`
+/// Formats a rate in bytes, for example as `300 MB/s`.
 pub fn show_rate(bytes_per_second: u64) -> String {
     scaled(
         bytes_per_second,
@@ -85,13 +90,13 @@ pub fn show_rate(bytes_per_second: u64) -> String {
     )
 }
 
-/// `25 Gbit/s`
+/// Formats a rate in bits, for example as `25 Gbit/s`.
 pub fn show_link_rate(bytes_per_second: u64) -> String {
     let units = ["bit/s", "kbit/s", "Mbit/s", "Gbit/s", "Tbit/s"];
     scaled(bytes_per_second.saturating_mul(8), 1000.0, &units)
 }
 
-/// `4.2s`, `3m 05s` or `2h 10m`
+/// Formats a time, for example as `4.2s`, `3m 05s` or `2h 10m`.
 pub fn show_seconds(seconds: f64) -> String {
     match Duration::try_from_secs_f64(seconds.round())
         .unwrap_or_default()
@@ -103,10 +108,13 @@ pub fn show_seconds(seconds: f64) -> String {
     }
 }
 
+/// Formats `count` to about three digits, in the largest of `units` that it reaches.
 fn scaled(count: u64, base: f64, units: &[&str]) -> String {
-    let (mut value, mut unit) = (count as f64, 0);
+    let mut value = count as f64;
+    let mut unit = 0;
     while value >= base && unit + 1 < units.len() {
-        (value, unit) = (value / base, unit + 1);
+        value /= base;
+        unit += 1;
     }
     let digits = if value < 100.0 {
         format!("{value:.1}")
@@ -116,6 +124,7 @@ fn scaled(count: u64, base: f64, units: &[&str]) -> String {
     format!("{} {}", digits.trim_end_matches(".0"), units[unit])
 }
 
+/// The exponent that a unit's prefix stands for: 0 for none, 1 for `k`, and so on.
 fn power(prefix: &str) -> Option<u32> {
     ["", "k", "m", "g", "t", "p"]
         .into_iter()
@@ -125,14 +134,14 @@ fn power(prefix: &str) -> Option<u32> {
         .into()
 }
 
-/// `digits / divisor`, so that no size is ever rounded.
+/// The exact number `digits / divisor`. Floating point would round large sizes.
 struct Decimal {
     digits: u128,
     divisor: u128,
 }
 
 impl Decimal {
-    /// The number that `text` starts with, and the rest.
+    /// Splits `text` into the number that it starts with and the unit that follows.
     fn split(text: &str) -> Option<(Self, &str)> {
         let end = text
             .find(|c: char| !c.is_ascii_digit() && c != '.')

@@ -1,11 +1,14 @@
-//! How requests are marked, and how they fail.
+//! The HTTP conventions that clients and controllers share: the headers that make a retry safe, the
+//! body of an error response, and how a client connects.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// A change is made at most once for each value of this header, whichever controllers see it.
+/// Carries a UUID that identifies a change across its retries. The change is made at most once,
+/// whichever controllers receive it.
 pub const REQUEST_ID_HEADER: &str = "idempotency-key";
-/// Says that an earlier try may still be on its way, so that a refusal must rule that one out.
+/// Marks a retry. An earlier try may still be on its way, so a controller that refuses the retry
+/// stores the refusal, and the earlier try is then refused too.
 pub const RETRY_HEADER: &str = "tidewater-retry";
 /// Carries the response to `GET /v1/registry/mark` from before the request's first try.
 ///
@@ -13,38 +16,50 @@ pub const RETRY_HEADER: &str = "tidewater-retry";
 /// header a controller can tell whether the result of an earlier try may have been lost.
 pub const FIRST_MARK_HEADER: &str = "tidewater-first-mark";
 
-/// The body of every answer that is not a success.
+/// The body of every error response.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
 pub struct Problem {
+    /// The class of the error, which also decides the HTTP status.
     pub kind: ProblemKind,
+    /// What went wrong and what to do about it, for a person to read.
     pub message: String,
 }
 
+/// The class of an error. Every kind except `unavailable` is a final refusal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ProblemKind {
-    /// The request makes no sense.
+    /// The request is malformed, or a value in it is out of range.
     Invalid,
+    /// The caller's certificate does not allow the request.
     Forbidden,
+    /// The request names something that does not exist.
     NotFound,
-    /// The cluster's state does not allow it.
+    /// The cluster's present state does not allow the request.
     Conflict,
-    /// No verdict: a change may or may not take effect. Ask again.
+    /// The outcome is unknown: a change may or may not take effect. Retry the request.
     Unavailable,
 }
 
+/// Why a call of [`crate::Client`] failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
-    /// For good. The kind is never [`ProblemKind::Unavailable`].
+    /// A controller refused the request, and the refusal is final.
     #[error("{message}")]
-    Refused { kind: ProblemKind, message: String },
-    /// No controller gave a verdict.
+    Refused {
+        /// The class of the refusal, which is never [`ProblemKind::Unavailable`].
+        kind: ProblemKind,
+        /// The controller's explanation.
+        message: String,
+    },
+    /// No controller gave a final response, so a change may or may not have taken effect.
     #[error("{0}")]
     Unknown(String),
 }
 
 impl ClientError {
+    /// Whether the request was refused because it names something that does not exist.
     pub fn is_not_found(&self) -> bool {
         matches!(
             self,
@@ -65,9 +80,11 @@ impl From<Problem> for ClientError {
     }
 }
 
+/// How long a connection is idle before a TCP keepalive probe, and the time between probes. It is
+/// short so that a restarted controller is noticed quickly. The value is a judgement.
 const KEEPALIVE: std::time::Duration = std::time::Duration::from_secs(1);
 
-/// An HTTP client that reaches only controllers, and never through a proxy.
+/// Builds an HTTP client for talking to controllers. It uses no proxy and follows no redirect.
 pub fn http_client(security: &tidewater_transport::Security) -> reqwest::Client {
     // Without TLS no handshake is ever made, but the library insists on a configuration.
     let tls = security.client_config().unwrap_or_else(|| {
@@ -83,17 +100,19 @@ pub fn http_client(security: &tidewater_transport::Security) -> reqwest::Client 
         .no_proxy()
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(std::time::Duration::from_secs(5))
-        // A controller that lost power under a request resets it only when it hears from us.
+        // A controller that lost power during a request resets the connection only once it receives
+        // a packet from the client.
         .tcp_keepalive(KEEPALIVE)
         .tcp_keepalive_interval(KEEPALIVE)
         .tcp_keepalive_retries(30)
-        // Shorter than a controller's patience with an idle connection.
+        // This is shorter than the 30 seconds after which a controller closes an idle connection.
         .pool_idle_timeout(std::time::Duration::from_secs(15))
         .tls_backend_preconfigured(tls)
         .build()
         .expect("a client with its own TLS configuration needs nothing from the system")
 }
 
+/// The URL of the controller at `address` (`NAME:PORT`), without a trailing slash.
 pub fn base_url(address: &str, security: &tidewater_transport::Security) -> String {
     format!(
         "{}://{address}",

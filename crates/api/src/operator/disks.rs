@@ -1,3 +1,5 @@
+//! Disks, with their copies, standbys and attachments.
+
 use std::path::PathBuf;
 
 use jiff::Timestamp;
@@ -5,21 +7,30 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{AttachMode, DiskId, DiskName, Epoch, HostName, Mode, MoveId};
 use utoipa::{IntoParams, ToSchema};
 
+/// A virtual disk, and where its copies are.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Disk {
+    /// The name that operators use. It can be reused once the disk is deleted.
     #[schema(value_type = String)]
     pub name: DiskName,
+    /// The disk's id, which is never reused.
     #[schema(value_type = String)]
     pub id: DiskId,
+    /// The size that a guest sees.
     pub size_bytes: u64,
+    /// A number that rises each time a copy takes ownership of the disk.
     #[schema(value_type = u64)]
     pub epoch: Epoch,
+    /// The host whose copy takes the guest's writes.
     #[schema(value_type = String)]
     pub owner: HostName,
-    /// The disk wherever it is, as its owner exports it.
+    /// The NBD URI, on the owner's host, of an export that follows the disk wherever it moves.
     pub attach_uri: String,
+    /// The owner's copy and all others.
     pub copies: Vec<DiskCopy>,
+    /// The disk's standby, if it has one.
     pub standby: Option<Standby>,
+    /// The label that the disks of one VM share.
     pub vm: Option<String>,
     /// The hosts that it is attached to. The first may write. Any others are the destinations of a
     /// live migration, whose guest has not written yet.
@@ -38,9 +49,11 @@ pub struct Disk {
     /// Set while the owner does not serve because it must first hear from another host.
     #[serde(default)]
     pub waiting: Option<OwnerWait>,
+    /// The space that the owner's sparse image takes up.
     pub allocated_bytes: u64,
+    /// How fast the guest writes.
     pub write_bytes_per_second: u64,
-    /// Only in the answer to a recovery.
+    /// The copy that the disk was made from. It is set only in the response to a recovery.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_from: Option<RecoveredFrom>,
 }
@@ -68,43 +81,55 @@ impl std::fmt::Display for OwnerWait {
     }
 }
 
+/// One copy of a disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[schema(as = Copy)]
 pub struct DiskCopy {
+    /// The host that has the copy.
     #[schema(value_type = String)]
     pub host: HostName,
+    /// What the copy is for.
     pub role: CopyRole,
     /// For a stale copy, the last epoch that it owned.
     #[schema(value_type = u64)]
     pub epoch: Epoch,
+    /// The NBD URI of this one copy.
     pub uri: String,
-    /// The raw image, on its host.
+    /// The path of the raw image on its host.
     #[schema(value_type = String)]
     pub path: PathBuf,
-    /// Why it can't do its part.
+    /// Why the copy cannot fulfil its role.
     pub problem: Option<String>,
 }
 
+/// What a copy of a disk is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum CopyRole {
+    /// The copy takes the guest's writes.
     Owner,
+    /// The copy is the destination of a move.
     Incoming,
+    /// The copy follows the owner, so that it can take over or be recovered from.
     Standby,
+    /// The copy holds old data, and is no longer kept up to date.
     Stale,
 }
 
+/// A copy on another host that follows the owner's writes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Standby {
+    /// The standby's host.
     #[schema(value_type = String)]
     pub host: HostName,
     /// `async` or `sync`.
     #[schema(value_type = String)]
     pub mode: Mode,
+    /// How close the standby is to its owner.
     pub state: StandbyState,
-    /// An upper bound on the age of the oldest acknowledged write that it lacks. If no bound was
-    /// measured, this is a billion or more. A standby that is seeding for the first time has no
-    /// point to measure, and shows how long it has been seeding instead.
+    /// An upper bound on the age of the oldest acknowledged write that the standby lacks. If no
+    /// bound was measured, this is a billion or more. A standby that is seeding for the first time
+    /// has no recovery point to measure, and shows how long it has been seeding instead.
     pub lag_seconds: f64,
     /// Whether `lag_seconds` was measured.
     #[serde(default)]
@@ -114,43 +139,59 @@ pub struct Standby {
     pub can_promote: bool,
     /// Why it cannot be promoted now.
     pub promotion_obstacle: Option<String>,
+    /// How much the owner has yet to send to the standby.
     pub bytes_remaining: u64,
+    /// How fast the owner sends to the standby.
     pub bytes_per_second: u64,
     /// Where its replacement is being seeded.
     #[schema(value_type = Option<String>)]
     pub moving_to: Option<HostName>,
+    /// What is wrong with the standby, or with the stream to it.
     pub error: Option<String>,
 }
 
+/// How close a standby is to its owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum StandbyState {
+    /// The standby is getting its first full copy, and has no recovery point.
     Seeding,
+    /// The standby keeps up with its owner.
     Current,
+    /// The standby has a recovery point, but is not known to keep up.
     Behind,
 }
 
 /// How many standbys are in each state, and the few that most need looking at.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Standbys {
+    /// How many standbys are seeding.
     pub seeding: u64,
+    /// How many standbys are current.
     pub current: u64,
+    /// How many standbys are behind.
     pub behind: u64,
     /// Those that lag most come first, and those that are seeding last.
     pub worst: Vec<DiskStandby>,
 }
 
+/// A standby, with the name of its disk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DiskStandby {
+    /// The disk's name.
     #[schema(value_type = String)]
     pub disk: DiskName,
+    /// The disk's standby.
     pub standby: Standby,
 }
 
+/// The copy from which a disk was recovered.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RecoveredFrom {
+    /// The host of that copy, which owns the new disk.
     #[schema(value_type = String)]
     pub host: HostName,
+    /// The role that the copy had for the old disk.
     pub role: CopyRole,
     /// When the old disk had these contents, by the wall clock of its owner or of a controller.
     #[schema(value_type = Option<String>, format = DateTime)]
@@ -182,29 +223,34 @@ pub struct DeleteOptions {
 /// How a hypervisor on `host` reaches the disk, wherever that is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Attachment {
+    /// The disk that is attached.
     #[schema(value_type = String)]
     pub disk: DiskName,
+    /// The host on which the guest runs.
     #[schema(value_type = String)]
     pub host: HostName,
-    /// For vhost-user-blk.
+    /// The path of the vhost-user-blk socket on that host.
     #[schema(value_type = String)]
     pub socket: PathBuf,
-    /// The address and the export, together.
+    /// `nbd_address` and `nbd_export` as one URI.
     pub nbd_uri: String,
+    /// The `NAME:PORT` of the host's NBD server.
     pub nbd_address: String,
-    /// Safe to reconnect to: it is refused once the attachment is fenced, or acknowledged writes
-    /// may have been lost.
+    /// The name of the NBD export. Reconnecting to it is safe, because it is refused once the
+    /// attachment is fenced or acknowledged writes may have been lost.
     pub nbd_export: String,
     /// Whether NBD needs the guest's certificate.
     pub nbd_tls: bool,
 }
 
+/// The query that narrows a list of disks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct DiskFilter {
     /// Only disks with a copy on this host.
     #[param(value_type = Option<String>)]
     pub host: Option<HostName>,
+    /// Only disks with this VM label.
     pub vm: Option<String>,
     /// Only disks with a standby, or only those without.
     pub standby: Option<bool>,
@@ -212,60 +258,77 @@ pub struct DiskFilter {
     pub prefix: Option<String>,
 }
 
+/// A request to make a thin disk of zeroes.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct CreateDisk {
+    /// A name that no other disk has.
     #[schema(value_type = String)]
     pub name: DiskName,
     /// A multiple of 512, up to 64 TiB.
     pub size_bytes: u64,
+    /// The host that is to own the disk.
     #[schema(value_type = String)]
     pub host: HostName,
     /// Disks with one label are evacuated to one host, and hand over together.
     pub vm: Option<String>,
 }
 
+/// A request to make a disk of an existing raw image, without copying the image.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ImportDisk {
+    /// A name that no other disk has.
     #[schema(value_type = String)]
     pub name: DiskName,
     /// A raw image on the host, by its absolute path.
     #[schema(value_type = String)]
     pub path: PathBuf,
+    /// The host that has the image, and is to own the disk.
     #[schema(value_type = String)]
     pub host: HostName,
+    /// Disks with one label are evacuated to one host, and hand over together.
     pub vm: Option<String>,
     /// Takes the file as raw, even if it looks like qcow2 or another image format.
     #[serde(default)]
     pub is_declared_raw: bool,
 }
 
+/// A request to make a new disk from the standby or from an old copy of another disk.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RecoverDisk {
+    /// The name of the new disk.
     #[schema(value_type = String)]
     pub new_name: DiskName,
-    /// The host whose stale copy to use, instead of the standby's point.
+    /// The host whose stale copy to use, instead of the standby's recovery point.
     #[schema(value_type = Option<String>)]
     pub from: Option<HostName>,
 }
 
+/// A request to grow a disk.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ResizeDisk {
+    /// The new size: a multiple of 512, up to 64 TiB, and no less than the present size.
     pub size_bytes: u64,
 }
 
+/// A request to give a disk a standby.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct AddStandby {
+    /// The standby's host. If it is left out, the controller chooses one.
     #[schema(value_type = Option<String>)]
     pub to: Option<HostName>,
+    /// Whether the guest waits for the standby's acknowledgements, so that the standby can be
+    /// promoted without its owner.
     #[serde(default)]
     pub sync: bool,
 }
 
+/// The result of comparing a disk's replicas with its owner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Verification {
+    /// The disk that was verified.
     #[schema(value_type = String)]
     pub disk: DiskName,
-    /// Also true if there was no replica to compare.
+    /// Whether no difference was found. It is also true if there was no replica to compare.
     pub equal: bool,
     /// `host`, `bytes_compared` and `bytes_different`, for each replica.
     #[schema(value_type = Vec<Object>)]

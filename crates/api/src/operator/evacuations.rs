@@ -1,3 +1,5 @@
+//! Evacuations, which empty hosts so that they can be powered off.
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{DiskName, HostName};
@@ -5,63 +7,83 @@ use utoipa::ToSchema;
 
 use super::moves::Move;
 
+/// An order to move every disk and standby off some hosts, and its progress.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Evacuation {
+    /// The id by which the evacuation is shown, paused, resumed or cancelled.
     pub id: String,
+    /// Whether the evacuation is under way, or how it ended.
     pub state: EvacuationState,
+    /// The hosts that are to be emptied.
     #[schema(value_type = Vec<String>)]
     pub hosts: Vec<HostName>,
-    /// The latest move of each disk. Not in lists.
+    /// The latest move of each disk. It is empty in a list of evacuations.
     pub moves: Vec<Move>,
-    /// The disks and standbys that have yet to leave, even if it was cancelled or has failed.
+    /// How many disks have yet to leave, even if the evacuation was cancelled or has failed.
     pub disks_left: u64,
+    /// How many standbys have yet to leave.
     pub standbys_left: u64,
+    /// How much its moves have sent.
     pub bytes_sent: u64,
+    /// How much is left to send.
     pub bytes_remaining: u64,
-    /// Unknown until the links' rates are.
+    /// An estimate of the time left. There is none until the links' rates are known.
     pub seconds_left: Option<f64>,
     /// What has no move or replacement under way, and why.
     pub blocked: Vec<Blocked>,
+    /// When the evacuation was ordered.
     #[schema(value_type = String, format = DateTime)]
     pub started_at: Timestamp,
+    /// When the evacuation ended.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub ended_at: Option<Timestamp>,
+    /// Why the evacuation failed.
     pub error: Option<String>,
 }
 
+/// Whether an evacuation is under way, or how it ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EvacuationState {
     /// A dry run: nothing was changed.
     Planned,
+    /// Moves are admitted as the links have room for them.
     Running,
     /// No more moves are admitted. Those that were carry on.
     Paused,
     /// Every disk and standby has left.
     Completed,
+    /// An operator ended the evacuation, and its moves were aborted.
     Cancelled,
     /// All else has left, but some disks stay because an operator aborted their moves.
     Failed,
 }
 
 impl EvacuationState {
+    /// Whether the state can no longer change.
     pub fn is_final(self) -> bool {
         !matches!(self, Self::Running | Self::Paused)
     }
 }
 
+/// A disk, or its standby, that an evacuation cannot move now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Blocked {
+    /// The disk's name.
     #[schema(value_type = String)]
     pub disk: DiskName,
+    /// What is in the way.
     pub reason: String,
 }
 
+/// A request to evacuate hosts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct StartEvacuation {
+    /// The hosts to empty.
     #[schema(value_type = Vec<String>)]
     pub hosts: Vec<HostName>,
+    /// The racks whose hosts are to be emptied as well.
     pub racks: Vec<String>,
     /// Only shows the plan.
     pub dry_run: bool,
@@ -69,5 +91,6 @@ pub struct StartEvacuation {
     pub hold: bool,
     /// Turns admission off, so that every move copies at the same time.
     pub all_at_once: bool,
+    /// How long each move may be without its peer before it fails. The default is 600.
     pub give_up_seconds: Option<u64>,
 }

@@ -1,52 +1,72 @@
+//! Hosts and racks.
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::HostName;
 use utoipa::{IntoParams, ToSchema};
 
+/// A machine that runs an agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Host {
+    /// The name that the agent was started with.
     #[schema(value_type = String)]
     pub name: HostName,
+    /// The rack that the host is in.
     pub rack: String,
     /// Whether it has reported in the last 5 seconds.
     pub up: bool,
     /// Nothing is placed on a cordoned host.
     pub cordoned: bool,
-    /// It has no owner, incoming copy or standby, and no guest is attached to it.
+    /// Whether the host has no owner, incoming copy or standby, and no guest is attached to it.
     pub safe_to_power_off: bool,
-    /// The disks that it owns.
+    /// How many disks the host owns.
     pub disks: u64,
+    /// How many standbys the host has.
     pub standbys: u64,
+    /// How many disks are moving to the host.
     pub incoming: u64,
-    /// Guests' connections.
+    /// How many connections guests have to the host.
     pub guests: u64,
+    /// The size of the file system that holds the agent's data directory.
     pub capacity_bytes: u64,
+    /// The free space on that file system.
     pub free_bytes: u64,
+    /// How fast the host may send to other hosts, if that was configured.
     pub uplink_bytes_per_second: Option<u64>,
+    /// The `NAME:PORT` at which other agents reach the host.
     pub peer_address: String,
+    /// The `NAME:PORT` of the host's NBD server.
     pub nbd_address: String,
-    /// Unknown if it has not reported to the controller that leads now.
+    /// The age of the host's last report. There is none if it has not reported to the present
+    /// leader.
     pub last_report_seconds: Option<f64>,
+    /// When the agent's certificate expires.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub certificate_expires_at: Option<Timestamp>,
 }
 
+/// The query that narrows a list of hosts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct HostFilter {
+    /// Only hosts in this rack.
     pub rack: Option<String>,
 }
 
+/// A group of hosts that share an uplink, and may fail together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rack {
+    /// The name that the rack's agents were started with.
     pub name: String,
     /// What all its hosts together may send to other racks.
     pub uplink_bytes_per_second: Option<u64>,
+    /// How many hosts the rack has.
     pub hosts: u64,
 }
 
-/// Sets a rate, or with `null` lifts it.
+/// A request to set or lift a rate limit.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SetRate {
+    /// The new limit, or `null` for none.
     pub bytes_per_second: Option<u64>,
 }

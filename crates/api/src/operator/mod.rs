@@ -1,4 +1,4 @@
-//! What operators ask for, and what they are shown.
+//! The requests that operators make and the responses that they get, as they appear in JSON.
 
 mod disks;
 mod evacuations;
@@ -17,20 +17,22 @@ pub use revocations::*;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-/// Part of a list.
+/// One page of a list.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Page<T> {
+    /// The page's items, in the list's order.
     pub items: Vec<T>,
     /// The `after` for the next page, unless this is the last.
     pub next: Option<String>,
 }
 
+/// The query that selects a page of a list.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Paging {
     /// The previous page's `next`.
     pub after: Option<String>,
-    /// At most 1,000, which is the default.
+    /// How many items to return. The default and the maximum are 1,000.
     pub limit: Option<usize>,
 }
 

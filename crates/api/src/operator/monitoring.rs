@@ -1,17 +1,25 @@
+//! Alerts, events and the summary of a cluster.
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{DiskName, HostName, MoveId};
 use utoipa::{IntoParams, ToSchema};
 
+/// A problem that needs an operator's attention. It fires for as long as the problem lasts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alert {
+    /// What the alert is about.
     pub kind: AlertKind,
+    /// The disk that is affected, if there is one.
     #[schema(value_type = Option<String>)]
     pub disk: Option<DiskName>,
+    /// The host that is affected, if there is one.
     #[schema(value_type = Option<String>)]
     pub host: Option<HostName>,
+    /// When the alert began to fire.
     #[schema(value_type = String, format = DateTime)]
     pub since: Timestamp,
+    /// The problem, for a person to read.
     pub message: String,
 }
 
@@ -57,7 +65,7 @@ pub enum AlertKind {
     // What the trouble above does to standbys and moves.
     /// A disk has no standby any more, because the standby's host was removed.
     StandbyLost,
-    /// A standby that had a point has lost it.
+    /// A standby that had a recovery point has lost it.
     StandbyReseeding,
     /// The stream to a standby keeps failing.
     StandbyError,
@@ -95,66 +103,94 @@ impl AlertKind {
     ];
 }
 
+/// A change in the state of a disk, move, evacuation, host or alert.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
+    /// When the leader saw the change.
     #[schema(value_type = String, format = DateTime)]
     pub at: Timestamp,
+    /// What kind of subject has changed.
     pub kind: EventKind,
     /// What the subject has become, such as `ready`, `down` or `firing`.
     pub state: String,
+    /// The disk that the event concerns.
     #[schema(value_type = Option<String>)]
     pub disk: Option<DiskName>,
+    /// The host that the event concerns.
     #[schema(value_type = Option<String>)]
     pub host: Option<HostName>,
+    /// The move that the event concerns.
     #[serde(rename = "move")]
     #[schema(value_type = Option<String>)]
     pub move_id: Option<MoveId>,
+    /// The VM label of the disk.
     pub vm: Option<String>,
+    /// The evacuation that the event concerns.
     pub evacuation: Option<String>,
+    /// The change, for a person to read.
     pub message: String,
 }
 
+/// The kind of subject that an event is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
+    /// A disk has changed.
     Disk,
+    /// A move has changed its state.
     Move,
+    /// An evacuation has changed its state.
     Evacuation,
+    /// A host has changed its state.
     Host,
+    /// An alert has begun or ceased to fire.
     Alert,
 }
 
+/// The events that follow a cursor.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Events {
+    /// The events, oldest first.
     pub events: Vec<Event>,
     /// The `after` for the next request.
     pub cursor: String,
-    /// Some events are lost, since the reader fell behind or the leader changed: list again.
+    /// Whether some events are lost, because the reader fell behind or the leader changed. The
+    /// reader should then list what it follows again.
     pub missed: bool,
 }
 
+/// The query of a request for events.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct EventCursor {
-    /// Without it, the answer comes at once, with a cursor for the present.
+    /// The previous response's `cursor`. Without it the response comes at once, with a cursor for
+    /// the present.
     pub after: Option<String>,
 }
 
 /// The cluster at a glance.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
+    /// The address of the leading controller.
     pub leader: String,
     /// Rises each time the registry is found to have been restored.
     pub generation: u64,
+    /// Rises with each transaction in the registry.
     pub revision: u64,
     /// After a restore: the hosts whose disks are frozen until they report.
     #[schema(value_type = Vec<String>)]
     pub awaited_hosts: Vec<HostName>,
+    /// How many hosts are registered.
     pub hosts: u64,
+    /// How many hosts are up.
     pub hosts_up: u64,
+    /// How many disks there are.
     pub disks: u64,
+    /// How many disks have a standby.
     pub standbys: u64,
+    /// How many moves are under way.
     pub moves: u64,
+    /// How many alerts are firing.
     pub alerts: u64,
 }
 

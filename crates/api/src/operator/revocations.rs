@@ -13,6 +13,7 @@ pub struct Revoke {
     /// `controller`, `host`, `operator`, `viewer` or `guest`.
     #[schema(value_type = String)]
     pub role: Role,
+    /// The name in the certificates.
     pub name: String,
     /// The serial numbers of certificates to revoke, in hexadecimal.
     #[serde(default)]
@@ -30,8 +31,10 @@ pub struct Revoke {
 /// The revoked certificates of one role and name. The registry stores this, and agents are sent it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 pub struct Revocation {
+    /// The role in the certificates.
     #[schema(value_type = String)]
     pub role: Role,
+    /// The name in the certificates.
     pub name: String,
     /// Every certificate that was issued until this time is revoked. It is 0 if only the
     /// certificates in `serials` are.
