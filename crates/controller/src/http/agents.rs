@@ -46,7 +46,8 @@ async fn report(
             IngestResult::Returned(report) => *report,
         };
         // Before it can get orders from a registry that has lost its disks.
-        let doubt = controller.read(|it| RestoreEvidence::raised_by(it.catalog, &host, &report));
+        let doubt =
+            controller.read(|cluster| RestoreEvidence::raised_by(cluster.catalog, &host, &report));
         check_restore_evidence(&controller, doubt.as_slice()).await?;
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
         controller
@@ -92,7 +93,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
     }
     let known = cluster.catalog.hosts.get(host);
     if let Some(old) = known
-        .map(|it| &it.registration)
+        .map(|entry| &entry.registration)
         .filter(|old| !is_same_agent(old, new))
     {
         let at = &old.peer_address;
@@ -109,7 +110,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
     }
     let entry = HostEntry {
         registration: new.clone(),
-        cordoned: known.is_some_and(|it| it.cordoned),
+        cordoned: known.is_some_and(|entry| entry.cordoned),
     };
     let mut edit = cluster
         .new_update()
@@ -136,8 +137,9 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
 
 /// Two agents can share neither an address nor, on one machine, a directory.
 fn is_same_agent(old: &Registration, new: &Registration) -> bool {
-    let machine = |it: &'_ Registration| {
-        it.peer_address
+    let machine = |registration: &'_ Registration| {
+        registration
+            .peer_address
             .rsplit_once(':')
             .map(|(name, _)| name.to_owned())
     };
@@ -162,7 +164,9 @@ async fn orders(
     let deadline = Instant::now() + Duration::from_secs(fastrand::u64(POLL_SECONDS));
     controller.catch_up().await?;
     // A restored registry's orders would be out of date, and a stranger has yet to report.
-    let is_ready = |it: &Cluster| it.catalog.hosts.contains_key(&host) && !it.catalog.awaits(&host);
+    let is_ready = |cluster: &Cluster| {
+        cluster.catalog.hosts.contains_key(&host) && !cluster.catalog.awaits(&host)
+    };
     let unheard = || ApiError::unavailable(format!("it waits for a report from {host}"));
     if !controller
         .wait_at_most(deadline - Instant::now(), is_ready)

@@ -168,7 +168,8 @@ async fn present(controller: &Controller) -> ApiResult<(Versioned<Generation>, R
         return Err(unready());
     }
     controller.reach(generation.version).await?;
-    let is_mirrored = controller.read(|it| it.catalog.mark().generation == generation.number);
+    let is_mirrored =
+        controller.read(|cluster| cluster.catalog.mark().generation == generation.number);
     is_mirrored
         .then_some((generation, head))
         .ok_or_else(unready)

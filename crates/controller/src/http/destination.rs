@@ -24,7 +24,7 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
         let fits = |host| {
             cluster
                 .host_status(host)
-                .is_none_or(|it| it.free_bytes >= record.size_bytes)
+                .is_none_or(|status| status.free_bytes >= record.size_bytes)
         };
         let owner = cluster
             .host_status(&record.owner.host)
@@ -41,7 +41,8 @@ pub(super) fn choose(
     to: Option<&HostName>,
     purpose: Purpose,
 ) -> ApiResult<HostName> {
-    let (name, disk) = (&record.name, decide::planner_disk(cluster, record));
+    let name = &record.name;
+    let disk = decide::planner_disk(cluster, record);
     let Some(to) = to else {
         let place = planner::place(
             &decide::sites(cluster, cluster.catalog.hosts.keys()),

@@ -37,9 +37,9 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
     let all = controller.read_moves(None, |cluster| {
         let entries = cluster.catalog.evacuations.values();
         Ok(entries
-            .map(|it| Evacuation {
+            .map(|entry| Evacuation {
                 moves: Vec::new(),
-                ..render::evacuation(cluster, it)
+                ..render::evacuation(cluster, entry)
             })
             .collect())
     });
@@ -85,7 +85,7 @@ async fn evacuate(
         let mut others = entry
             .hosts
             .iter()
-            .filter_map(|it| Some((it, cluster.catalog.evacuation_of(it)?)));
+            .filter_map(|host| Some((host, cluster.catalog.evacuation_of(host)?)));
         if let Some((host, other)) = others.next() {
             if entry.hosts.iter().all(|host| other.hosts.contains(host)) {
                 return Ok((cluster.new_update(), other.id.clone()));
@@ -205,8 +205,8 @@ async fn cancel_evacuation(
                     .is_none()
         };
         let staying = standbys.filter(|record| record.standby.as_ref().is_some_and(may_stay));
-        let edits =
-            staying.flat_map(|it| decide::revise(cluster, it, &[Change::RehomeStandby(None)]));
+        let edits = staying
+            .flat_map(|record| decide::revise(cluster, record, &[Change::RehomeStandby(None)]));
         ApiResult::Ok(edits.collect())
     });
     controller.commit_all(edits?, &caller.name).await?;

@@ -168,7 +168,8 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
         .extensions
         .get::<Peer>()
         .and_then(|peer| peer.0.as_deref());
-    let (method, path) = (&parts.method, parts.uri.path());
+    let method = &parts.method;
+    let path = parts.uri.path();
     // A browser shows its certificate on behalf of any site that it visits.
     if !method.is_safe() && parts.headers.contains_key(ORIGIN) {
         return Err(ApiError::forbidden(

@@ -60,30 +60,31 @@ fn moves(cluster: &Cluster, scrape: &mut Scrape) {
         .collect();
     let states = count(
         [Queued, Copying, Mirroring, Ready, Switching],
-        moves.iter().map(|it| it.state),
+        moves.iter().map(|job| job.state),
     );
     scrape.family("moves", "Moves under way", "state", states);
-    let sum =
-        |of: fn(&tidewater_api::Move) -> u64| moves.iter().fold(0.0, |sum, it| sum + of(it) as f64);
+    let sum = |of: fn(&tidewater_api::Move) -> u64| {
+        moves.iter().fold(0.0, |sum, job| sum + of(job) as f64)
+    };
     scrape.gauge(
         "moves_remaining_bytes",
         "What moves have left to send",
-        sum(|it| it.bytes_remaining),
+        sum(|job| job.bytes_remaining),
     );
     scrape.gauge(
         "moves_copy_bytes_per_second",
         "What moves send",
-        sum(|it| it.copy_bytes_per_second),
+        sum(|job| job.copy_bytes_per_second),
     );
     scrape.gauge(
         "moves_dirty_bytes_per_second",
         "What their guests dirty",
-        sum(|it| it.dirty_bytes_per_second),
+        sum(|job| job.dirty_bytes_per_second),
     );
     scrape.gauge(
         "moves_throttling",
         "Moves that slow their guests",
-        sum(|it| u64::from(it.throttled > 0.0)),
+        sum(|job| u64::from(job.throttled > 0.0)),
     );
 }
 
@@ -107,7 +108,7 @@ fn standbys(cluster: &Cluster, scrape: &mut Scrape) {
     let seeded = worst.into_iter().filter(|DiskStandby { standby, .. }| {
         standby.state != Seeding && (standby.lag_is_known || has_listened)
     });
-    let worst = seeded.map(|it| (it.disk, it.standby.lag_seconds));
+    let worst = seeded.map(|entry| (entry.disk, entry.standby.lag_seconds));
     scrape.family(
         "standby_lag_seconds",
         "The lag of the seeded standbys that lag most",

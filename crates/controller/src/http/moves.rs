@@ -58,14 +58,14 @@ async fn list_moves(
                     .is_none_or(|active| active == entry.ending.is_none())
         });
         let moves = entries.map(|entry| render::show_move(cluster, entry));
-        let moves = moves.filter(|it| {
+        let moves = moves.filter(|shown| {
             filter
                 .host
                 .as_ref()
-                .is_none_or(|host| [&it.from, &it.to].contains(&host))
+                .is_none_or(|host| [&shown.from, &shown.to].contains(&host))
         });
-        Ok(Json(page(&paging, moves, |it| {
-            format!("{}_{}", it.started_at, it.id)
+        Ok(Json(page(&paging, moves, |shown| {
+            format!("{}_{}", shown.started_at, shown.id)
         })))
     });
     listed.await

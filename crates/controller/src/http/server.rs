@@ -35,7 +35,9 @@ pub(super) async fn serve(listener: TcpListener, router: Router, security: Secur
             connection = listener.accept(), if connections.len() < CONNECTIONS_MAX => connection,
         };
         let _ = rustix::net::sockopt::set_tcp_user_timeout(&connection, UNREAD_TIMEOUT_MILLIS);
-        let (router, security, lobby) = (router.clone(), security.clone(), lobby.clone());
+        let router = router.clone();
+        let security = security.clone();
+        let lobby = lobby.clone();
         connections.spawn(async move {
             // Clients such as the command line know of no revocations, so a controller itself
             // closes the connections on which it has shown a certificate that is revoked.
@@ -58,7 +60,11 @@ async fn attend(
     let origin = connection.origin();
     match lobby.admit(origin, security.accept(connection)).await {
         // A guest will only be refused, so it never gets a place that an agent may need.
-        Ok(connection) if connection.peer().is_some_and(|it| it.role == Role::Guest) => {
+        Ok(connection)
+            if connection
+                .peer()
+                .is_some_and(|peer| peer.role == Role::Guest) =>
+        {
             let refusal = async {
                 converse(connection, router, security).await;
                 Ok(())

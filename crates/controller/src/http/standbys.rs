@@ -129,7 +129,7 @@ async fn promote_standby(
     let is_alive = |cluster: &Cluster, record: &DiskRecord| {
         let has_reported = cluster
             .host_status(&record.owner.host)
-            .is_some_and(|it| it.measured_since(asked_at));
+            .is_some_and(|status| status.measured_since(asked_at));
         cluster.is_serving(record) && (record.moving.is_none() || has_reported)
     };
     let is_clear = |cluster: &Cluster| {
@@ -152,7 +152,7 @@ async fn promote_standby(
     };
     // The leader's upkeep aborts a promotion that cannot succeed, so this ends.
     let ending = controller
-        .until(|it| it.catalog.moves.get(&id)?.ending.clone())
+        .until(|cluster| cluster.catalog.moves.get(&id)?.ending.clone())
         .await;
     if ending.state != MoveState::Completed {
         return Err(refusal(

@@ -199,15 +199,17 @@ impl Links {
         if self.full.contains(to) {
             return Err(Wait::DestinationFull(to.clone()));
         }
-        let (mut starved, mut unproven) = (0, 0);
+        let mut starved = 0;
+        let mut unproven = 0;
         for sender in self
             .senders
             .get(to)
             .into_iter()
             .flatten()
-            .filter(|it| *it != from)
+            .filter(|sender| *sender != from)
         {
-            let (load, link) = (self.source(sender), link(sites, sender));
+            let load = self.source(sender);
+            let link = link(sites, sender);
             if sites.cap_between(sender, to).is_none() {
                 starved += usize::from(link.is_some_and(|link| load.is_starved(link)));
                 unproven += usize::from(link.is_none_or(|link| !load.fills(link)));

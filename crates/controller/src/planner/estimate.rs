@@ -17,7 +17,8 @@ pub fn seconds_left(sites: &Sites, disks: &[Disk]) -> Option<f64> {
         let rate = disk.job.as_ref().map_or(0, |job| job.bytes_per_second);
         *measured.entry(&disk.owner).or_insert(0.0) += rate as f64;
     }
-    let (mut by_source, mut by_rack) = (BTreeMap::new(), BTreeMap::new());
+    let mut by_source = BTreeMap::new();
+    let mut by_rack = BTreeMap::new();
     for disk in disks.iter().filter(|disk| disk.bytes_remaining() > 0) {
         let uplink = sites
             .hosts

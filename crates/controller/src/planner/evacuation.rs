@@ -59,9 +59,15 @@ pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
     };
     let together = groups.into_iter().chain(alone);
     let decisions = together.map(|group| group.into_iter().filter_map(&mut decide).collect());
-    let mut decisions: Vec<Vec<_>> = decisions.filter(|it: &Vec<_>| !it.is_empty()).collect();
+    let mut decisions: Vec<Vec<_>> = decisions
+        .filter(|group: &Vec<_>| !group.is_empty())
+        .collect();
     // Links start to fill before the rest of the queue is written down.
-    decisions.sort_by_key(|group| !group.iter().any(|it| it.steps.contains(&Step::Admit)));
+    decisions.sort_by_key(|group| {
+        !group
+            .iter()
+            .any(|decision| decision.steps.contains(&Step::Admit))
+    });
     Plan {
         decisions,
         waiting: round.waiting.into_iter().collect(),
@@ -143,7 +149,7 @@ impl Round {
             else {
                 return false;
             };
-            let Some(source) = self.sites.hosts.get(&disk.owner).filter(|it| it.up) else {
+            let Some(source) = self.sites.hosts.get(&disk.owner).filter(|site| site.up) else {
                 return false;
             };
             let bytes_done = disk.allocated_bytes.saturating_sub(job.bytes_remaining) as f64;
@@ -279,7 +285,7 @@ impl Round {
             let replacement = disk
                 .replacement
                 .as_ref()
-                .and_then(|it| self.sites.hosts.get(it));
+                .and_then(|host| self.sites.hosts.get(host));
             let is_under_way = replacement.is_some_and(|site| site.up && !site.evacuating);
             if !disk.standby_must_leave || disk.order.is_some() || is_under_way {
                 continue;

@@ -16,19 +16,19 @@ const MOVES_SHARE_DIVISOR: u64 = 5;
 pub fn share_uplink(uplink: u64, demands: &[Demand]) -> Vec<u64> {
     let wanted_by_moves = demands
         .iter()
-        .map(|it| it.moves)
+        .map(|demand| demand.moves)
         .fold(0, u64::saturating_add);
     let kept_for_moves = wanted_by_moves.min(uplink / MOVES_SHARE_DIVISOR);
     let mut grants = vec![0; demands.len()];
     let left = fill(
         &mut grants,
         uplink - kept_for_moves,
-        demands.iter().map(|it| it.standbys),
+        demands.iter().map(|demand| demand.standbys),
     );
     let left = fill(
         &mut grants,
         left + kept_for_moves,
-        demands.iter().map(|it| it.moves),
+        demands.iter().map(|demand| demand.moves),
     );
     fill(&mut grants, left, demands.iter().map(|_| u64::MAX));
     grants

@@ -176,7 +176,7 @@ impl<'a> Constraints<'a> {
             sites
                 .hosts
                 .values()
-                .any(|it| it.rack == *rack && it.is_open())
+                .any(|site| site.rack == *rack && site.is_open())
         };
         let destination = disk.job.as_ref().map(|job| &job.to);
         let other_copy = if is_move {

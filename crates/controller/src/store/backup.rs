@@ -32,8 +32,8 @@ pub enum RestoreError {
 impl Backup {
     pub(crate) async fn take(registry: &dyn Registry) -> Result<Self, tidewater_registry::Error> {
         let listing = registry.list("").await?.entries.into_iter();
-        let entries =
-            listing.filter_map(|it| Some((it.key, serde_json::from_slice(&it.value).ok()?)));
+        let entries = listing
+            .filter_map(|entry| Some((entry.key, serde_json::from_slice(&entry.value).ok()?)));
         Ok(Self {
             format: FORMAT,
             entries: entries.collect(),
@@ -73,7 +73,8 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
         .map(|(key, value)| (key, value.get().to_owned()));
     let mut values = values.chain([(generation_key, generation)]).peekable();
     while values.peek().is_some() {
-        let (mut batch, mut bytes) = (Transaction::new().put(HEAD, ""), 0);
+        let mut batch = Transaction::new().put(HEAD, "");
+        let mut bytes = 0;
         for (key, value) in values.by_ref().take(Transaction::OPERATIONS_MAX - 1) {
             bytes += key.len() + value.len();
             batch = batch.put(key, value);

@@ -174,7 +174,7 @@ impl Catalog {
             let latest = of_evacuation.entry(after.disk).or_insert(place);
             *latest = place.max(*latest);
         }
-        let ended_now = after.ending.is_some() && before.is_none_or(|it| it.ending.is_none());
+        let ended_now = after.ending.is_some() && before.is_none_or(|entry| entry.ending.is_none());
         self.moves.insert(id, after);
         ended_now.then_some(CatalogChange::MoveEnded(id))
     }
@@ -286,7 +286,7 @@ impl Catalog {
     /// The disk that is being made from `copy` right now.
     pub(crate) fn recovery_from(&self, copy: CopyId) -> Option<&Versioned<DiskRecord>> {
         self.records(&self.index.uninitialized)
-            .find(|it| it.origin == Origin::Recovery { from: copy })
+            .find(|record| record.origin == Origin::Recovery { from: copy })
     }
 
     /// Whether `host` may know more than the records do, since the registry was restored.

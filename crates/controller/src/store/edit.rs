@@ -41,7 +41,7 @@ impl RegistryUpdate {
     pub(crate) fn expect<T: Entry>(mut self, id: &T::Id, read: Option<&Versioned<T>>) -> Self {
         self.transaction = self
             .transaction
-            .if_unchanged(T::key(id), read.map(|it| it.version));
+            .if_unchanged(T::key(id), read.map(|entry| entry.version));
         self
     }
 
@@ -75,7 +75,8 @@ impl RegistryUpdate {
     }
 
     fn note_about(mut self, record: &DiskRecord, job: Option<MoveId>, text: String) -> Self {
-        let (disk, move_id) = (Some(record.name.to_string()), job.map(|id| id.to_string()));
+        let disk = Some(record.name.to_string());
+        let move_id = job.map(|id| id.to_string());
         self.notes.push(Note {
             text,
             disk,

@@ -150,14 +150,12 @@ impl Store {
             let current = self.get::<Generation>(Generation::ID).await?;
             if current
                 .as_ref()
-                .is_some_and(|it| it.restored && it.number > spoiled)
+                .is_some_and(|generation| generation.restored && generation.number > spoiled)
             {
                 return Ok(());
             }
-            let (last, now) = (
-                current.as_ref().map_or(0, |it| it.number),
-                clock::unix_seconds(),
-            );
+            let last = current.as_ref().map_or(0, |generation| generation.number);
+            let now = clock::unix_seconds();
             if is_unconfirmed && spoiled.saturating_sub(last.max(now)) > GENERATION_LEAP_MAX {
                 return Err(ApiError::invalid(format!(
                     "no registry has had generation {spoiled}. Check the controllers' clocks"

@@ -46,7 +46,9 @@ async fn start(directory: &Path) -> Cluster {
 async fn each_role_may_do_only_its_part() {
     let directory = tempfile::tempdir().unwrap();
     let cluster = patiently(start(directory.path())).await;
-    let (db, ash, record) = (name("db"), name("ash"), cluster.record("db").await);
+    let db = name("db");
+    let ash = name("ash");
+    let record = cluster.record("db").await;
     let client = |role, holder| cluster.new_client(&issue(directory.path(), role, holder));
 
     let viewer = client(Role::Viewer, "vera");

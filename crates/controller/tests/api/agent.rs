@@ -62,7 +62,9 @@ impl Agent {
     }
 
     pub(crate) fn start(&mut self) {
-        let (name, state, client) = (self.name.clone(), self.state.clone(), self.client.clone());
+        let name = self.name.clone();
+        let state = self.state.clone();
+        let client = self.client.clone();
         self.tasks
             .spawn(follow_orders(name.clone(), state.clone(), client.clone()));
         self.tasks
@@ -144,7 +146,8 @@ async fn act(name: HostName, state: Arc<Mutex<State>>, client: Client) {
                 .zip(request.change.target_epoch())
                 && answer.won
             {
-                (copy.epochs.won, copy.state) = (epoch, CopyState::Serving);
+                copy.epochs.won = epoch;
+                copy.state = CopyState::Serving;
             }
         }
         tokio::time::sleep(TICK / 5).await;
@@ -236,7 +239,8 @@ impl State {
                     copy.predecessors = record.predecessors_of_next_owner();
                 }
                 if role == Role::Retired && record.epoch >= copy.epochs.won {
-                    (copy.state, copy.epochs.validity) = (CopyState::Stale, Validity::Stale);
+                    copy.state = CopyState::Stale;
+                    copy.epochs.validity = Validity::Stale;
                 }
             }
         }
@@ -254,7 +258,7 @@ impl State {
                 .filter(|(location, _)| location.host == *name)
             {
                 let copy = location.copy;
-                let won = self.copies.get(&copy).map(|it| it.epochs.won);
+                let won = self.copies.get(&copy).map(|copy| copy.epochs.won);
                 let job = record
                     .moving
                     .as_ref()
@@ -262,11 +266,11 @@ impl State {
                 let unlisted = record
                     .standby
                     .as_ref()
-                    .filter(|it| it.mode == Mode::Sync && it.in_sync_from.is_none());
+                    .filter(|standby| standby.mode == Mode::Sync && standby.in_sync_from.is_none());
                 let is_listed = record
                     .standby
                     .as_ref()
-                    .is_some_and(|it| it.in_sync_from.is_some());
+                    .is_some_and(|standby| standby.in_sync_from.is_some());
                 changes.push(match (role, job, unlisted) {
                     (Role::Discarded, ..) => Change::Release { copy },
                     _ if self.declines => continue,

@@ -31,7 +31,8 @@ impl Browser {
 
     /// Left to itself, the driver picks a port that is free for IPv6, and fails if IPv4 has it.
     async fn try_a_port() -> Option<Self> {
-        let (home, port) = (TempDir::new().unwrap(), fastrand::u16(20_000..27_000));
+        let home = TempDir::new().unwrap();
+        let port = fastrand::u16(20_000..27_000);
         let mut command = Command::new("chromedriver");
         command
             .arg(format!("--port={port}"))
@@ -167,7 +168,8 @@ impl Browser {
             .send()
             .await
             .unwrap();
-        let (status, mut answer) = (answer.status(), answer.json::<Value>().await.unwrap());
+        let status = answer.status();
+        let mut answer = answer.json::<Value>().await.unwrap();
         assert!(status.is_success(), "{path} {body}: {answer}");
         answer["value"].take()
     }

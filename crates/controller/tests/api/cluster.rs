@@ -72,7 +72,8 @@ pub(crate) fn assert_refused<T: Debug>(answer: Result<T, ClientError>, saying: &
 }
 
 pub(crate) fn move_to(disk: &str, to: &str) -> StartMove {
-    let (disk, to) = (name(disk), Some(name(to)));
+    let disk = name(disk);
+    let to = Some(name(to));
     StartMove {
         disk,
         to,
@@ -280,7 +281,7 @@ impl Cluster {
                 .show_move(id)
                 .await
                 .ok()
-                .filter(|it| it.state == state)
+                .filter(|job| job.state == state)
         })
         .await
     }
@@ -303,7 +304,7 @@ impl Cluster {
         let hosts = self.client.hosts(&HostFilter::default()).await.unwrap();
         hosts
             .into_iter()
-            .find(|it| it.name.as_str() == host)
+            .find(|entry| entry.name.as_str() == host)
             .unwrap()
     }
 

@@ -54,8 +54,10 @@ async fn an_evacuation_is_followed_live_and_no_message_becomes_markup() {
         cluster.decline_handoffs(true);
         cluster.agents["ash"].script(|report| {
             for job in &mut report.moves {
-                (job.throttled, job.dirty_bytes_per_second) = (0.25, 20_000_000);
-                (job.dirty_map, job.error) = (vec![0, 0, 17, 255], Some(HOSTILE.repeat(3)));
+                job.throttled = 0.25;
+                job.dirty_bytes_per_second = 20_000_000;
+                job.dirty_map = vec![0, 0, 17, 255];
+                job.error = Some(HOSTILE.repeat(3));
             }
         });
         cluster.agents["aspen"].script(|report| {
@@ -122,7 +124,8 @@ fn enlarge(backup: &mut Value, model: &DiskRecord) {
     };
     for index in 0..DISKS {
         let mut record = model.clone();
-        (record.id, record.name) = (DiskId::now_v7(), name(&format!("disk-{index:05}")));
+        record.id = DiskId::now_v7();
+        record.name = name(&format!("disk-{index:05}"));
         record.owner = location(index);
         record.standby = (index < STANDBYS).then(|| tidewater_ownership::Standby {
             location: location(index + 40),
@@ -176,7 +179,8 @@ async fn under_tls_a_browser_gets_in_with_a_certificate_and_can_change_nothing()
         let path = |name: &str| directory.path().join(name);
         authority::init(&path("ca")).unwrap();
         let issue = |role: Role, addresses: &[String]| {
-            let (validity, out) = (authority::DEFAULT_VALIDITY, path(&role.to_string()));
+let validity = authority::DEFAULT_VALIDITY;
+let out = path(&role.to_string());
             authority::issue(&path("ca"), role, "one", addresses, validity, &out).unwrap();
             Security::load(out).unwrap()
         };

@@ -145,7 +145,7 @@ async fn of_racing_swaps_exactly_one_wins(cluster: Cluster) {
             answers
                 .iter()
                 .flatten()
-                .all(|it| it.located.record.epoch == record.epoch.next())
+                .all(|response| response.located.record.epoch == record.epoch.next())
         );
         assert_eq!(cluster.record("db").await.epoch, record.epoch.next());
     }
@@ -204,8 +204,8 @@ async fn verification_is_an_errand_for_the_owner(cluster: Cluster) {
             bytes_compared: 8192,
             bytes_different: 4096,
         }];
-        report.host_tasks.iter_mut().for_each(|it| {
-            it.1 = Ok(Verified {
+        report.host_tasks.iter_mut().for_each(|task| {
+            task.1 = Ok(Verified {
                 compared: compared.clone(),
             })
         });
@@ -248,10 +248,8 @@ async fn a_second_agent_under_one_name_is_refused_but_a_restarted_one_is_welcome
 
 async fn heartbeats_write_nothing_and_witnessed_positions_never_fall(cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let (ash, copy) = (
-        &cluster.agents["ash"],
-        cluster.record("db").await.owner.copy,
-    );
+    let ash = &cluster.agents["ash"];
+    let copy = cluster.record("db").await.owner.copy;
     let before = cluster.client.status().await.unwrap().revision;
     for sequence in (1..=30).chain([7]) {
         ash.script(move |report| {

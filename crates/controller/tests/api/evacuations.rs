@@ -33,7 +33,7 @@ fn count(evacuation: &Evacuation, state: MoveState) -> usize {
     evacuation
         .moves
         .iter()
-        .filter(|it| it.state == state)
+        .filter(|job| job.state == state)
         .count()
 }
 
@@ -75,7 +75,10 @@ async fn an_evacuation_outlives_its_leader_and_empties_a_rack_of_disks_and_stand
 
     cluster.replace_leader().await;
     cluster.decline_handoffs(false);
-    let ended = evacuation_until(&cluster, &ordered.id, |it| it.state.is_final()).await;
+    let ended = evacuation_until(&cluster, &ordered.id, |evacuation| {
+        evacuation.state.is_final()
+    })
+    .await;
     assert_eq!(
         (ended.state, count(&ended, MoveState::Completed)),
         (EvacuationState::Completed, 6)
@@ -96,7 +99,8 @@ async fn an_evacuation_outlives_its_leader_and_empties_a_rack_of_disks_and_stand
         "beech"
     );
 
-    let (ash, aspen) = (cluster.host("ash").await, cluster.host("aspen").await);
+    let ash = cluster.host("ash").await;
+    let aspen = cluster.host("aspen").await;
     assert!(ash.cordoned && !ash.safe_to_power_off && aspen.safe_to_power_off);
     assert!(
         !cluster
@@ -151,8 +155,8 @@ async fn an_evacuation_is_paused_resumed_and_cancelled(cluster: Cluster) {
         MoveState::Queued,
     );
     cluster.decline_handoffs(false);
-    let paused = evacuation_until(&cluster, &id, |it| {
-        count(it, MoveState::Completed) == 10 - queued
+    let paused = evacuation_until(&cluster, &id, |evacuation| {
+        count(evacuation, MoveState::Completed) == 10 - queued
     })
     .await;
     assert_eq!(count(&paused, MoveState::Queued), queued);
@@ -166,7 +170,7 @@ async fn an_evacuation_is_paused_resumed_and_cancelled(cluster: Cluster) {
     );
     let cancelled = cluster.client.cancel_evacuation(&id).await.unwrap();
     assert!(
-        cancelled.moves.iter().all(|it| it.state.is_final())
+        cancelled.moves.iter().all(|job| job.state.is_final())
             && count(&cancelled, MoveState::Aborted) > 0
     );
     assert_refused(cluster.client.resume_evacuation(&id).await, "has ended");
@@ -188,7 +192,10 @@ async fn what_has_not_left_is_still_counted_after_the_end(cluster: Cluster) {
         cancelled.moves
     );
     cluster.client.abort_move(second.moves[0].id).await.unwrap();
-    let failed = evacuation_until(&cluster, &second.id, |it| it.state.is_final()).await;
+    let failed = evacuation_until(&cluster, &second.id, |evacuation| {
+        evacuation.state.is_final()
+    })
+    .await;
     assert_eq!(
         (failed.state, failed.disks_left),
         (EvacuationState::Failed, 1)
@@ -200,7 +207,12 @@ async fn a_disk_whose_standby_must_leave_too_is_blocked_once(cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.create("log", "ash").await;
     cluster.protect("db", Some("aspen"), false).await;
-    cluster.agents["ash"].script(|it| it.standbys.iter_mut().for_each(|it| it.caught_up = false));
+    cluster.agents["ash"].script(|report| {
+        report
+            .standbys
+            .iter_mut()
+            .for_each(|standby| standby.caught_up = false)
+    });
     cluster.decline_handoffs(true);
     let order = StartEvacuation {
         racks: vec!["a".to_owned()],
@@ -226,7 +238,12 @@ async fn a_disk_whose_standby_must_leave_too_is_blocked_once(cluster: Cluster) {
 async fn cancelling_again_leaves_a_later_evacuation_alone(cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.protect("db", Some("birch"), false).await;
-    cluster.agents["ash"].script(|it| it.standbys.iter_mut().for_each(|it| it.caught_up = false));
+    cluster.agents["ash"].script(|report| {
+        report
+            .standbys
+            .iter_mut()
+            .for_each(|standby| standby.caught_up = false)
+    });
     let replacement = async || cluster.record("db").await.standby.unwrap().replacement;
     let first = cluster.client.evacuate(&of("birch")).await.unwrap().id;
     cluster.client.cancel_evacuation(&first).await.unwrap();
@@ -247,11 +264,11 @@ async fn a_silent_destination_is_replaced(cluster: Cluster) {
         report
             .moves
             .iter_mut()
-            .filter(|it| it.to == first_try)
-            .for_each(|it| it.peer_silent_seconds = 11.0);
+            .filter(|job| job.to == first_try)
+            .for_each(|job| job.peer_silent_seconds = 11.0);
     });
-    let turned = evacuation_until(&cluster, &ordered.id, |it| {
-        it.moves[0].to != ordered.moves[0].to
+    let turned = evacuation_until(&cluster, &ordered.id, |evacuation| {
+        evacuation.moves[0].to != ordered.moves[0].to
     })
     .await;
     cluster.decline_handoffs(false);
@@ -279,20 +296,22 @@ async fn a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does(cluster: Cluste
         report
             .moves
             .iter_mut()
-            .filter(|it| it.disk == late)
-            .for_each(|it| it.phase = agent::Phase::Mirroring);
+            .filter(|job| job.disk == late)
+            .for_each(|job| job.phase = agent::Phase::Mirroring);
     });
     let id = cluster.client.evacuate(&of("ash")).await.unwrap().id;
-    let is_halfway =
-        |it: &Evacuation| count(it, MoveState::Completed) == 3 && count(it, MoveState::Ready) == 1;
+    let is_halfway = |evacuation: &Evacuation| {
+        count(evacuation, MoveState::Completed) == 3 && count(evacuation, MoveState::Ready) == 1
+    };
     let halfway = evacuation_until(&cluster, &id, is_halfway).await;
-    let (web, db): (Vec<_>, Vec<_>) = halfway.moves.iter().partition(|it| it.state.is_final());
+    let (web, db): (Vec<_>, Vec<_>) = halfway.moves.iter().partition(|job| job.state.is_final());
     assert!(
-        web.iter().all(|it| it.to == web[0].to) && db.iter().all(|it| it.held && it.to == db[0].to)
+        web.iter().all(|job| job.to == web[0].to)
+            && db.iter().all(|job| job.held && job.to == db[0].to)
     );
 
     cluster.client.abort_move(db[0].id).await.unwrap();
-    let ended = evacuation_until(&cluster, &id, |it| it.state.is_final()).await;
+    let ended = evacuation_until(&cluster, &id, |evacuation| evacuation.state.is_final()).await;
     assert_eq!(
         (ended.state, count(&ended, MoveState::Aborted)),
         (EvacuationState::Failed, 2)

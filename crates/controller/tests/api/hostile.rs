@@ -42,7 +42,7 @@ fn exaggerate(report: &mut Report, random: &mut fastrand::Rng) {
         .for_each(|count| *count = [0, 1, u64::MAX, u64::MAX][random.usize(..4)]);
     measures
         .into_iter()
-        .for_each(|it| *it = [f64::MIN, 0.0, f64::MAX][random.usize(..3)]);
+        .for_each(|value| *value = [f64::MIN, 0.0, f64::MAX][random.usize(..3)]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -102,7 +102,7 @@ async fn no_number_in_a_report_stops_the_controller() {
             .values()
             .for_each(|agent| agent.script(|_| {}));
         cluster.decline_handoffs(false);
-        let has_ended = |it: &Evacuation| it.state.is_final();
+        let has_ended = |evacuation: &Evacuation| evacuation.state.is_final();
         until(async || {
             cluster
                 .client

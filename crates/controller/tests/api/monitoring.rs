@@ -47,12 +47,12 @@ async fn events_tell_a_moves_story_and_admit_to_gaps(mut cluster: Cluster) {
     assert!(
         news.events
             .iter()
-            .any(|it| it.move_id == Some(id) && it.state == "completed")
+            .any(|event| event.move_id == Some(id) && event.state == "completed")
     );
     assert!(
         news.events
             .iter()
-            .any(|it| it.kind == EventKind::Disk && it.host == Some(name("birch")))
+            .any(|event| event.kind == EventKind::Disk && event.host == Some(name("birch")))
     );
 
     cluster.replace_leader().await;
@@ -76,8 +76,8 @@ async fn a_disk_that_is_rebuilt_in_place_is_not_said_to_have_moved(cluster: Clus
         let owner = report
             .copies
             .iter_mut()
-            .filter(|it| it.copy == record.owner.copy);
-        owner.for_each(|it| it.state = CopyState::Missing);
+            .filter(|copy| copy.copy == record.owner.copy);
+        owner.for_each(|copy| copy.state = CopyState::Missing);
     });
     let copy = until(async || cluster.record("db").await.rebuilding)
         .await
@@ -97,7 +97,9 @@ async fn a_disk_that_is_rebuilt_in_place_is_not_said_to_have_moved(cluster: Clus
 
     let event = until(async || {
         let events = cluster.client.events(Some(&cursor)).await.unwrap().events;
-        events.into_iter().find(|it| it.kind == EventKind::Disk)
+        events
+            .into_iter()
+            .find(|event| event.kind == EventKind::Disk)
     });
     assert_eq!(event.await.state, "rebuilt");
 }
@@ -190,10 +192,8 @@ fn the_shipped_rules_fire_as_described() {
 
 #[test]
 fn the_checked_in_description_is_that_of_the_api() {
-    let (path, actual) = (
-        repository().join("docs/openapi.json"),
-        tidewater_controller::openapi_json() + "\n",
-    );
+    let path = repository().join("docs/openapi.json");
+    let actual = tidewater_controller::openapi_json() + "\n";
     if std::env::var_os("UPDATE_OPENAPI").is_some() {
         std::fs::write(&path, &actual).unwrap();
     }
@@ -207,10 +207,8 @@ fn the_checked_in_description_is_that_of_the_api() {
 async fn an_alertmanager_is_told_when_an_alert_fires_and_when_it_clears() {
     patiently(async {
         let mut cluster = Cluster::start(Kind::Embedded).await;
-        let (directory, address) = (
-            cluster.directory.path(),
-            format!("{}:29093", cluster.addresses[0].ip()),
-        );
+        let directory = cluster.directory.path();
+        let address = format!("{}:29093", cluster.addresses[0].ip());
         std::fs::write(
             directory.join("config.yml"),
             "route: {receiver: nobody}\nreceivers: [{name: nobody}]",
@@ -237,18 +235,17 @@ async fn an_alertmanager_is_told_when_an_alert_fires_and_when_it_clears() {
         cluster.protect("db", Some("birch"), false).await;
 
         let http = wire::http_client(&cluster.security);
-        let is_firing =
-            async || {
-                let answer = http
-                    .get(format!("http://{address}/api/v2/alerts"))
-                    .send()
-                    .await
-                    .ok()?;
-                let alerts: Vec<serde_json::Value> = answer.json().await.ok()?;
-                Some(alerts.iter().any(|it| {
-                    it["labels"]["kind"] == "standby_lag" && it["labels"]["disk"] == "db"
-                }))
-            };
+        let is_firing = async || {
+            let answer = http
+                .get(format!("http://{address}/api/v2/alerts"))
+                .send()
+                .await
+                .ok()?;
+            let alerts: Vec<serde_json::Value> = answer.json().await.ok()?;
+            Some(alerts.iter().any(|alert| {
+                alert["labels"]["kind"] == "standby_lag" && alert["labels"]["disk"] == "db"
+            }))
+        };
         cluster.agents["ash"].script(|report| report.standbys[0].lag_seconds = None);
         until(async || is_firing().await.filter(|firing| *firing)).await;
         cluster.agents["ash"].script(|_| ());

@@ -50,7 +50,7 @@ async fn a_held_move_waits_in_ready_and_its_tally_outlives_the_leader(mut cluste
     let copies: Vec<_> = disk
         .copies
         .iter()
-        .map(|it| (it.host.as_str(), it.role, it.epoch))
+        .map(|copy| (copy.host.as_str(), copy.role, copy.epoch))
         .collect();
     assert_eq!(
         copies,
@@ -133,7 +133,8 @@ async fn ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls(mut 
     cluster.agent("ash").script(|report| report.echo = None);
     cluster.move_until(id, MoveState::Copying).await;
     cluster.agent("ash").script(|report| {
-        (report.moves[0].phase, report.moves[0].move_stats.bytes_sent) = (Phase::Mirroring, 10);
+        report.moves[0].phase = Phase::Mirroring;
+        report.moves[0].move_stats.bytes_sent = 10;
     });
     assert_eq!(
         cluster
@@ -179,7 +180,7 @@ async fn the_destination_counts_for_a_source_that_is_out_of_reach(mut cluster: C
             .show_move(id)
             .await
             .ok()
-            .filter(|it| it.bytes_sent == 2000)
+            .filter(|job| job.bytes_sent == 2000)
     };
     assert!(!until(shown).await.is_unheard);
 
@@ -290,7 +291,7 @@ async fn a_move_without_its_peer_fails_after_its_time(mut cluster: Cluster) {
         report
             .moves
             .iter_mut()
-            .for_each(|it| it.peer_silent_seconds = 600.0)
+            .for_each(|job| job.peer_silent_seconds = 600.0)
     });
     let silent = cluster
         .client
@@ -335,7 +336,8 @@ async fn a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires(mut cluster:
     );
 
     cluster.decline_handoffs(true);
-    let (db, from_ash) = (name("db"), recover("ash"));
+    let db = name("db");
+    let from_ash = recover("ash");
     let (recovered, ()) = tokio::join!(cluster.client.recover_disk(&db, &from_ash), async {
         cluster.record("old").await;
         assert_refused(cluster.client.delete_disk(&db).await, "being recovered");

@@ -29,7 +29,8 @@ on_both_registries! {
 }
 
 async fn thawed(cluster: &Cluster, former_generation: u64) {
-    let is_thawed = |it: &Status| it.generation > former_generation && it.awaited_hosts.is_empty();
+    let is_thawed =
+        |status: &Status| status.generation > former_generation && status.awaited_hosts.is_empty();
     until(async || cluster.client.status().await.ok().filter(is_thawed)).await;
 }
 
@@ -40,7 +41,7 @@ async fn awaits_only(cluster: &Cluster, host: &str) {
             .status()
             .await
             .ok()
-            .filter(|it| it.awaited_hosts == [name(host)])
+            .filter(|status| status.awaited_hosts == [name(host)])
     })
     .await;
 }
@@ -48,10 +49,8 @@ async fn awaits_only(cluster: &Cluster, host: &str) {
 async fn a_former_owner_wins_nothing_from_a_restored_registry(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.create("reused", "aspen").await;
-    let (old, generation) = (
-        cluster.record("db").await,
-        cluster.client.status().await.unwrap().generation,
-    );
+    let old = cluster.record("db").await;
+    let generation = cluster.client.status().await.unwrap().generation;
     let backup = cluster.client.backup_registry().await.unwrap();
     cluster.relocate("db", "birch").await;
     cluster.client.delete_disk(&name("reused")).await.unwrap();
@@ -106,7 +105,7 @@ async fn a_registry_that_is_lost_for_good_is_rebuilt_from_the_hosts(mut cluster:
     cluster.relocate("db", "birch").await;
     cluster.restore(None).await;
     let rebuilt = cluster
-        .disk_until("db", |it| it.serving && it.copies.len() == 2)
+        .disk_until("db", |disk| disk.serving && disk.copies.len() == 2)
         .await;
     assert_eq!(
         (rebuilt.id, rebuilt.owner.as_str(), rebuilt.epoch),
@@ -130,11 +129,11 @@ async fn a_stale_copy_rejoins_a_record_that_was_rebuilt_without_it(mut cluster: 
     .await;
     cluster.agent("ash").stop().await;
     cluster.restore(None).await;
-    cluster.disk_until("db", |it| it.serving).await;
+    cluster.disk_until("db", |disk| disk.serving).await;
     cluster.agent("ash").start();
     assert_eq!(
         cluster
-            .disk_until("db", |it| it.copies.len() == 2)
+            .disk_until("db", |disk| disk.copies.len() == 2)
             .await
             .owner
             .as_str(),
@@ -171,19 +170,19 @@ async fn a_rollback_that_keeps_the_stores_identity_is_noticed(cluster: Cluster) 
 
 async fn a_stranger_gets_the_disk_of_a_closed_owner_only_on_an_operators_word(cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let (record, status) = (
-        cluster.record("db").await,
-        cluster.client.status().await.unwrap(),
-    );
+    let record = cluster.record("db").await;
+    let status = cluster.client.status().await.unwrap();
     cluster.agents["ash"].script(|report| report.copies[0].state = agent::CopyState::Closed);
     let mut claimed = cluster.agents["ash"].state.lock().copies[&record.owner.copy].clone();
-    (claimed.copy, claimed.epochs.won) = (CopyId(1), Epoch(9));
+    claimed.copy = CopyId(1);
+    claimed.epochs.won = Epoch(9);
     let seen = agent::RegistryMark {
         generation: status.generation,
         revision: u64::MAX,
     };
     cluster.agents["birch"].script(move |report| {
-        (report.seen, report.copies) = (seen, vec![claimed.clone()]);
+        report.seen = seen;
+        report.copies = vec![claimed.clone()];
     });
 
     let is_dispute = |alert: &Alert| alert.message.contains("birch claims db");
@@ -201,7 +200,7 @@ async fn a_stranger_gets_the_disk_of_a_closed_owner_only_on_an_operators_word(cl
             .status()
             .await
             .ok()
-            .filter(|it| it.awaited_hosts == waiting)
+            .filter(|status| status.awaited_hosts == waiting)
     })
     .await;
     assert_eq!(cluster.record("db").await, record);
@@ -254,7 +253,7 @@ async fn generation_and_backup(cluster: &Cluster) -> (u64, serde_json::Value) {
 
 async fn until_stale(cluster: &Cluster, host: &str, copy: CopyId) {
     let state = || Some(cluster.agents[host].state.lock().copies.get(&copy)?.state);
-    until(async || state().filter(|it| *it == agent::CopyState::Stale)).await;
+    until(async || state().filter(|state| *state == agent::CopyState::Stale)).await;
 }
 
 /// Moves `db` from `ash` to `birch`, which is left stopped, and as if it had heard no verdict.
@@ -267,7 +266,8 @@ async fn hand_over_unheard(cluster: &mut Cluster) -> DiskRecord {
     let mut birch = cluster.agents["birch"].state.lock();
     birch.orders.records.clear();
     let copy = birch.copies.get_mut(&record.owner.copy).unwrap();
-    (copy.epochs.won, copy.epochs.asked) = (Epoch::UNINITIALIZED, record.epoch);
+    copy.epochs.won = Epoch::UNINITIALIZED;
+    copy.epochs.asked = record.epoch;
     copy.state = agent::CopyState::Closed;
     record
 }

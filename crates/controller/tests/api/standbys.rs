@@ -102,14 +102,15 @@ async fn a_lag_alert_outlasts_a_report_of_unknown_age(mut cluster: Cluster) {
 
     cluster.agents["ash"].script(move |report| {
         lagging(report);
-        (report.echo, report.standbys[0].error) = (None, Some("restarted".to_owned()));
+        report.echo = None;
+        report.standbys[0].error = Some("restarted".to_owned());
     });
     until(async || cluster.alert(AlertKind::StandbyError).await).await;
     assert_eq!(
         cluster
             .alert(AlertKind::StandbyLag)
             .await
-            .map(|it| it.since),
+            .map(|alert| alert.since),
         Some(since)
     );
 }
@@ -122,7 +123,8 @@ async fn no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_sti
     cluster.agents["ash"].script(|report| report.standbys[0].durable.sequence = Sequence(9));
     cluster.agents["birch"].script(|report| {
         let copy = &mut report.copies[0];
-        (copy.open_id, copy.durable.sequence) = (copy.open_id + 1, Sequence(4));
+        copy.open_id = copy.open_id + 1;
+        copy.durable.sequence = Sequence(4);
         copy.point_taken_at = copy.point_taken_at.map(|millis| millis - 60_000);
     });
     for _ in 0..2 {
@@ -173,18 +175,20 @@ async fn a_standby_that_fell_silent_while_seeding_stays_seeded_when_its_owner_fo
         .agent("birch")
         .script(|report| report.copies[0].point_taken_at = None);
     cluster
-        .standby_until("db", |it| it.state == StandbyState::Seeding)
+        .standby_until("db", |standby| standby.state == StandbyState::Seeding)
         .await;
     cluster.stop_until_down("birch").await;
     cluster.agent("ash").script(|_| {});
     cluster
-        .standby_until("db", |it| it.state == StandbyState::Behind)
+        .standby_until("db", |standby| standby.state == StandbyState::Behind)
         .await;
 
     cluster
         .agent("ash")
         .script(|report| report.standbys.clear());
-    let standby = cluster.standby_until("db", |it| it.lag_seconds > 2.0).await;
+    let standby = cluster
+        .standby_until("db", |standby| standby.lag_seconds > 2.0)
+        .await;
     assert_eq!(standby.state, StandbyState::Behind);
 }
 

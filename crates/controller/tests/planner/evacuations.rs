@@ -21,7 +21,7 @@ fn over_wire_limit(case: &str, fleet: Fleet) -> f64 {
 /// The planner is no slower than either simple policy, and slows no guest.
 fn compare(case: &str, fleet: &Fleet) -> Outcome {
     let [planned, all, one] =
-        [Planner, AllAtOnce, OneAtATime].map(|it| fleet.clone().evacuate(case, it));
+        [Planner, AllAtOnce, OneAtATime].map(|policy| fleet.clone().evacuate(case, policy));
     assert!(planned.seconds <= one.seconds && planned.seconds < all.seconds / 2.0);
     assert!(planned.guest_share == 1.0 && all.guest_share < 1.0);
     planned
@@ -88,7 +88,8 @@ fn the_busiest_guests_leave_first_since_thin_disks_grow_while_they_wait() {
         let mut fleet = fleet(1, 4);
         for (index, (disk, guest)) in fleet.disks.iter_mut().zip(&mut fleet.guests).enumerate() {
             let rate = if index % 4 == 3 { GUEST } else { GUEST / 100 };
-            (guest.bytes_per_second, disk.write_bytes_per_second) = (rate as f64, shown_rate(rate));
+            guest.bytes_per_second = rate as f64;
+            disk.write_bytes_per_second = shown_rate(rate);
             guest.size_bytes /= allocated_share;
         }
         over_wire_limit(case, fleet)

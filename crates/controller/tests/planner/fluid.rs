@@ -81,8 +81,10 @@ impl Fleet {
             .iter_mut()
             .zip(sizes.iter().cycle())
             .map(|(disk, &bytes)| {
-                (disk.allocated_bytes, disk.write_bytes_per_second) = (bytes, guest);
-                let (size_bytes, bytes_per_second) = (bytes as f64, guest as f64);
+                disk.allocated_bytes = bytes;
+                disk.write_bytes_per_second = guest;
+                let size_bytes = bytes as f64;
+                let bytes_per_second = guest as f64;
                 Guest {
                     bytes_per_second,
                     size_bytes,
@@ -128,7 +130,8 @@ impl Fleet {
             } else {
                 1.0
             };
-        let (mut seconds, mut guest_share) = (0.0, 1.0);
+        let mut seconds = 0.0;
+        let mut guest_share = 1.0;
         for order in self.disks.iter_mut().flat_map(|disk| &mut disk.order) {
             order.all_at_once = policy == Policy::AllAtOnce;
         }
@@ -165,10 +168,11 @@ impl Fleet {
         }
         let senders = by_source
             .values()
-            .filter(|all| all.iter().any(|it| is_admitted(it)))
+            .filter(|all| all.iter().any(|disk| is_admitted(disk)))
             .count();
         let link_bytes = self.link.min(rack_uplink / senders as f64) * seconds;
-        let (mut inbound, mut worst_share) = (BTreeMap::new(), 1.0);
+        let mut inbound = BTreeMap::new();
+        let mut worst_share = 1.0;
         for disks in by_source.into_values() {
             let urgent = disks
                 .iter()
@@ -195,7 +199,9 @@ impl Fleet {
                 let sent = (guest.allocated_bytes - guest.copied_bytes)
                     .min(offered)
                     .min(*room);
-                (bulk, *room, sharers) = (bulk - sent, *room - sent, sharers - 1);
+                bulk = bulk - sent;
+                *room = *room - sent;
+                sharers = sharers - 1;
                 guest.copied_bytes += sent;
                 job.bytes_per_second = whole((sent + mirrored) / seconds);
                 job.seconds_admitted += if job.stage == MoveStage::Queued {

@@ -104,7 +104,7 @@ fn sources_are_given_different_destinations() {
     let planned = plan(sites(["s1", "s2", "s3", "a", "b", "c", "d", "e", "f"]), all).disks;
     let under_way = planned
         .iter()
-        .filter_map(|it| Some((&it.owner, it.job.as_ref()?)));
+        .filter_map(|disk| Some((&disk.owner, disk.job.as_ref()?)));
     let pairs: BTreeSet<_> = under_way
         .filter(|(_, job)| job.stage == MoveStage::Copying)
         .map(|(from, job)| (&job.to, from))
@@ -130,7 +130,8 @@ fn a_destination_is_given_up_once_waiting_has_cost_as_much_as_starting_over() {
         .to;
     let destination = |bytes_done: u64, silent_seconds: f64| {
         let stall = |job: &mut Job| {
-            (job.bytes_remaining, job.silent_seconds) = (TERABYTE - bytes_done, silent_seconds)
+            job.bytes_remaining = TERABYTE - bytes_done;
+            job.silent_seconds = silent_seconds;
         };
         after(&sites, disks("s", 0..1), stall)
             .remove(0)

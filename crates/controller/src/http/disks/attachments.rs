@@ -123,7 +123,9 @@ async fn detach_disk(
     // A guest that has only just come, or just left, is in no report yet.
     let is_vacant = |cluster: &Cluster| {
         let presence = cluster.host_status(&host).filter(|_| cluster.is_up(&host));
-        presence.is_none_or(|it| it.measured_since(asked_at) && !it.guests.contains_key(&disk))
+        presence.is_none_or(|status| {
+            status.measured_since(asked_at) && !status.guests.contains_key(&disk)
+        })
     };
     let is_vacant = controller.wait_at_most(REPORT_TIMEOUT, is_vacant).await;
     // The refusal is part of the decision, so that a retry gets the verdict of an earlier try.

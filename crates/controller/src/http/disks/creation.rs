@@ -119,7 +119,8 @@ async fn create_and_wait(
 }
 
 pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<RegistryUpdate> {
-    let (name, host) = (&record.name, &record.owner.host);
+    let name = &record.name;
+    let host = &record.owner.host;
     if cluster.catalog.names.contains_key(name) {
         return Err(ApiError::conflict(format!(
             "disk {name} already exists. Choose another name, or delete that disk first"
@@ -127,16 +128,17 @@ pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<Reg
     }
     if let Some(path) = record.imported_path(record.owner.copy) {
         let uses_it = |other: &DiskRecord| {
-            other
-                .copies()
-                .any(|(it, _)| it.host == *host && other.imported_path(it.copy) == Some(path))
+            other.copies().any(|(location, _)| {
+                location.host == *host && other.imported_path(location.copy) == Some(path)
+            })
         };
         if let Some(other) = cluster
             .catalog
             .on_host(host)
-            .find(|it| !it.deleted && uses_it(it))
+            .find(|other| !other.deleted && uses_it(other))
         {
-            let (path, other) = (path.display(), &other.name);
+            let path = path.display();
+            let other = &other.name;
             return Err(ApiError::conflict(format!(
                 "{path} is a copy of disk {other}. Import another file"
             )));
@@ -177,10 +179,11 @@ pub(in crate::http) async fn once_serving(
     controller: &Controller,
     name: &DiskName,
 ) -> ApiResult<Disk> {
-    let is_serving = |it: &Cluster| {
-        it.catalog
+    let is_serving = |cluster: &Cluster| {
+        cluster
+            .catalog
             .named(name)
-            .is_none_or(|record| it.is_serving(record))
+            .is_none_or(|record| cluster.is_serving(record))
     };
     controller.wait_at_most(SERVING_TIMEOUT, is_serving).await;
     controller.disk_after_role_change(name).await

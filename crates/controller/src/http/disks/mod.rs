@@ -48,10 +48,10 @@ async fn list_disks(
         let records = cluster
             .catalog
             .records(ids)
-            .filter(|it| matches(it, &filter));
+            .filter(|record| matches(record, &filter));
         Ok(page(
             &paging,
-            records.map(|it| render::disk(cluster, it)),
+            records.map(|record| render::disk(cluster, record)),
             |disk| disk.name.to_string(),
         ))
     });
@@ -62,7 +62,7 @@ fn matches(record: &DiskRecord, filter: &DiskFilter) -> bool {
     let is_on = |host: &HostName| {
         record
             .copies()
-            .any(|(it, role)| it.host == *host && role != Role::Discarded)
+            .any(|(location, role)| location.host == *host && role != Role::Discarded)
     };
     filter.host.as_ref().is_none_or(is_on)
         && (filter.vm.is_none() || filter.vm == record.vm)
@@ -118,7 +118,7 @@ async fn delete_disk(
             .disks
             .get(&deleted.id)
             .into_iter()
-            .flat_map(|it| it.copies());
+            .flat_map(|record| record.copies());
         left.all(|(location, role)| role != Role::Discarded || !cluster.is_up(&location.host))
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_released).await;
@@ -139,7 +139,11 @@ async fn delete_disk(
 async fn verify_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<Verification> {
     controller.await_hosts().await;
     let (id, owner) = controller
-        .read_current(|it| it.record(&disk).map(|it| (it.id, it.owner.clone())))
+        .read_current(|cluster| {
+            cluster
+                .record(&disk)
+                .map(|record| (record.id, record.owner.clone()))
+        })
         .await?;
     let refuse = |why: &str| ApiError::conflict(format!("cannot verify {disk}: {why}"));
     let host_task = HostTaskHandle::new(&controller, &owner.host, HostTask::Verify(id))
@@ -149,7 +153,7 @@ async fn verify_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> R
             .catalog
             .disks
             .get(&id)
-            .filter(|it| it.owner == owner && !it.deleted);
+            .filter(|record| record.owner == owner && !record.deleted);
         match (host_task.progress(cluster), record) {
             (HostTaskState::Done(outcome), _) => Some(outcome.map_err(|why| refuse(&why))),
             (HostTaskState::Running, Some(record)) => cluster

@@ -69,7 +69,8 @@ async fn recover_disk(
             .copy_report(source)
             .map_or(0, |copy| copy.size_bytes);
         let origin = Origin::Recovery { from: source.copy };
-        let (name, owner) = (request.new_name.clone(), new_copy_on(&source.host));
+        let name = request.new_name.clone();
+        let owner = new_copy_on(&source.host);
         let new = new_record(name, old.size_bytes.max(copy_bytes), origin, owner, None)?;
         // Rewriting the old record makes whoever is about to discard the source look again.
         Ok((
@@ -149,9 +150,9 @@ fn choose_source<'a>(
     record: &'a DiskRecord,
     from: Option<&HostName>,
 ) -> ApiResult<(&'a CopyLocation, RecoveredFrom)> {
-    let standby = record.standby.as_ref().map(|it| &it.location);
-    let standby = standby.filter(|it| from.is_none_or(|from| it.host == *from));
-    if let Some(standby) = standby.filter(|it| assess::is_seeded(cluster, record, it)) {
+    let standby = record.standby.as_ref().map(|standby| &standby.location);
+    let standby = standby.filter(|location| from.is_none_or(|from| location.host == *from));
+    if let Some(standby) = standby.filter(|location| assess::is_seeded(cluster, record, location)) {
         let (_, from) = described(
             standby,
             CopyRole::Standby,
@@ -166,7 +167,7 @@ fn choose_source<'a>(
             },
         ));
     }
-    let owner_state = cluster.copy_report(&record.owner).map(|it| it.state);
+    let owner_state = cluster.copy_report(&record.owner).map(|copy| copy.state);
     let is_shut = matches!(owner_state, Some(CopyState::Quarantined | CopyState::Stale));
     if is_shut && from == Some(&record.owner.host) {
         return Ok(described(&record.owner, CopyRole::Owner, None));
@@ -181,9 +182,11 @@ fn choose_source<'a>(
         .retired
         .iter()
         .filter(is_stale)
-        .filter(|it| !cluster.is_missing(&it.location));
-    let named = stale.clone().filter(|it| Some(&it.location.host) == from);
-    if let Some(newest) = named.max_by_key(|it| it.owned) {
+        .filter(|retired| !cluster.is_missing(&retired.location));
+    let named = stale
+        .clone()
+        .filter(|retired| Some(&retired.location.host) == from);
+    if let Some(newest) = named.max_by_key(|retired| retired.owned) {
         let retired_at = clock::from_unix_seconds(newest.since);
         return Ok(described(
             &newest.location,
@@ -197,7 +200,9 @@ fn choose_source<'a>(
         (None, Some(host)) => format!("{host} holds no stale copy of it"),
         (None, None) => "it has no standby".to_owned(),
     };
-    let hosts: Vec<_> = stale.map(|it| it.location.host.as_str()).collect();
+    let hosts: Vec<_> = stale
+        .map(|retired| retired.location.host.as_str())
+        .collect();
     let advice = match hosts[..] {
         [] => "No host has a stale copy for --from".to_owned(),
         _ => format!("--from can name a stale copy, on {}", hosts.join(" or ")),

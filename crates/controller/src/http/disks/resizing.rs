@@ -32,7 +32,7 @@ async fn resize_disk(
     check_size(size_bytes)?;
     controller.await_hosts().await;
     let before = controller
-        .read_current(|it| Ok(it.record(&disk)?.value.clone()))
+        .read_current(|cluster| Ok(cluster.record(&disk)?.value.clone()))
         .await?;
     let was_current = controller.read(|cluster| has_current_standby(cluster, &before));
     // There is no way back, so a size that the hosts can't hold must be refused now.
@@ -59,7 +59,8 @@ async fn resize_disk(
         let Some(record) = cluster.catalog.named(&disk) else {
             return Some(Ok(()));
         };
-        let (host, report) = (&record.owner.host, cluster.copy_report(&record.owner));
+        let host = &record.owner.host;
+        let report = cluster.copy_report(&record.owner);
         match report.and_then(|copy| copy.error.as_ref()) {
             // An owner that comes back grows before it serves.
             _ if has_grown(cluster, &record.owner) || cluster.is_owner_lost(record) => Some(Ok(())),

@@ -38,16 +38,16 @@ async fn list_hosts(
             decide::expect_rack(cluster, rack)?;
         }
         let hosts = cluster.catalog.hosts.range(range);
-        let hosts = hosts.filter(|(_, it)| {
+        let hosts = hosts.filter(|(_, entry)| {
             filter
                 .rack
                 .as_ref()
-                .is_none_or(|rack| it.registration.rack == *rack)
+                .is_none_or(|rack| entry.registration.rack == *rack)
         });
         Ok(page(
             &paging,
-            hosts.map(|(name, it)| render::host(cluster, name, it)),
-            |it| it.name.to_string(),
+            hosts.map(|(name, entry)| render::host(cluster, name, entry)),
+            |host| host.name.to_string(),
         ))
     });
     hosts.await.map(Json)

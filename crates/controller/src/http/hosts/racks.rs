@@ -58,8 +58,8 @@ async fn set_rack_uplink(
         };
         let hosts = render::racks(cluster)
             .iter()
-            .find(|it| it.name == name)
-            .map_or(0, |it| it.hosts);
+            .find(|rack| rack.name == name)
+            .map_or(0, |rack| rack.hosts);
         let rack = Rack {
             name: name.to_owned(),
             uplink_bytes_per_second: bytes_per_second,
