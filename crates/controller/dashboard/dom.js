@@ -1,4 +1,4 @@
-// Building the page. Text from the cluster only ever becomes a text node or an attribute's value,
+// Builds the page. Text from the cluster only ever becomes a text node or an attribute's value,
 // so no name or message can become markup.
 
 const SVG_TAGS = new Set(["svg", "polyline", "rect"]);

@@ -1,4 +1,4 @@
-// Asking the controller again and again, and admitting it when that fails.
+// Polls the controller for each section of the page, and shows when a poll fails.
 
 import { el, show } from "./dom.js";
 

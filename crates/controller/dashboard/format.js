@@ -1,4 +1,4 @@
-// Numbers for people. As on the command line, sizes are powers of two and rates are decimal.
+// Formats numbers for people. As on the command line, sizes are powers of two and rates are decimal.
 
 function scaled(value, base, units) {
   const power = Math.min(Math.floor(Math.log(Math.max(value, 1)) / Math.log(base)), units.length - 1);

@@ -25,7 +25,7 @@ export async function refreshHosts() {
   const isLarge = hosts.length > CARDS_MAX;
   const racks = [...Map.groupBy(hosts, (host) => host.rack)];
   racks.sort(([one], [other]) => one.localeCompare(other, "en", { numeric: true }));
-  const rack = ([name, members]) => el("div.rack", el("h3", { title: name }, name), el("div", members.map((it) => host(it, isLarge))));
+  const rack = ([name, members]) => el("div.rack", el("h3", { title: name }, name), el("div", members.map((member) => hostCard(member, isLarge))));
   const legend = Object.entries(STATES).map(([tone, state]) => el(`span.dot.${tone}`, state));
   show(
     "hosts",
@@ -36,16 +36,16 @@ export async function refreshHosts() {
   );
 }
 
-function host(it, isSquare) {
-  const tone = toneOf(it);
-  const holds = `${count(it.disks, "disk")}, ${count(it.standbys, "standby")}`;
-  const isPicked = picked("host") === it.name;
+function hostCard(host, isSquare) {
+  const tone = toneOf(host);
+  const holds = `${count(host.disks, "disk")}, ${count(host.standbys, "standby")}`;
+  const isPicked = picked("host") === host.name;
   const attributes = {
-    href: picking("host", isPicked ? "" : it.name),
-    title: `${it.name}: ${STATES[tone]}. ${holds}, ${count(it.guests, "guest")}, ${size(it.free_bytes)} free`,
+    href: picking("host", isPicked ? "" : host.name),
+    title: `${host.name}: ${STATES[tone]}. ${holds}, ${count(host.guests, "guest")}, ${size(host.free_bytes)} free`,
     "aria-current": isPicked,
   };
   return isSquare
     ? el(`a.square.${tone}`, attributes)
-    : el("a.host", attributes, el(`span.dot.${tone}`, it.name), el("small", tone === "bad" || tone === "idle" ? STATES[tone] : holds));
+    : el("a.host", attributes, el(`span.dot.${tone}`, host.name), el("small", tone === "bad" || tone === "idle" ? STATES[tone] : holds));
 }

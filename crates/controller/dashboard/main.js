@@ -1,4 +1,4 @@
-// Each section has a feed of its own. None asks for more than a page of disks, so what the
+// Starts a feed, which is a polling loop, for each section. None asks for more than a page of disks, so what the
 // dashboard costs follows the number of hosts and moves.
 
 import { refreshDisks } from "./disks.js";

@@ -27,7 +27,7 @@ function record(moves) {
   }
 }
 
-/** Why it waits, or slows its guest. */
+/** Says why a move waits, or why it slows its guest. */
 function hindrance(move) {
   const cause = move.limit_bytes_per_second ? `to keep to the limit of ${rate(move.limit_bytes_per_second)}` : "since it writes faster than the move can send";
   const throttling = move.throttled > 0 && `holding the guest back ${Math.ceil(100 * move.throttled)}% of the time, ${cause}`;
@@ -101,7 +101,7 @@ export async function refreshMove() {
   show("move-map", move.dirty_map && [el("h3", "Dirty or not yet visited, from the disk's start to its end"), dirtyMap(move.dirty_map)]);
 }
 
-/** The square root keeps a little dirt visible beside a lot. */
+/** Draws what is left to send. The square root keeps nearly clean slices visible beside full ones. */
 function dirtyMap(slices) {
   const slice = (level, x) => el(level ? "rect.dirty" : "rect.clean", { x, width: 0.8, height: 1, opacity: level ? (0.25 + 0.75 * Math.sqrt(level / 255)).toFixed(2) : 1 });
   return el("svg.map", { viewBox: `0 0 ${slices.length} 1`, preserveAspectRatio: "none" }, slices.map(slice));

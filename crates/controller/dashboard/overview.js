@@ -43,31 +43,31 @@ export async function refreshAlerts() {
 }
 
 export async function refreshEvacuations() {
-  const recent = (await get("evacuations")).filter((it) => !it.ended_at || secondsBetween(it.ended_at) < ENDED_SHOWN_SECONDS);
+  const recent = (await get("evacuations")).filter((evacuation) => !evacuation.ended_at || secondsBetween(evacuation.ended_at) < ENDED_SHOWN_SECONDS);
   const shown = recent.reverse().sort((one, other) => !!one.ended_at - !!other.ended_at).slice(0, EVACUATIONS_SHOWN);
-  show("evacuations", shown.length > 0 && [heading("Evacuations"), shown.map(evacuation)]);
+  show("evacuations", shown.length > 0 && [heading("Evacuations"), shown.map(evacuationCard)]);
 }
 
-function evacuation(it) {
-  const tone = { running: "accent", paused: "warn", completed: "good", failed: "bad" }[it.state];
-  const unnamed = it.hosts.length - HOSTS_NAMED;
-  const hosts = it.hosts.slice(0, HOSTS_NAMED).join(", ") + (unnamed > 0 ? ` and ${number(unnamed)} more` : "");
-  const left = `${count(it.disks_left, "disk")}, ${count(it.standbys_left, "standby")} and ${size(it.bytes_remaining)} to go`;
-  const estimate = it.seconds_left === null ? "time left unknown" : `about ${duration(it.seconds_left)} left`;
-  const moreBlocked = it.blocked.length - BLOCKED_SHOWN;
+function evacuationCard(evacuation) {
+  const tone = { running: "accent", paused: "warn", completed: "good", failed: "bad" }[evacuation.state];
+  const unnamed = evacuation.hosts.length - HOSTS_NAMED;
+  const hosts = evacuation.hosts.slice(0, HOSTS_NAMED).join(", ") + (unnamed > 0 ? ` and ${number(unnamed)} more` : "");
+  const left = `${count(evacuation.disks_left, "disk")}, ${count(evacuation.standbys_left, "standby")} and ${size(evacuation.bytes_remaining)} to go`;
+  const estimate = evacuation.seconds_left === null ? "time left unknown" : `about ${duration(evacuation.seconds_left)} left`;
+  const moreBlocked = evacuation.blocked.length - BLOCKED_SHOWN;
   return el(
     "div.evacuation",
     el(
       "div.line",
-      el("strong", { title: it.id }, hosts),
-      badge(it.state, tone),
-      el("span.muted", `${size(it.bytes_sent)} sent`, !it.ended_at && ` · ${left}`),
-      el("strong.end", it.ended_at ? `took ${duration(secondsBetween(it.started_at, it.ended_at))}` : estimate),
+      el("strong", { title: evacuation.id }, hosts),
+      badge(evacuation.state, tone),
+      el("span.muted", `${size(evacuation.bytes_sent)} sent`, !evacuation.ended_at && ` · ${left}`),
+      el("strong.end", evacuation.ended_at ? `took ${duration(secondsBetween(evacuation.started_at, evacuation.ended_at))}` : estimate),
     ),
-    !it.ended_at && bar(it.bytes_sent / (it.bytes_sent + it.bytes_remaining), tone),
-    it.error && el("p.bad", prose(it.error)),
-    it.blocked.slice(0, BLOCKED_SHOWN).map(({ disk, reason }) => el("p.warn", `${disk}: `, prose(reason))),
-    moreBlocked > 0 && el("p.warn", prose(`And ${number(moreBlocked)} more, which \`tidewater evacuation show ${it.id}\` lists.`)),
+    !evacuation.ended_at && bar(evacuation.bytes_sent / (evacuation.bytes_sent + evacuation.bytes_remaining), tone),
+    evacuation.error && el("p.bad", prose(evacuation.error)),
+    evacuation.blocked.slice(0, BLOCKED_SHOWN).map(({ disk, reason }) => el("p.warn", `${disk}: `, prose(reason))),
+    moreBlocked > 0 && el("p.warn", prose(`And ${number(moreBlocked)} more, which \`tidewater evacuation show ${evacuation.id}\` lists.`)),
   );
 }
 

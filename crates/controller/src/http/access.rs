@@ -1,23 +1,29 @@
-//! Who may ask for what, and which controller can answer it.
+//! Decides from a request's method and path which roles may make it, and which controller serves
+//! it.
 
 use axum::http::Method;
 use tidewater_transport::Role;
 
+/// Which controller serves a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum RouteTo {
-    /// It needs only the registry, or is about this process.
+    /// The controller that received the request, which needs only the registry or concerns that
+    /// process.
     Here,
-    /// The leader knows more, but what was decided can be told without one.
+    /// The leader, which can add what the hosts report. If there is no leader, any controller
+    /// responds from the registry alone.
     LeaderIfAny,
-    /// Moves belong here: whether one is ready, and what it has sent, only the leader hears.
+    /// Only the leader, because the request needs the hosts' reports. Even reading a move does:
+    /// only the reports say whether it is ready, and what it has sent.
     Leader,
 }
 
+/// The first segments of a path. No route has more than five.
 fn segments(path: &str) -> Vec<&str> {
     path.split('/').skip(1).take(6).collect()
 }
 
-pub(super) fn venue(method: &Method, path: &str) -> RouteTo {
+pub(super) fn route_to(method: &Method, path: &str) -> RouteTo {
     match segments(path)[..] {
         ["v1", "agents", _, "swap"]
         | ["v1", "disks", _, "location"]
@@ -33,7 +39,8 @@ pub(super) fn is_operator_change(method: &Method, path: &str) -> bool {
     !method.is_safe() && !matches!(segments(path)[..], ["v1", "agents", ..])
 }
 
-/// Whatever is not known to be a read is taken for a change.
+/// Whether a certificate with this role and name allows the request. Any method other than `GET` is
+/// treated as a change.
 pub(super) fn allows(role: Role, name: &str, method: &Method, path: &str) -> bool {
     match (role, &segments(path)[..]) {
         (Role::Guest, _) => false,

@@ -1,4 +1,4 @@
-//! Reports in, orders out.
+//! The calls through which agents send their reports and get their orders.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::agent::{Orders, PROTOCOL_VERSION, Receipt, Registration, RegistryMark, Report};
 use tidewater_ownership::HostName;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
@@ -21,7 +21,10 @@ use crate::restore::RestoreEvidence;
 use crate::store::{Heard, HostEntry, RegistryUpdate};
 use crate::tasks::check_restore_evidence;
 
+/// How long a long poll for orders lasts. It is random, so that agents which started together do
+/// not keep polling together.
 const POLL_SECONDS: std::ops::Range<u64> = 18..22;
+/// Bounds the text that a host can have stored in the registry.
 const REGISTRATION_BYTES_MAX: usize = 4096;
 
 pub(super) fn routes() -> Routes {
@@ -45,10 +48,12 @@ async fn report(
             IngestResult::Answered(receipt) => return Ok(Json(receipt)),
             IngestResult::Returned(report) => *report,
         };
-        // Before it can get orders from a registry that has lost its disks.
-        let doubt =
+        // The report came back, so the host must be registered first. Before that, check whether
+        // the report shows a restore. Otherwise the host could get orders from a registry that has
+        // lost its disks.
+        let evidence =
             controller.read(|cluster| RestoreEvidence::raised_by(cluster.catalog, &host, &report));
-        check_restore_evidence(&controller, doubt.as_slice()).await?;
+        check_restore_evidence(&controller, evidence.as_slice()).await?;
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
         controller
             .decide(&caller.without_request(), register)
@@ -59,6 +64,8 @@ async fn report(
     )))
 }
 
+/// Decodes a report. A report of another protocol version is refused as such, even if it cannot be
+/// decoded.
 fn parse(host: &HostName, body: &[u8]) -> ApiResult<Report> {
     #[derive(Deserialize)]
     struct Versioned {
@@ -81,6 +88,8 @@ fn parse(host: &HostName, body: &[u8]) -> ApiResult<Report> {
     report.map_err(ApiError::invalid)
 }
 
+/// Decides the update that registers `host`, or changes its registration. A different agent may
+/// take the name only once the previous one is known to be down.
 fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<RegistryUpdate> {
     let new = &report.registration;
     let texts = [&new.rack, &new.peer_address, &new.nbd_address];
@@ -129,13 +138,15 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
     {
         edit = edit.put(host, &Heard::In(generation));
     } else if cluster.catalog.is_removed(host) {
-        // If the registry has been restored, this host's copies have yet to be held against it.
+        // If the registry has been restored, the records have yet to be checked against this host's
+        // copies.
         edit = edit.delete::<Heard>(host);
     }
     Ok(edit)
 }
 
-/// Two agents can share neither an address nor, on one machine, a directory.
+/// Whether two registrations are of one agent. Two agents can share neither an address nor, on one
+/// machine, a data directory.
 fn is_same_agent(old: &Registration, new: &Registration) -> bool {
     let machine = |registration: &'_ Registration| {
         registration
@@ -148,33 +159,34 @@ fn is_same_agent(old: &Registration, new: &Registration) -> bool {
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
-struct Known {
-    /// That of the orders which the agent has.
+struct OrdersQuery {
+    /// The token of the orders that the agent has.
     token: Option<u64>,
 }
 
 /// All that a host should be doing, once that differs from what it has or after about 20 seconds.
-#[utoipa::path(get, path = "/v1/agents/{host}/orders", tag = "agents", params(("host" = String, Path), Known),
+#[utoipa::path(get, path = "/v1/agents/{host}/orders", tag = "agents", params(("host" = String, Path), OrdersQuery),
     responses((status = OK, body = Object)))]
 async fn orders(
     State(controller): Shared,
     Path(host): Path<HostName>,
-    Query(known): Query<Known>,
+    Query(known): Query<OrdersQuery>,
 ) -> Reply<Orders> {
     let deadline = Instant::now() + Duration::from_secs(fastrand::u64(POLL_SECONDS));
     controller.catch_up().await?;
-    // A restored registry's orders would be out of date, and a stranger has yet to report.
+    // Orders wait until the host is registered. After a restore they also wait for its report,
+    // without which they would be out of date.
     let is_ready = |cluster: &Cluster| {
         cluster.catalog.hosts.contains_key(&host) && !cluster.catalog.awaits(&host)
     };
-    let unheard = || ApiError::unavailable(format!("it waits for a report from {host}"));
+    let not_reported = || ApiError::unavailable(format!("it waits for a report from {host}"));
     if !controller
         .wait_at_most(deadline - Instant::now(), is_ready)
         .await
     {
-        return Err(unheard());
+        return Err(not_reported());
     }
-    let mut bell = controller.subscribe(&host);
+    let mut wakeups = controller.subscribe(&host);
     loop {
         let is_loaded = controller.cached_revision.borrow().is_some();
         let orders = controller.read(|cluster| {
@@ -185,8 +197,11 @@ async fn orders(
             Some(orders) if is_over || Some(orders.token) != known.token => {
                 return Ok(Json(orders));
             }
-            None if is_over => return Err(unheard()),
-            _ => drop(timeout_at(deadline, bell.changed()).await),
+            None if is_over => return Err(not_reported()),
+            _ => tokio::select! {
+                _ = wakeups.changed() => {}
+                () = sleep_until(deadline) => {}
+            },
         }
     }
 }

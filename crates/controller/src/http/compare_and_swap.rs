@@ -1,5 +1,6 @@
-//! The calls that a guest may be waiting on. They go straight to the registry, so they need
-//! neither a leader nor a mirror that is up to date.
+//! The two calls that a guest may be waiting for: a compare-and-swap on a disk's record, and a
+//! look-up of that record. They read the registry directly, so they need neither a leader nor an
+//! up-to-date catalog.
 
 use std::time::Duration;
 
@@ -19,7 +20,8 @@ use crate::failure::{ApiError, ApiResult};
 use crate::store::{Generation, NameEntry, RegistryUpdate, Versioned};
 use crate::{changes, restore};
 
-/// Less than an agent waits before it asks another controller too, which would double the work.
+/// How long a claim waits for a permit. It is less than the second after which an agent asks
+/// another controller too, which would double the work.
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(600);
 
 pub(super) fn routes() -> Routes {
@@ -35,9 +37,9 @@ async fn swap(
     Json(request): Json<CasRequest>,
 ) -> Reply<CasResponse> {
     let not_its_own = || ApiError::forbidden(format!("{host} may ask only for its own copies"));
-    let asker = request.change.requesting_copy().ok_or_else(not_its_own)?;
+    let requesting_copy = request.change.requesting_copy().ok_or_else(not_its_own)?;
     let busy = |_| ApiError::unavailable("it is busy with other hosts' claims");
-    let _turn = match request.change {
+    let _permit = match request.change {
         Change::Claim { .. } => Some(
             timeout(PERMIT_TIMEOUT, controller.claim_permits.acquire())
                 .await
@@ -47,8 +49,10 @@ async fn swap(
     };
     let store = &controller.store;
     for _ in 0..CONFLICTS_MAX {
-        let ((generation, head), record) =
-            tokio::try_join!(present(&controller), store.get::<DiskRecord>(&request.disk))?;
+        let ((generation, head), record) = tokio::try_join!(
+            current_generation(&controller),
+            store.get::<DiskRecord>(&request.disk)
+        )?;
         let has_gone_back = request.noted.generation == generation.number
             && record
                 .as_ref()
@@ -58,12 +62,12 @@ async fn swap(
             store.begin_generation_for(&host, spoiled).await?;
             continue;
         }
-        expect_heard(&controller, &host, &request, record.as_deref())?;
+        expect_hosts_reported(&controller, &host, &request, record.as_deref())?;
         let gone = || ApiError::not_found(format!("disk {} has been deleted", request.disk));
         let record = record.ok_or_else(gone)?;
         if record
             .copies()
-            .any(|(location, _)| location.copy == asker && location.host != host)
+            .any(|(location, _)| location.copy == requesting_copy && location.host != host)
         {
             return Err(not_its_own());
         }
@@ -94,8 +98,9 @@ async fn swap(
     ))
 }
 
-/// After a restore, any of these hosts may have won an epoch that the record knows nothing of.
-fn expect_heard(
+/// After a restore, withholds a result until every host has reported that may have won an epoch
+/// which the record knows nothing of.
+fn expect_hosts_reported(
     controller: &Controller,
     host: &HostName,
     request: &CasRequest,
@@ -115,13 +120,13 @@ fn expect_heard(
             request
                 .possible_owners
                 .iter()
-                .find(|rival| catalog.awaits(rival))
+                .find(|possible_owner| catalog.awaits(possible_owner))
         })
     });
-    awaited.map_or(Ok(()), |awaited| Err(unheard(awaited)))
+    awaited.map_or(Ok(()), |awaited| Err(not_reported(awaited)))
 }
 
-fn unheard(host: &HostName) -> ApiError {
+fn not_reported(host: &HostName) -> ApiError {
     ApiError::unavailable(format!(
         "the registry was restored, and what happened on {host} before that is not yet known"
     ))
@@ -132,8 +137,10 @@ fn unheard(host: &HostName) -> ApiError {
     responses((status = OK, body = Object)))]
 async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<LocatedRecord> {
     let store = &controller.store;
-    let ((generation, head), name) =
-        tokio::try_join!(present(&controller), store.get::<NameEntry>(&disk))?;
+    let ((generation, head), name) = tokio::try_join!(
+        current_generation(&controller),
+        store.get::<NameEntry>(&disk)
+    )?;
     let record = match name {
         Some(name) => store.get::<DiskRecord>(&name.0).await?,
         None => None,
@@ -141,7 +148,7 @@ async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<
     // A guest is dropped if its disk is said not to exist, and an awaited host may have it.
     let absent = || match controller.read(|cluster| restore::awaited_hosts(cluster).next().cloned())
     {
-        Some(awaited) => unheard(&awaited),
+        Some(awaited) => not_reported(&awaited),
         None => no_such_disk(&disk),
     };
     let record = record.filter(|record| !record.deleted).ok_or_else(absent)?;
@@ -154,9 +161,12 @@ async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<
     )))
 }
 
-/// The generation and the head as they are now. The mirror is of that generation afterwards, so
-/// that it can tell which hosts are awaited; if it lags, that errs on the side of waiting.
-async fn present(controller: &Controller) -> ApiResult<(Versioned<Generation>, Revision)> {
+/// Reads the generation and the head revision from the registry, and waits until the catalog is of
+/// that generation too. The catalog can then tell which hosts have yet to report. If it lags within
+/// the generation, that only makes the caller wait longer.
+async fn current_generation(
+    controller: &Controller,
+) -> ApiResult<(Versioned<Generation>, Revision)> {
     let store = &controller.store;
     let known = *controller.cached_revision.borrow();
     let (generation, head) =
@@ -168,11 +178,9 @@ async fn present(controller: &Controller) -> ApiResult<(Versioned<Generation>, R
         return Err(unready());
     }
     controller.reach(generation.version).await?;
-    let is_mirrored =
+    let is_cached =
         controller.read(|cluster| cluster.catalog.mark().generation == generation.number);
-    is_mirrored
-        .then_some((generation, head))
-        .ok_or_else(unready)
+    is_cached.then_some((generation, head)).ok_or_else(unready)
 }
 
 fn located(

@@ -1,4 +1,5 @@
-//! The dashboard's files, built into the binary. Its figures come from the API, as anyone's do.
+//! Serves the dashboard's files, which are built into the binary. The dashboard gets its figures
+//! from the same API as any other client.
 
 use axum::Router;
 use axum::http::header::{
@@ -6,7 +7,8 @@ use axum::http::header::{
 };
 use axum::routing::get;
 
-/// The browser itself then refuses outside requests, inline scripts, and text used as markup.
+/// The content security policy. It makes the browser refuse requests to other sites, inline
+/// scripts, and text that is used as markup.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
                       frame-ancestors 'none'; require-trusted-types-for 'script'";
 

@@ -1,4 +1,4 @@
-//! The host for a copy that an operator asks for.
+//! Chooses or checks the host for a move or a standby that an operator asks for.
 
 use std::time::Duration;
 
@@ -10,10 +10,11 @@ use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::planner::{self, Purpose};
 
+/// How long to wait for the owner's next report. Hosts report every second.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// A guest may have filled the disk since the last report. Waits for the next one, but only if
-/// that could decide whether there is room.
+/// Waits for the owner's next report, because a guest may have filled the disk since the last one.
+/// There is no wait if the possible destinations have room even for a full disk.
 pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Option<&HostName>) {
     controller.await_hosts().await;
     let asked_at = controller.read(|cluster| cluster.fleet.now());
@@ -35,6 +36,7 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
     controller.wait_at_most(REPORT_TIMEOUT, is_known).await;
 }
 
+/// Checks that `to` can take a copy of the disk or, without `to`, has the planner choose a host.
 pub(super) fn choose(
     cluster: &Cluster,
     record: &DiskRecord,

@@ -1,4 +1,5 @@
-//! Ordering and steering evacuations. The leader's planning carries them out.
+//! The calls that order, show and steer evacuations. They only store the order, which the leader's
+//! planning task carries out.
 
 use std::collections::BTreeSet;
 
@@ -109,12 +110,14 @@ async fn evacuate(
             entry.id,
         ))
     });
-    planned(&controller, &decision.await?).await
+    plan_and_show(&controller, &decision.await?).await
 }
 
-async fn planned(controller: &Controller, id: &str) -> Reply<Evacuation> {
+/// Plans at once, so that the response already shows the effect of the request.
+async fn plan_and_show(controller: &Controller, id: &str) -> Reply<Evacuation> {
     plan_once(controller).await?;
-    // Again, for what conflicted with the first round's cordons or with an agent's swap.
+    // The second round redoes what conflicted with the first round's cordons, or with an agent's
+    // compare-and-swap.
     plan_once(controller).await?;
     let show = |cluster: &Cluster| {
         Ok(Json(render::evacuation(
@@ -125,6 +128,7 @@ async fn planned(controller: &Controller, id: &str) -> Reply<Evacuation> {
     controller.read_moves(None, show).await
 }
 
+/// Builds the entry for a new evacuation, with the request's racks expanded into hosts.
 fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<EvacuationEntry> {
     let mut hosts = BTreeSet::new();
     for host in &request.hosts {
@@ -168,7 +172,7 @@ async fn pause_evacuation(
     Path(id): Path<String>,
 ) -> Reply<Evacuation> {
     set_state(&controller, &caller, &id, EvacuationState::Paused).await?;
-    planned(&controller, &id).await
+    plan_and_show(&controller, &id).await
 }
 
 /// Admits moves again.
@@ -180,7 +184,7 @@ async fn resume_evacuation(
     Path(id): Path<String>,
 ) -> Reply<Evacuation> {
     set_state(&controller, &caller, &id, EvacuationState::Running).await?;
-    planned(&controller, &id).await
+    plan_and_show(&controller, &id).await
 }
 
 /// Aborts its moves, and leaves its standbys where they are. Its hosts stay cordoned.
@@ -210,9 +214,10 @@ async fn cancel_evacuation(
         ApiResult::Ok(edits.collect())
     });
     controller.commit_all(edits?, &caller.name).await?;
-    planned(&controller, &id).await
+    plan_and_show(&controller, &id).await
 }
 
+/// Pauses, resumes or cancels an evacuation that has not ended.
 async fn set_state(
     controller: &Controller,
     caller: &Caller,

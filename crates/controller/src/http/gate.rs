@@ -1,4 +1,5 @@
-//! What every request passes through: authorization, bounds, and the way to the leader.
+//! The middleware that every request passes through. It authorizes the request, limits its size,
+//! and forwards it to the leader if this controller cannot serve it.
 
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tidewater_api::wire::{FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER, base_url};
 use tidewater_transport::{Identity, Role};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::access::{self, RouteTo};
 use super::reply::Shared;
@@ -20,19 +21,27 @@ use super::server::Peer;
 use crate::controller::{Caller, Controller, Leader};
 use crate::failure::{ApiError, ApiResult};
 
-/// `ROLE NAME` of whoever a controller passes a request on for. Only controllers are believed.
+/// Carries the `ROLE NAME` of the caller for whom a controller forwards a request. It is trusted
+/// only if a controller sent it.
 const CALLER_HEADER: &str = "tidewater-caller";
 /// `SERIAL ISSUED_AT` of that caller's certificate, so that the leader can tell if it is revoked.
 const CERTIFICATE_HEADER: &str = "tidewater-caller-certificate";
-/// Marks the answer of a controller that was taken for the leader, and is not.
+/// The status with which a controller that is not the leader rejects a forwarded request.
 const NOT_LEADER: StatusCode = StatusCode::MISDIRECTED_REQUEST;
+/// The largest body of any request except a report. Like the other limits here, it is a generous
+/// judgement, not a measurement.
 const BODY_BYTES_MAX: usize = 512 << 10;
+/// The largest report. A full report lists every copy on its host.
 const REPORT_BYTES_MAX: usize = 8 << 20;
+/// How long a client may take to send a request's body.
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
-/// Long enough for an election.
+/// How long a request waits for a leader. It outlasts the elections that journal/registry.md
+/// measures.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(4);
+/// The pause before the next attempt to reach a leader.
 const FORWARD_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// Authorizes a request, and then forwards it to the leader or runs its handler.
 pub(super) async fn admit(
     State(controller): Shared,
     request: Request,
@@ -52,38 +61,44 @@ pub(super) async fn admit(
         return Err(ApiError::invalid(why));
     };
 
-    let venue = access::venue(&parts.method, parts.uri.path());
+    let route = access::route_to(&parts.method, parts.uri.path());
     let mut leader = controller.leader.subscribe();
     let mut deadline = None;
     loop {
         let known = leader.borrow_and_update().clone();
         match known {
             Leader::This => break,
-            _ if venue == RouteTo::Here => break,
-            // Two controllers that each take the other for the leader must not play ball.
+            _ if route == RouteTo::Here => break,
+            // A request is forwarded at most once. Otherwise two controllers that each take the
+            // other for the leader would pass it back and forth.
             _ if parts.headers.contains_key(CALLER_HEADER) => {
                 return Ok(NOT_LEADER.into_response());
             }
             Leader::Other(address) => {
-                let answer = tokio::select! {
-                    answer = forward(&controller, &address, &parts, &caller, &body) => answer,
+                let response = tokio::select! {
+                    response = forward(&controller, &address, &parts, &caller, &body) => response,
                     _ = leader.changed() => None,
                 };
-                if let Some(answer) = answer {
-                    return Ok(answer);
+                if let Some(response) = response {
+                    return Ok(response);
                 }
                 caller.is_retry = true;
             }
             Leader::Unknown => {}
         }
-        // No election can be held without the registry, so patience counts from when it answers.
-        if deadline.is_none() && venue == RouteTo::LeaderIfAny {
+        // No election can be held without the registry, so the timeout starts once the registry has
+        // responded.
+        if deadline.is_none() && route == RouteTo::LeaderIfAny {
             controller.catch_up().await?;
         }
         let deadline = *deadline.get_or_insert_with(|| Instant::now() + LEADER_TIMEOUT);
-        let _ = timeout(FORWARD_RETRY_DELAY, leader.clone().changed()).await;
+        let mut next_leader = leader.clone();
+        tokio::select! {
+            _ = next_leader.changed() => {}
+            () = sleep(FORWARD_RETRY_DELAY) => {}
+        }
         if Instant::now() > deadline && *leader.borrow() != Leader::This {
-            match venue {
+            match route {
                 RouteTo::LeaderIfAny => break,
                 _ => return Err(ApiError::unavailable("it cannot reach a leader")),
             }
@@ -98,19 +113,20 @@ pub(super) async fn admit(
         .transpose()
         .map_err(|error| ApiError::invalid(format!("cannot read {FIRST_MARK_HEADER}: {error}")))?;
     parts.extensions.insert(caller);
-    // Soft state is dropped with the office, so an answer counts only if the term outlasts it.
-    let leads = venue != RouteTo::Here && *leader.borrow_and_update() == Leader::This;
-    let deposed = || Err(ApiError::unavailable("it no longer leads"));
-    if venue == RouteTo::Leader && !leads {
-        return deposed();
+    // A leader's soft state is dropped when its term ends. A response is therefore valid only if
+    // the term outlasts the handler.
+    let leads = route != RouteTo::Here && *leader.borrow_and_update() == Leader::This;
+    let lost_leadership = || Err(ApiError::unavailable("it no longer leads"));
+    if route == RouteTo::Leader && !leads {
+        return lost_leadership();
     }
     let mut term = leader.clone();
     let response = tokio::select! {
-        Ok(()) = term.changed(), if leads => return deposed(),
+        Ok(()) = term.changed(), if leads => return lost_leadership(),
         response = next.run(Request::from_parts(parts, Body::from(body))) => response,
     };
     if leads && leader.has_changed().unwrap_or(true) {
-        return deposed();
+        return lost_leadership();
     }
     // A refusal promises that no try took effect. A registry that was replaced cannot know that.
     if is_retried_change
@@ -125,8 +141,9 @@ pub(super) async fn admit(
     as_problem(response).await
 }
 
-/// The handshake is not enough. It may have come before this controller had read the registry, or
-/// have been made with another controller that has fallen behind.
+/// Refuses a caller whose certificate is revoked. The check in the TLS handshake is not enough: it
+/// may have come before this controller had read the registry, or have been made by another
+/// controller that has fallen behind.
 async fn refuse_if_revoked(
     controller: &Controller,
     parts: &Parts,
@@ -147,8 +164,8 @@ async fn refuse_if_revoked(
     Ok(())
 }
 
-/// The certificate of the caller that another controller passes a request on for. A controller of
-/// an earlier version does not send it.
+/// The certificate of the caller for whom another controller forwards a request. A controller of an
+/// earlier version does not send it.
 fn forwarded_certificate(headers: &HeaderMap, role: Role, name: &str) -> Option<Identity> {
     let (serial, issued_at) = header(headers, CERTIFICATE_HEADER)?.split_once(' ')?;
     Some(Identity {
@@ -163,6 +180,7 @@ fn header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name)?.to_str().ok()
 }
 
+/// Identifies the caller, and refuses a request that the caller's role does not allow.
 fn authorize(parts: &Parts) -> ApiResult<Caller> {
     let peer = parts
         .extensions
@@ -180,9 +198,9 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
     let name = match peer {
         None => "anyone".to_owned(),
         Some(peer) => {
-            let passed_on =
+            let forwarded_for =
                 header(&parts.headers, CALLER_HEADER).filter(|_| peer.role == Role::Controller);
-            let (role, name) = match passed_on.and_then(|caller| caller.split_once(' ')) {
+            let (role, name) = match forwarded_for.and_then(|caller| caller.split_once(' ')) {
                 Some((role, name)) => {
                     let role = role.parse().map_err(ApiError::invalid)?;
                     certificate = forwarded_certificate(&parts.headers, role, name);
@@ -203,7 +221,8 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
         Some(id) => id
             .parse()
             .map_err(|_| ApiError::invalid("an idempotency key must be a UUID"))?,
-        // Passing a request on may take more than one try.
+        // The client gave no id, but forwarding may take more than one try, so the request needs
+        // one.
         None => uuid::Uuid::new_v4(),
     };
     Ok(Caller {
@@ -214,7 +233,8 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
     })
 }
 
-/// `None` if the leader gave no answer.
+/// Forwards a request to `leader`, and returns its response. Returns `None` if it gave none, or is
+/// no longer the leader.
 async fn forward(
     controller: &Controller,
     leader: &str,
@@ -249,24 +269,27 @@ async fn forward(
     if caller.is_retry {
         request = request.header(RETRY_HEADER, "1");
     }
-    let answer = request
+    let response = request
         .send()
         .await
         .ok()
-        .filter(|answer| answer.status() != NOT_LEADER)?;
-    let response = Response::builder()
-        .status(answer.status())
+        .filter(|response| response.status() != NOT_LEADER)?;
+    let relayed = Response::builder()
+        .status(response.status())
         .header(CONTENT_TYPE, json);
-    response.body(answer.bytes().await.ok()?.into()).ok()
+    relayed.body(response.bytes().await.ok()?.into()).ok()
 }
 
-/// The router turns requests down in plain text, which clients could not tell from a stranger's.
-async fn as_problem(answer: Response) -> ApiResult<Response> {
-    let is_json = header(answer.headers(), CONTENT_TYPE.as_str()) == Some("application/json");
-    if is_json || !answer.status().is_client_error() {
-        return Ok(answer);
+/// Turns the router's own plain-text rejections into a `Problem`. A client takes any other error
+/// body for the response of something that is not a controller.
+async fn as_problem(response: Response) -> ApiResult<Response> {
+    let is_json = header(response.headers(), CONTENT_TYPE.as_str()) == Some("application/json");
+    if is_json || !response.status().is_client_error() {
+        return Ok(response);
     }
-    let text = to_bytes(answer.into_body(), 4096).await.unwrap_or_default();
+    let text = to_bytes(response.into_body(), 4096)
+        .await
+        .unwrap_or_default();
     Err(match String::from_utf8_lossy(&text) {
         text if text.is_empty() => {
             ApiError::not_found("there is no such call. /openapi.json lists them")

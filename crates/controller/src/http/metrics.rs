@@ -1,4 +1,5 @@
-//! Metrics, worked out afresh for each scrape. The number of series does not grow with the fleet.
+//! The controller's Prometheus metrics, computed afresh for each scrape. The number of series does
+//! not grow with the fleet.
 
 use tidewater_api::metrics::{Scrape, count};
 use tidewater_api::{AlertKind, DiskStandby, MoveState, StandbyState, Standbys};
@@ -7,6 +8,7 @@ use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
 use crate::render;
 
+/// Encodes the metrics. A follower has no reports, so it gives only those about itself.
 pub(super) fn render(cluster: &Cluster) -> String {
     let mut scrape = Scrape::new("tidewater");
     scrape.gauge(

@@ -1,4 +1,13 @@
-//! The HTTP API. Each route and its description come from one declaration.
+//! The controller's HTTP API, for operators, agents and the dashboard.
+//!
+//! `server` accepts connections. Every request then passes through `gate`, which authorizes it by
+//! the rules in `access`, and forwards it to the leader if it needs one. The remaining modules hold
+//! the handlers, by subject. Each handler's `utoipa::path` attribute declares both its route and
+//! its OpenAPI description, and its doc comment becomes part of that description.
+//!
+//! A handler that makes a change usually has three steps. It waits for the reports that the
+//! decision needs. It passes a function to [`Controller::decide`], which commits the result at most
+//! once however often the request is retried. It then waits briefly for the hosts to act.
 
 mod access;
 mod agents;
@@ -27,13 +36,14 @@ use utoipa_axum::router::OpenApiRouter;
 
 use crate::controller::Controller;
 
+/// Serves the API and the dashboard on `listener` until the future is dropped.
 pub(crate) async fn serve(listener: TcpListener, controller: Arc<Controller>) {
     let (router, _) = routes().split_for_parts();
     let description = async || ([("content-type", "application/json")], openapi_json());
     let router = router
         .route("/openapi.json", get(description))
         .merge(dashboard::routes())
-        // The gate has its own bounds.
+        // The gate limits the size of request bodies itself.
         .layer(DefaultBodyLimit::disable())
         .layer(axum::middleware::from_fn_with_state(
             controller.clone(),
@@ -46,7 +56,8 @@ pub(crate) async fn serve(listener: TcpListener, controller: Arc<Controller>) {
 fn routes() -> OpenApiRouter<Arc<Controller>> {
     let info = InfoBuilder::new().title("Tidewater").version(env!("CARGO_PKG_VERSION")).description(Some(
         "Any controller may be asked. A change with an `Idempotency-Key` header (a UUID) is made \
-         at most once. Status 503 means that there is no verdict: ask again.",
+         at most once. Status 503 means that the outcome is unknown: retry with the same key \
+         and the header `Tidewater-Retry: 1`.",
     ));
     OpenApiRouter::with_openapi(OpenApiBuilder::new().info(info).build())
         .merge(hosts::routes())
@@ -67,19 +78,19 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(compare_and_swap::routes())
 }
 
-/// What `/openapi.json` serves.
+/// The OpenAPI description of the API, as `/openapi.json` serves it.
 pub fn openapi_json() -> String {
     #[derive(utoipa::OpenApi)]
     #[openapi(components(schemas(tidewater_api::Problem)))]
-    struct Shared;
+    struct SharedSchemas;
 
     let mut api: OpenApi = routes().into_openapi();
-    api.merge(<Shared as utoipa::OpenApi>::openapi());
+    api.merge(<SharedSchemas as utoipa::OpenApi>::openapi());
     let problem = ContentBuilder::new()
         .schema(Some(Ref::from_schema_name("Problem")))
         .build();
     let failure = ResponseBuilder::new()
-        .description("Why not")
+        .description("Why the request failed")
         .content("application/json", problem)
         .build();
     for path in api.paths.paths.values_mut() {

@@ -1,4 +1,5 @@
-//! The cluster's health, its events, and its registry as a whole.
+//! The calls that show the cluster's health and events, and those that treat the registry as a
+//! whole.
 
 use std::time::Duration;
 
@@ -17,7 +18,10 @@ use crate::render;
 use crate::store::Backup;
 use crate::tasks::refresh_alerts;
 
+/// The health check fails once the registry has not responded for this long. It is asked every
+/// second.
 const REGISTRY_SILENCE_MAX: Duration = Duration::from_secs(5);
+/// How long a long poll for events lasts.
 const EVENT_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) fn routes() -> Routes {
@@ -64,7 +68,8 @@ async fn status(State(controller): Shared) -> Reply<Status> {
 /// The alerts that are firing now.
 #[utoipa::path(get, path = "/v1/alerts", tag = "monitoring", responses((status = OK, body = [Alert])))]
 async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
-    // A fresh leader must not give the all-clear for hosts that it has yet to miss.
+    // A new leader must listen for long enough to notice silent hosts. Otherwise it would show no
+    // alerts for them.
     controller.await_hosts().await;
     controller.await_figures().await;
     refresh_alerts(&controller);
@@ -85,13 +90,13 @@ async fn events(
             "{cursor:?} is not a cursor. `tidewater events --once` gives one"
         )));
     }
-    let news = controller.until(|cluster| {
-        let news = cluster.fleet.events.after(after.as_deref());
-        (Some(&news.cursor) != after.as_ref()).then_some(news)
+    let events = controller.until(|cluster| {
+        let events = cluster.fleet.events.after(after.as_deref());
+        (Some(&events.cursor) != after.as_ref()).then_some(events)
     });
-    let news = tokio::time::timeout(EVENT_TIMEOUT, news).await;
-    let no_news = |_| controller.read(|cluster| cluster.fleet.events.after(after.as_deref()));
-    Ok(Json(news.unwrap_or_else(no_news)))
+    let events = tokio::time::timeout(EVENT_TIMEOUT, events).await;
+    let no_events = |_| controller.read(|cluster| cluster.fleet.events.after(after.as_deref()));
+    Ok(Json(events.unwrap_or_else(no_events)))
 }
 
 /// The whole registry at one revision.

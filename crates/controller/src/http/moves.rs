@@ -1,4 +1,4 @@
-//! Starting, showing and steering single moves.
+//! The calls that start, show and steer single moves.
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
@@ -77,10 +77,11 @@ async fn list_moves(
 async fn show_move(State(controller): Shared, Path(id): Path<MoveId>) -> Reply<Move> {
     controller.catch_up().await?;
     controller.await_move_stats().await;
-    shown(&controller, id).await
+    move_with_dirty_map(&controller, id).await
 }
 
-async fn shown(controller: &Controller, id: MoveId) -> Reply<Move> {
+/// One move as it is shown, with the map of what is left to send, which lists leave out.
+async fn move_with_dirty_map(controller: &Controller, id: MoveId) -> Reply<Move> {
     let shown = controller.read_moves(Some(id), |cluster| {
         let entry = cluster.move_entry(id)?;
         let report = cluster
@@ -128,7 +129,7 @@ async fn start_move(
             id,
         ))
     });
-    shown(&controller, decision.await?).await
+    move_with_dirty_map(&controller, decision.await?).await
 }
 
 fn check_limit(bytes_per_second: Option<u64>) -> ApiResult<()> {
@@ -199,7 +200,8 @@ async fn limit_move(
     .await
 }
 
-/// A move that has ended in one of the `wanted` states is already where the change would take it.
+/// Applies `change` to a move that is under way. If the move has already ended in one of the
+/// `wanted` states, the request succeeds without a change.
 async fn steer(
     controller: &Controller,
     caller: &Caller,
@@ -232,5 +234,5 @@ async fn steer(
     });
     decision.await?;
     controller.await_move_stats().await;
-    shown(controller, id).await
+    move_with_dirty_map(controller, id).await
 }

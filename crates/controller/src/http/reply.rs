@@ -1,4 +1,4 @@
-//! What all handlers take and give.
+//! The types that all handlers share, and the paging of lists.
 
 use std::ops::Bound::{self, Excluded, Unbounded};
 use std::sync::Arc;
@@ -13,12 +13,17 @@ use tidewater_api::{Page, Paging, ProblemKind};
 use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
 
-/// How long an answer waits for a host to report that it has done what the record says.
+/// How long a handler waits for a host to report that it has acted on a change. Hosts report every
+/// second, and count as down after five.
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The largest page, and the default. It bounds how long one request holds the state's lock.
 const PAGE_ITEMS_MAX: usize = 1000;
 
+/// The extractor through which a handler gets the controller.
 pub(super) type Shared = State<Arc<Controller>>;
+/// A set of routes, together with their OpenAPI description.
 pub(super) type Routes = utoipa_axum::router::OpenApiRouter<Arc<Controller>>;
+/// A handler's result: a JSON body, or an error that becomes a `Problem`.
 pub(super) type Reply<T> = ApiResult<Json<T>>;
 
 impl IntoResponse for ApiError {
@@ -46,6 +51,8 @@ pub(super) fn after<K>(
     Ok((Excluded(key), Unbounded))
 }
 
+/// Takes one page from `rest`, the items that follow the request's cursor. `cursor` gives the text
+/// from which [`after`] can continue after an item.
 pub(super) fn page<T>(
     paging: &Paging,
     rest: impl Iterator<Item = T>,

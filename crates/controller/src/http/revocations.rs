@@ -75,6 +75,7 @@ async fn revoke_host(
     Ok(Json(()))
 }
 
+/// Validates a request, stores the revocation, and returns once it is in force.
 async fn commit(
     controller: &Controller,
     caller: &Caller,
@@ -124,12 +125,16 @@ fn decide(
     let Revoke { role, name, .. } = request;
     let id = entry_id(*role, name);
     let earlier = cluster.catalog.revocations.get(&id);
-    let is_vouched_for = request.allow_unknown_name || !request.serials.is_empty();
+    let needs_no_known_name = request.allow_unknown_name || !request.serials.is_empty();
     let is_in_use = [caller, leader]
         .into_iter()
         .flatten()
         .any(|known| known.is(*role, name));
-    if !is_vouched_for && !is_in_use && earlier.is_none() && !knows(cluster.catalog, *role, name) {
+    if !needs_no_known_name
+        && !is_in_use
+        && earlier.is_none()
+        && !knows(cluster.catalog, *role, name)
+    {
         return Err(ApiError::not_found(format!(
             "the cluster knows of no {role} {name}, so nothing was revoked. `tidewater tls list \
              CA_DIR` shows what was issued, and `tidewater tls revoke --help` how to revoke it"

@@ -1,4 +1,5 @@
-//! Connections: how many, how slow, and whose.
+//! Accepts the API's connections, completes their TLS handshakes, and limits how many there are and
+//! how slow they may be. The limits are judgements, not measurements.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,34 +11,39 @@ use tidewater_transport::{Connection, HandshakeLimiter, Identity, Listener, Role
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
+/// How many connections may be in their TLS handshake at once.
 const HANDSHAKES_MAX: usize = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// An agent keeps two or three, so this is room for about 10,000 hosts.
+/// An agent keeps two or three connections, so this is room for about 10,000 hosts.
 const CONNECTIONS_MAX: usize = 32_768;
-/// Also ends a connection that stays idle.
+/// How long a client may take to send a request's headers. This also ends an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const BUFFER_BYTES_MAX: usize = 64 << 10;
-/// Ends a connection whose client does not read its answers.
+/// A connection is closed once its client has read nothing of a response for this long.
 const UNREAD_TIMEOUT_MILLIS: u32 = 30_000;
 
-/// Who a connection proved to be. Nobody, without TLS.
+/// The identity in the client's certificate. There is none without TLS.
 #[derive(Clone, Debug)]
 pub(super) struct Peer(pub Option<Arc<Identity>>);
 
-/// Dropping this ends every connection.
+/// Serves connections for ever. Dropping the future closes all of them.
 pub(super) async fn serve(listener: TcpListener, router: Router, security: Security) {
     let listener = Listener::from(listener);
-    let lobby = HandshakeLimiter::new(HANDSHAKES_MAX, HANDSHAKE_TIMEOUT);
+    let handshakes = HandshakeLimiter::new(HANDSHAKES_MAX, HANDSHAKE_TIMEOUT);
     let mut connections = JoinSet::new();
     loop {
         let connection = tokio::select! {
             Some(_) = connections.join_next() => continue,
             connection = listener.accept(), if connections.len() < CONNECTIONS_MAX => connection,
         };
-        let _ = rustix::net::sockopt::set_tcp_user_timeout(&connection, UNREAD_TIMEOUT_MILLIS);
+        if let Err(error) =
+            rustix::net::sockopt::set_tcp_user_timeout(&connection, UNREAD_TIMEOUT_MILLIS)
+        {
+            tracing::debug!(%error, "cannot set a client connection's timeout");
+        }
         let router = router.clone();
         let security = security.clone();
-        let lobby = lobby.clone();
+        let handshakes = handshakes.clone();
         connections.spawn(async move {
             // Clients such as the command line know of no revocations, so a controller itself
             // closes the connections on which it has shown a certificate that is revoked.
@@ -45,48 +51,54 @@ pub(super) async fn serve(listener: TcpListener, router: Router, security: Secur
             tokio::select! {
                 biased;
                 () = own_revocation => {}
-                () = attend(connection, router, &security, &lobby) => {}
+                () = handshake_and_serve(connection, router, &security, &handshakes) => {}
             }
         });
     }
 }
 
-async fn attend(
+async fn handshake_and_serve(
     connection: Connection,
     router: Router,
     security: &Security,
-    lobby: &HandshakeLimiter,
+    handshakes: &HandshakeLimiter,
 ) {
     let origin = connection.origin();
-    match lobby.admit(origin, security.accept(connection)).await {
-        // A guest will only be refused, so it never gets a place that an agent may need.
+    match handshakes.admit(origin, security.accept(connection)).await {
+        // Every request of a guest is refused. Its connection stays under the handshake limiter, so
+        // that it cannot hold a connection slot that an agent may need.
         Ok(connection)
             if connection
                 .peer()
                 .is_some_and(|peer| peer.role == Role::Guest) =>
         {
             let refusal = async {
-                converse(connection, router, security).await;
+                serve_requests(connection, router, security).await;
                 Ok(())
             };
-            let _ = lobby.admit(origin, refusal).await;
+            if let Err(error) = handshakes.admit(origin, refusal).await {
+                tracing::debug!(%error, "closed a guest's connection");
+            }
         }
-        Ok(connection) => converse(connection, router, security).await,
+        Ok(connection) => serve_requests(connection, router, security).await,
         Err(error) => tracing::debug!(%error, "a client failed its handshake"),
     }
 }
 
-async fn converse(connection: Connection, router: Router, security: &Security) {
+/// Serves a connection until it closes, or until the client's certificate is revoked.
+async fn serve_requests(connection: Connection, router: Router, security: &Security) {
     let revoked = security.revoked(connection.peer());
     let peer = Peer(connection.peer().cloned().map(Arc::new));
     let service = TowerToHyperService::new(tower_layer::Layer::layer(&Extension(peer), router));
-    let conversation = hyper::server::conn::http1::Builder::new()
+    let serving = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(BUFFER_BYTES_MAX)
         .serve_connection(TokioIo::new(connection), service);
     tokio::select! {
-        _ = conversation => {}
+        outcome = serving => if let Err(error) = outcome {
+            tracing::debug!(%error, "a client's connection failed");
+        },
         () = revoked => {}
     }
 }

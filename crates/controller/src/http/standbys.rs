@@ -1,4 +1,5 @@
-//! Adding, removing and promoting standbys.
+//! The calls that add, remove and promote standbys. A promotion is a move to the standby that may
+//! fail over if the owner is silent.
 
 use std::time::Duration;
 
@@ -22,7 +23,8 @@ use crate::planner::Purpose;
 use crate::render;
 use crate::store::{LostStandby, RegistryUpdate, Versioned};
 
-/// How long an owner that is up gets to show that it is alive and serving.
+/// How long an owner that counts as up gets to show that it is alive and serving. This is time for
+/// two of its reports.
 const OWNER_TIMEOUT: Duration = Duration::from_millis(2500);
 
 pub(super) fn routes() -> Routes {
@@ -125,7 +127,7 @@ async fn promote_standby(
             standby.map(|standby| standby.location.copy),
         ))
     };
-    let (asked_at, heir) = controller.read_current(as_asked).await?;
+    let (asked_at, standby_copy) = controller.read_current(as_asked).await?;
     let is_alive = |cluster: &Cluster, record: &DiskRecord| {
         let has_reported = cluster
             .host_status(&record.owner.host)
@@ -142,7 +144,7 @@ async fn promote_standby(
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
         // Another request has promoted it meanwhile. Going on would promote the old owner back.
-        if Some(record.owner.copy) == heir {
+        if Some(record.owner.copy) == standby_copy {
             return Ok((cluster.new_update(), None));
         }
         promotion(cluster, record, is_alive(cluster, record)).map(|(edit, id)| (edit, Some(id)))
@@ -150,7 +152,7 @@ async fn promote_standby(
     let Some(id) = decision.await? else {
         return once_serving(&controller, &disk).await.map(Json);
     };
-    // The leader's upkeep aborts a promotion that cannot succeed, so this ends.
+    // The leader's reconciliation aborts a promotion that cannot succeed, so this wait ends.
     let ending = controller
         .until(|cluster| cluster.catalog.moves.get(&id)?.ending.clone())
         .await;
@@ -163,6 +165,8 @@ async fn promote_standby(
     once_serving(&controller, &disk).await.map(Json)
 }
 
+/// Decides the update that starts a promotion, and aborts any other move of the disk. If a
+/// promotion is already under way, returns the id of that one.
 fn promotion(
     cluster: &Cluster,
     record: &Versioned<DiskRecord>,
@@ -203,6 +207,7 @@ fn promotion(
     ))
 }
 
+/// The refusal of a promotion, with advice on what else the operator can do.
 fn refusal(disk: &DiskName, why: &str) -> ApiError {
     ApiError::conflict(format!(
         "cannot promote {disk}: {why}. Bring its hosts back, or make a new disk from the standby's \

@@ -1,8 +1,12 @@
-//! Whether one more move would help to fill a link.
+//! Admission control: decides whether one more move would help to fill a link.
 //!
-//! A guest dirties what has been copied of its disk, so every move under way adds to the bytes
-//! that must cross. An agent gives its link to its moves strictly by rank, so the second costs
-//! next to nothing and hides the first one's handoff. More than that needs measured evidence.
+//! A guest dirties the part of its disk that has been copied, so every move under way adds to the
+//! bytes that must be sent. Few moves at a time are therefore best. An agent gives its link to its
+//! moves strictly by rank, so a second move costs almost nothing, and keeps the link busy during
+//! the first one's handoff. Any further move needs measured evidence that the link has room.
+//!
+//! The thresholds here are judgements. The model in journal/admission.md, which has no devices and
+//! no latency, cannot test them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,51 +15,62 @@ use tidewater_ownership::HostName;
 use super::model::{Disk, Job, MoveStage, Sites, Wait};
 use super::placement::Traffic;
 
-/// The one that copies, and the one that is next.
+/// The moves that a source always gets: the one that copies, and the one that is next.
 const MOVES_PER_SOURCE: usize = 2;
-/// When the link is measured to have room. Past this it is the disks that are the limit.
+/// The moves that a source gets while its link is measured to have room. If this many cannot fill
+/// the link, the devices are the limit.
 const MOVES_PER_SLACK_SOURCE: usize = 4;
-/// When the disks are so small that they are gone before the planner hears of it.
+/// The moves that a source gets if its disks are so small that they would all be copied before the
+/// planner's next round.
 const SMALL_MOVES_PER_SOURCE: usize = 16;
-/// Each of these keeps two devices following its guest, which may be what holds them all up.
+/// A source gets no more moves once this many linger (see [`Load::lingering`]). Each one keeps two
+/// devices busy with its guest's writes, which may be what holds them all up.
 const LINGERING_PER_SOURCE: usize = 3;
-/// Work for this long is kept admitted.
+/// Enough moves are admitted to keep a link busy for this long.
 const LOOKAHEAD_SECONDS: f64 = 0.5;
 /// A move's rate means nothing until it has run for this long.
-const SETTLE_SECONDS: f64 = 1.5;
-/// A link is full from this share of its rate.
+const WARM_UP_SECONDS: f64 = 1.5;
+/// A link counts as full once this share of its rate is used.
 const FULL_SHARE: f64 = 0.8;
-/// Room on a link admits more moves only while their guests cost this share of what is copied.
+/// Room on a link admits more moves only while the load of the moving disks' guests is at most this
+/// share of the copy rate.
 const GUESTS_SHARE_MAX: f64 = 0.5;
 /// A move without its peer for this long no longer counts as using the link.
 pub(super) const SILENT_SECONDS: f64 = 1.0;
-/// Only for the lookahead, when a host has not said what its link carries.
+/// The bytes per second that the lookahead assumes for a host with no configured uplink.
 const ASSUMED_UPLINK: u64 = 1_000_000_000;
-/// A destination takes no new source once this many are measured to be starved,
+/// A destination takes no new source once this many of its senders are measured not to fill their
+/// links.
 const STARVED_SENDERS_MAX: usize = 2;
-/// or this many are not known to be filling their links.
+/// A destination also takes no new source once this many of its senders are not known to fill their
+/// links.
 const UNPROVEN_SENDERS_MAX: usize = 4;
 
-/// The moves that share one link.
+/// The totals of the moves that share one link.
 #[derive(Clone, Copy, Debug, Default)]
 struct Load {
-    /// Those that would take the whole link if they could.
-    hungry: usize,
+    /// How many moves would take the whole link if they could: they are copying, are in contact
+    /// with their destinations, and have no low rate limit.
+    unlimited: usize,
     bytes_remaining: u64,
     bytes_per_second: u64,
-    unsettled: usize,
-    /// Those that are silent, or have all but finished copying and yet don't hand over.
+    /// How many of those have not yet run for [`WARM_UP_SECONDS`].
+    warming_up: usize,
+    /// How many moves are silent, or have almost finished copying and yet do not hand over.
     lingering: usize,
-    /// [`Disk::load`], of the hungry ones.
-    guests: f64,
+    /// The sum of [`Disk::load`] over the unlimited moves.
+    guest_load: f64,
 }
 
+/// How the admitted moves use the links of sources, racks and destinations. A round of planning
+/// counts every move into this, and then checks each queued move against it.
 #[derive(Debug, Default)]
 pub(super) struct Links {
     sources: BTreeMap<HostName, Load>,
     racks: BTreeMap<String, Load>,
     /// For each destination, the hosts that send to it.
     senders: BTreeMap<HostName, BTreeSet<HostName>>,
+    /// The destinations that a source which is up cannot reach.
     silent: BTreeSet<HostName>,
     /// The destinations at which a move is waiting for space.
     full: BTreeSet<HostName>,
@@ -70,15 +85,15 @@ impl Load {
         if job.stage != MoveStage::Copying || is_limited {
             return;
         }
-        let is_settled = job.seconds_admitted >= SETTLE_SECONDS;
+        let is_warmed_up = job.seconds_admitted >= WARM_UP_SECONDS;
         let is_silent = job.silent_seconds >= SILENT_SECONDS;
         let is_copied = job.bytes_remaining <= disk.allocated_bytes / 100;
-        self.lingering += usize::from(is_settled && (is_silent || is_copied));
+        self.lingering += usize::from(is_warmed_up && (is_silent || is_copied));
         if !is_silent {
-            self.hungry += 1;
-            self.guests += disk.load();
+            self.unlimited += 1;
+            self.guest_load += disk.load();
             self.bytes_remaining = self.bytes_remaining.saturating_add(job.bytes_remaining);
-            self.unsettled += usize::from(!is_settled);
+            self.warming_up += usize::from(!is_warmed_up);
         }
     }
 
@@ -86,26 +101,31 @@ impl Load {
         self.bytes_per_second as f64 >= link as f64 * FULL_SHARE
     }
 
+    /// Whether the moves have had time to speed up, and still do not fill the link.
     fn is_starved(&self, link: u64) -> bool {
-        self.unsettled == 0 && !self.fills(link)
+        self.warming_up == 0 && !self.fills(link)
     }
 
-    /// `shares` is how many sources it takes to fill the link.
-    fn wants_more(&self, link: Option<u64>, enough: usize, shares: usize) -> bool {
+    /// Whether another move should be admitted to a link with the rate `link`. The link always gets
+    /// `moves_min` moves, unless too many linger. The other limits are per source, so they are
+    /// multiplied by `sources_to_fill`, the number of sources that it takes to fill the link.
+    fn wants_more(&self, link: Option<u64>, moves_min: usize, sources_to_fill: usize) -> bool {
         let lookahead_bytes = link.unwrap_or(ASSUMED_UPLINK) as f64 * LOOKAHEAD_SECONDS;
         let runs_dry = (self.bytes_remaining as f64) < lookahead_bytes;
-        // A move makes both devices follow its guest. If that is already much of what they get
-        // through, it may be why the link has room, and one more would only add to it.
-        let is_light = self.guests <= self.bytes_per_second as f64 * GUESTS_SHARE_MAX;
+        // A move makes both devices apply its guest's writes. If those writes are already much of
+        // what the devices get through, that may be why the link has room, and one more move would
+        // only add to it.
+        let is_light = self.guest_load <= self.bytes_per_second as f64 * GUESTS_SHARE_MAX;
         let has_slack = is_light && link.is_some_and(|link| self.is_starved(link));
-        let has_room = self.hungry < enough
-            || (runs_dry && self.hungry < SMALL_MOVES_PER_SOURCE * shares)
-            || (has_slack && self.hungry < MOVES_PER_SLACK_SOURCE * shares);
-        has_room && self.lingering < LINGERING_PER_SOURCE * shares
+        let has_room = self.unlimited < moves_min
+            || (runs_dry && self.unlimited < SMALL_MOVES_PER_SOURCE * sources_to_fill)
+            || (has_slack && self.unlimited < MOVES_PER_SLACK_SOURCE * sources_to_fill);
+        has_room && self.lingering < LINGERING_PER_SOURCE * sources_to_fill
     }
 }
 
-/// What a host's link has left for moves. Bulk copy is never left with nothing.
+/// The bytes per second that a host's link has left for moves. Moves are always counted on to get a
+/// tenth of it.
 fn link(sites: &Sites, host: &HostName) -> Option<u64> {
     let site = sites.hosts.get(host)?;
     site.uplink.map(|uplink| {
@@ -117,6 +137,7 @@ fn link(sites: &Sites, host: &HostName) -> Option<u64> {
 }
 
 impl Links {
+    /// Adds a disk's move to the links that it uses, if it has been admitted.
     pub(super) fn count(&mut self, sites: &Sites, disk: &Disk) {
         let Some(job) = disk
             .job
@@ -159,9 +180,10 @@ impl Links {
     }
 
     pub(super) fn moves_from(&self, host: &HostName) -> usize {
-        self.source(host).hungry
+        self.source(host).unlimited
     }
 
+    /// Refuses another move from `from` if its link has enough.
     pub(super) fn check_source(&self, sites: &Sites, from: &HostName) -> Result<(), Wait> {
         let wants_more = self
             .source(from)
@@ -171,6 +193,7 @@ impl Links {
             .ok_or_else(|| Wait::SourceLink(from.clone()))
     }
 
+    /// Refuses another move across a rack's capped uplink if that uplink has enough.
     pub(super) fn check_rack(
         &self,
         sites: &Sites,
@@ -180,16 +203,18 @@ impl Links {
         let Some((rack, cap)) = sites.cap_between(from, to) else {
             return Ok(());
         };
-        let shares = cap.div_ceil(link(sites, from).unwrap_or(cap).max(1));
-        let shares = usize::try_from(shares.min(u32::MAX.into())).unwrap_or(usize::MAX);
+        let sources_to_fill = cap.div_ceil(link(sites, from).unwrap_or(cap).max(1));
+        let sources_to_fill =
+            usize::try_from(sources_to_fill.min(u32::MAX.into())).unwrap_or(usize::MAX);
         let load = self.racks.get(rack).copied().unwrap_or_default();
-        let wants_more = load.wants_more(Some(cap), shares + 1, shares);
+        let wants_more = load.wants_more(Some(cap), sources_to_fill + 1, sources_to_fill);
         wants_more
             .then_some(())
             .ok_or_else(|| Wait::RackUplink(rack.to_owned()))
     }
 
-    /// What a host can take in is not configured, so it is judged by how its senders fare.
+    /// Refuses a new sender to a destination that seems saturated. What a host can receive is not
+    /// configured, so it is judged by whether its present senders fill their own links.
     pub(super) fn check_destination(
         &self,
         sites: &Sites,

@@ -1,15 +1,18 @@
-//! How long an evacuation will take.
+//! Estimates how long an evacuation will take.
 
 use std::collections::BTreeMap;
 
 use super::model::{Disk, Sites};
 
-/// A guest that writes more than this share of the link is taken to be slowed to it.
+/// A guest that writes more than this share of the link is assumed to be slowed to this share. The
+/// value is a judgement, which keeps the estimate finite.
 const WRITE_SHARE_MAX: f64 = 0.9;
 
-/// The time on the narrowest link, or `None` if a link has no rate, neither given nor measured.
+/// The seconds that the busiest source or rack uplink needs to send `disks`. Returns `None` if a
+/// source's rate is neither configured nor measured.
 ///
-/// With the share `x` of a disk copied, uniform writes at `w` take `w x` of a link `b`. So the
+/// Suppose that a guest writes uniformly at the rate `w`, and that the link's rate is `b`. Once the
+/// share `x` of the disk is copied, the writes take `w x` of the link. Integrating over `x`, the
 /// copy takes `-ln(1 - w/b) / (w/b)` times as long as that of an idle disk.
 pub fn seconds_left(sites: &Sites, disks: &[Disk]) -> Option<f64> {
     let mut measured = BTreeMap::new();

@@ -1,4 +1,9 @@
-//! One round of planning: queue, turn away from the silent, admit, let go, and re-home standbys.
+//! One round of planning for all evacuations.
+//!
+//! A round queues a move for each disk that must leave, redirects moves whose destinations are
+//! lost, releases the holds of VMs whose disks are all ready, admits queued moves while the links
+//! have room, and finds new hosts for standbys. It keeps no state: the next round starts again from
+//! the records.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -9,25 +14,31 @@ use super::admission::Links;
 use super::model::{Decision, Disk, Job, MoveStage, Order, Plan, Sites, Step, Wait};
 use super::placement::{NoPlace, Purpose, place_together};
 
-/// Ranks from here on are the planner's, so an operator's own moves go first.
+/// The planner's moves have ranks from here on, so an operator's own moves go first.
 const FIRST_RANK: u64 = 1 << 62;
-/// No destination is given up sooner.
+/// No move is redirected until its destination has been silent for this long. The value is a
+/// judgement, meant to outlast an agent's restart.
 const REDIRECT_SECONDS_MIN: f64 = 10.0;
-/// What fits in one transaction. A VM with more disks moves in parts.
+/// How many disks' changes fit in one registry transaction. A VM with more disks moves in parts.
 const GROUP_MAX: usize = 24;
 
-/// Disks that go to one host, and are admitted and let go together: a VM's, or a single one.
+/// Indexes into [`Round::disks`] of disks that go to one host, and are admitted and released
+/// together. A group is either the disks of one VM or a single disk.
 type Group = Vec<usize>;
 
+/// The working state of a round. [`Round::apply`] keeps `sites`, `disks` and `links` as they will
+/// be once `steps` are carried out, so that each decision sees the earlier ones.
 struct Round {
     sites: Sites,
     disks: Vec<Disk>,
     links: Links,
+    /// The steps decided so far, for each of `disks`.
     steps: Vec<Vec<Step>>,
     waiting: BTreeMap<DiskId, Wait>,
 }
 
-/// `disks` are all that move, and all that have a copy on a host under evacuation.
+/// Plans one round. `disks` must include every disk that is moving, and every disk with a copy on a
+/// host under evacuation.
 pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
     let mut links = Links::default();
     disks.iter().for_each(|disk| links.count(&sites, disk));
@@ -43,7 +54,7 @@ pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
     let mut groups = round.groups();
     round.queue(&mut groups);
     for group in &groups {
-        round.turn_away(group);
+        round.redirect_if_lost(group);
         round.release_hold(group);
     }
     round.admit(&groups);
@@ -62,7 +73,8 @@ pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
     let mut decisions: Vec<Vec<_>> = decisions
         .filter(|group: &Vec<_>| !group.is_empty())
         .collect();
-    // Links start to fill before the rest of the queue is written down.
+    // Admissions are committed first, so that links start to fill before the rest of the queue is
+    // stored.
     decisions.sort_by_key(|group| {
         !group
             .iter()
@@ -76,6 +88,7 @@ pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
 }
 
 impl Round {
+    /// Groups the disks whose moves the planner steers.
     fn groups(&self) -> Vec<Group> {
         let mut groups = BTreeMap::<_, Group>::new();
         for (index, disk) in self.disks.iter().enumerate() {
@@ -92,9 +105,9 @@ impl Round {
             .collect()
     }
 
-    /// Gives every disk a move. Those whose guests are busiest for their size go first: until they
-    /// leave, they compete with every copy for the device, their disks grow, and their standbys
-    /// take a share of the link.
+    /// Gives every disk that must leave a queued move. Disks whose guests are busiest for their
+    /// size go first: until they leave, they compete with every copy for the device, they grow, and
+    /// their standbys take a share of the link.
     fn queue(&mut self, groups: &mut [Group]) {
         let intensity = |group: &Group| {
             let sum = |of: fn(&Disk) -> f64| -> f64 {
@@ -139,8 +152,9 @@ impl Round {
         }
     }
 
-    /// Gives a destination up once waiting for it has cost as much as starting over would.
-    fn turn_away(&mut self, group: &Group) {
+    /// Redirects a group if its destination is gone or is being evacuated, or once waiting for a
+    /// silent destination has cost as much time as starting over would.
+    fn redirect_if_lost(&mut self, group: &Group) {
         let is_lost = |disk: &Disk| {
             let Some(job) = disk
                 .job
@@ -171,6 +185,7 @@ impl Round {
         }
     }
 
+    /// Lets a group hand over once all its moves are ready, unless the operator is to do that.
     fn release_hold(&mut self, group: &Group) {
         if self.order(group).hold {
             return;
@@ -195,8 +210,9 @@ impl Round {
         }
     }
 
-    /// Serves the sources in turn, the one with the most left first, so that under a rack's cap
-    /// they end together rather than leave the last one to a link too narrow to fill it.
+    /// Admits queued groups, one source at a time. The source with the fewest moves goes next, and
+    /// among those the one with the most left to send. Under a rack's cap the sources then finish
+    /// together. Otherwise the last would be left alone, with a link too narrow to fill the uplink.
     fn admit(&mut self, groups: &[Group]) {
         let mut queued: Vec<&Group> = groups.iter().collect();
         queued.retain(|group| self.jobs(group).any(|job| job.stage == MoveStage::Queued));
@@ -208,7 +224,7 @@ impl Round {
                 .or_default()
                 .push_back(group);
         }
-        let turn = |round: &Self, source: HostName, queue: &VecDeque<&Group>| {
+        let priority = |round: &Self, source: HostName, queue: &VecDeque<&Group>| {
             let disks = queue
                 .iter()
                 .copied()
@@ -219,11 +235,11 @@ impl Round {
                 .fold(0, u64::saturating_add);
             (Reverse(round.links.moves_from(&source)), bytes_left, source)
         };
-        let mut turns: BinaryHeap<_> = queues
+        let mut sources: BinaryHeap<_> = queues
             .iter()
-            .map(|(source, queue)| turn(self, source.clone(), queue))
+            .map(|(source, queue)| priority(self, source.clone(), queue))
             .collect();
-        while let Some((.., source)) = turns.pop() {
+        while let Some((.., source)) = sources.pop() {
             let Some(queue) = queues.get_mut(&source) else {
                 continue;
             };
@@ -238,10 +254,11 @@ impl Round {
                     queue.drain(..).for_each(|group| self.wait(group, &wait));
                 }
             }
-            turns.push(turn(self, source, queue));
+            sources.push(priority(self, source, queue));
         }
     }
 
+    /// Admits the group's queued moves, or says why they must wait.
     fn try_admit(&mut self, group: &Group, source: &HostName) -> Result<(), Wait> {
         let order = self.order(group);
         if order.paused {
@@ -253,7 +270,7 @@ impl Round {
         if !order.all_at_once {
             self.links.check_source(&self.sites, source)?;
         }
-        // The queue's destinations are only a plan: which links are free is known only now.
+        // The destination is chosen again, because only now is it known which links are free.
         let under_way = self.jobs(group).find(|job| job.stage != MoveStage::Queued);
         let to = match under_way.map(|job| job.to.clone()) {
             Some(to) => to,
@@ -278,7 +295,8 @@ impl Round {
         Ok(())
     }
 
-    /// A disk that has to move does so first: its owner's link is the narrow one.
+    /// Finds a new host for each standby that must leave. If the disk itself must move too, that
+    /// happens first, because both would be sent over the owner's link.
     fn rehome_standbys(&mut self) {
         for index in 0..self.disks.len() {
             let disk = &self.disks[index];
@@ -293,9 +311,8 @@ impl Round {
             match place_together(&self.sites, &[disk], Purpose::Standby, &self.links) {
                 Ok(to) => self.apply(index, Step::RehomeStandby(to)),
                 Err(why) => {
-                    _ = self
-                        .waiting
-                        .insert(disk.id, Wait::NoStandbyHost(why.to_string()))
+                    self.waiting
+                        .insert(disk.id, Wait::NoStandbyHost(why.to_string()));
                 }
             }
         }
@@ -319,6 +336,7 @@ impl Round {
         );
     }
 
+    /// Chooses a destination for a group, without counting the space that it has already reserved.
     fn choose(&mut self, group: &Group) -> Result<HostName, NoPlace> {
         group
             .iter()
@@ -350,7 +368,8 @@ impl Round {
         }
     }
 
-    /// Adds what a disk's move has yet to bring to its destination's incoming bytes, or takes it off.
+    /// Adds the space that a disk's move still needs to its destination's incoming bytes, or
+    /// subtracts it, according to `adjust`.
     fn reserve(&mut self, index: usize, adjust: fn(u64, u64) -> u64) {
         let disk = &self.disks[index];
         if let Some(job) = &disk.job

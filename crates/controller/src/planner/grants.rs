@@ -1,14 +1,15 @@
-//! Sharing a rack's uplink among its hosts.
+//! Shares a rack's capped uplink among its hosts. A host's share is called its grant.
 
 /// What one host would send to other racks, in bytes per second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Demand {
     /// What standbys and forwarded guests want, which goes ahead of moves.
     pub standbys: u64,
+    /// What the host's moves want.
     pub moves: u64,
 }
 
-/// Moves keep a fifth of the uplink, whatever standbys want.
+/// Moves keep a fifth of the uplink, whatever standbys want. The share is a judgement.
 const MOVES_SHARE_DIVISOR: u64 = 5;
 
 /// One grant for each demand, which together never exceed `uplink`. Standbys are served first,
@@ -31,10 +32,15 @@ pub fn share_uplink(uplink: u64, demands: &[Demand]) -> Vec<u64> {
         demands.iter().map(|demand| demand.moves),
     );
     fill(&mut grants, left, demands.iter().map(|_| u64::MAX));
+    assert!(
+        grants.iter().sum::<u64>() <= uplink,
+        "the grants exceed the uplink"
+    );
     grants
 }
 
-/// Shares `budget` max-min fairly, and returns what nobody wants.
+/// Adds `budget` to `grants`, shared max-min fairly according to `wants`. Returns the part that
+/// nobody wants.
 fn fill(grants: &mut [u64], mut budget: u64, wants: impl Iterator<Item = u64>) -> u64 {
     let mut wants: Vec<_> = wants.zip(grants).collect();
     wants.sort_by_key(|(want, _)| *want);

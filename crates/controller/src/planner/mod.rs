@@ -1,5 +1,9 @@
-//! Where disks go, and when. Pure functions of plain data: no I/O, no clock and no chance, so a
-//! simulator can drive the planner that ships in virtual time.
+//! Decides where disks go, and when their moves start.
+//!
+//! [`plan`] runs one round for all evacuations, and [`place`] chooses a host for a single move or
+//! standby. Everything here is a pure function of plain data, with no I/O and no clock. Ties are
+//! broken by random numbers that are seeded from disk ids. A simulator can therefore drive this
+//! same planner in virtual time. journal/admission.md gives the reasoning and the figures.
 
 mod admission;
 mod estimate;

@@ -1,152 +1,215 @@
-//! What the planner knows, and what it decides.
+//! The planner's input, which describes hosts and disks, and its output, which is a list of steps.
 
 use std::collections::BTreeMap;
 
 use tidewater_ownership::{DiskId, HostName};
 
-/// About how much a flash device could have copied in the time that a request takes it.
+/// About how many bytes a flash device could have copied in the time that one write request takes.
+/// This is a guess (journal/admission.md).
 const WRITE_COST_BYTES: f64 = 16e3;
+/// The same for one flush, and also a guess.
 const FLUSH_COST_BYTES: f64 = 1e6;
 
+/// The hosts and racks that the planner can use.
 #[derive(Clone, Debug, Default)]
 pub struct Sites {
+    /// Every host that may be a source or a destination.
     pub hosts: BTreeMap<HostName, Site>,
     /// What each capped rack may send to the others, in bytes per second.
     pub rack_uplinks: BTreeMap<String, u64>,
 }
 
+/// One host, as the planner sees it.
 #[derive(Clone, Debug, Default)]
 pub struct Site {
+    /// The rack that the host is in.
     pub rack: String,
+    /// Whether the host has reported recently.
     pub up: bool,
+    /// Whether new copies are kept off the host.
     pub cordoned: bool,
+    /// Whether an evacuation is emptying the host.
     pub evacuating: bool,
+    /// The size of the host's file system.
     pub capacity_bytes: u64,
+    /// The free space on that file system.
     pub free_bytes: u64,
-    /// What moves and new standbys have yet to put there.
+    /// The space that moves and new standbys have yet to fill on the host.
     pub incoming_bytes: u64,
+    /// How many copies the host has.
     pub copies: u64,
-    /// In bytes per second, as the next is.
+    /// How fast the host may send, in bytes per second, if that is configured.
     pub uplink: Option<u64>,
-    /// What it sends for standbys and for guests of other hosts.
+    /// The bytes per second that the host sends for standbys and for forwarded guests.
     pub other_traffic: u64,
 }
 
 /// A disk that is moving, or has a copy on a host under evacuation.
 #[derive(Clone, Debug)]
 pub struct Disk {
+    /// The disk's id.
     pub id: DiskId,
+    /// The VM label. Disks that share one go to one host, and hand over together.
     pub vm: Option<String>,
+    /// The owner's host, which is the source of any move.
     pub owner: HostName,
+    /// How much data the disk holds, and so how much a move must copy.
     pub allocated_bytes: u64,
+    /// How many bytes the guest writes each second.
     pub write_bytes_per_second: u64,
+    /// How many write requests the guest makes each second.
     pub writes_per_second: u64,
+    /// How many flushes the guest makes each second.
     pub flushes_per_second: u64,
+    /// The host of the disk's standby.
     pub standby: Option<HostName>,
+    /// The host on which a replacement for the standby is being seeded.
     pub replacement: Option<HostName>,
-    /// Hosts with a stale copy, and its size: a move there sends only what has changed.
+    /// The hosts that have a stale copy, with that copy's size. A move to one of them sends only
+    /// what has changed.
     pub seeds: Vec<(HostName, u64)>,
     /// Hosts that a move of this disk has lately failed to reach.
     pub abandoned: Vec<HostName>,
-    /// Where other disks of its VM have gone.
+    /// The host to which other disks of the same VM have gone.
     pub siblings: Option<HostName>,
-    /// The evacuation that takes it off its owner.
+    /// The options of the evacuation that takes the disk off its owner's host, if there is one.
     pub order: Option<Order>,
     /// Whether an evacuation wants its standby elsewhere now.
     pub standby_must_leave: bool,
+    /// The disk's move, queued or under way.
     pub job: Option<Job>,
 }
 
+/// The options of an evacuation.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Order {
+    /// Whether the evacuation admits no more moves for now.
     pub paused: bool,
-    /// The operator lets the moves go.
+    /// Whether the operator, and not the planner, releases each move's hold.
     pub hold: bool,
+    /// Whether every move is admitted, however full the links are.
     pub all_at_once: bool,
 }
 
+/// A disk's move, as the planner sees it.
 #[derive(Clone, Debug)]
 pub struct Job {
+    /// The destination host.
     pub to: HostName,
-    /// Whether it is the planner's to steer. An operator's own move only takes up room.
+    /// Whether the planner steers the move. An operator's own move only takes up capacity.
     pub planned: bool,
+    /// How far the move has got.
     pub stage: MoveStage,
+    /// Whether the move waits in [`MoveStage::Ready`] instead of handing over.
     pub held: bool,
+    /// The move's priority. A source gives its link to the move with the lowest rank first.
     pub rank: u64,
+    /// The rate limit that an operator has set.
     pub limit_bytes_per_second: Option<u64>,
+    /// How much is left to send.
     pub bytes_remaining: u64,
+    /// How fast the move was measured to send.
     pub bytes_per_second: u64,
+    /// How long ago the move was admitted.
     pub seconds_admitted: f64,
+    /// How long the move has been without contact with its destination.
     pub silent_seconds: f64,
-    /// Its stream keeps failing while its destination is short of space.
+    /// Whether the move's stream keeps failing while its destination is short of space.
     pub waits_for_space: bool,
 }
 
+/// How far a move has got, as far as the planner cares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MoveStage {
+    /// The move has a destination and a rank, but sends nothing until it is admitted.
     Queued,
+    /// The move was admitted, and is sending data.
     Copying,
+    /// The destination has caught up.
     Ready,
 }
 
+/// The result of one round of planning.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
-    /// Each inner list is to be applied together or not at all.
+    /// What to change. Each inner list is to be applied together or not at all.
     pub decisions: Vec<Vec<Decision>>,
+    /// Why each disk that has to wait does so.
     pub waiting: Vec<(DiskId, Wait)>,
-    /// As the decisions leave them.
+    /// The disks as they will be once the decisions are applied.
     pub disks: Vec<Disk>,
 }
 
+/// What to change for one disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Decision {
+    /// The disk's id.
     pub disk: DiskId,
-    /// In order.
+    /// The steps, in the order in which to apply them.
     pub steps: Vec<Step>,
 }
 
+/// One change to a disk's move or standby.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Queues a move.
     Start {
+        /// The destination, which may be chosen again at admission.
         to: HostName,
+        /// See [`Job::rank`].
         rank: u64,
+        /// See [`Job::held`].
         held: bool,
     },
-    /// Sends it elsewhere, and back to the queue.
+    /// Gives the move another destination, and puts it back in the queue.
     Redirect(HostName),
+    /// Lets a queued move start to copy.
     Admit,
+    /// Lets a held move hand over.
     ReleaseHold,
+    /// Starts to seed a replacement for the standby on this host.
     RehomeStandby(HostName),
 }
 
+/// Why a disk does not advance. The message is shown to the operator.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Wait {
+    /// An operator has paused the evacuation.
     #[error("the evacuation is paused")]
     Paused,
+    /// The owner's host is down.
     #[error("{0} is down")]
     SourceDown(HostName),
+    /// The source already has enough moves to fill its link.
     #[error("the moves ahead of it fill the link of {0}")]
     SourceLink(HostName),
+    /// The rack already has enough moves to fill its capped uplink.
     #[error("the moves ahead of it fill the uplink of rack {0}")]
     RackUplink(String),
+    /// The destination already has as many senders as it seems able to take.
     #[error("other hosts fill the link of {0}")]
     DestinationLink(HostName),
+    /// A move to the destination is already waiting for space there.
     #[error("{0} has no space left for the moves that it is receiving")]
     DestinationFull(HostName),
+    /// The move is ready, and waits for the other disks of its VM.
     #[error("the other disks of its VM are not ready")]
     Siblings,
+    /// No host can take the disk. The text is that of a [`super::NoPlace`].
     #[error("no host can take it: {0}")]
     NoDestination(String),
+    /// No host can take the standby. The text is that of a [`super::NoPlace`].
     #[error("no host can take its standby: {0}")]
     NoStandbyHost(String),
 }
 
 impl Site {
+    /// Whether new copies may be placed on the host.
     pub fn is_open(&self) -> bool {
         self.up && !self.cordoned && !self.evacuating
     }
 
+    /// The free space that is not yet promised to a move or a standby.
     pub fn room_bytes(&self) -> u64 {
         self.free_bytes.saturating_sub(self.incoming_bytes)
     }
@@ -162,30 +225,32 @@ impl Sites {
 }
 
 impl Disk {
-    /// What its guest costs the host's device, as the rate of a plain copy that would cost the same.
+    /// The load that the guest puts on its host's device, expressed as the bytes per second of a
+    /// plain copy that would cost the same.
     pub fn load(&self) -> f64 {
         self.write_bytes_per_second as f64
             + self.writes_per_second as f64 * WRITE_COST_BYTES
             + self.flushes_per_second as f64 * FLUSH_COST_BYTES
     }
 
-    /// What a copy on `host` would add to it.
+    /// How much more space `host` would need for a copy of the disk.
     pub fn bytes_needed_on(&self, host: &HostName) -> u64 {
         if self.standby.as_ref() == Some(host) {
             return 0;
         }
-        let seed = self.seeds.iter().find(|(holder, _)| holder == host);
+        let seed = self.seeds.iter().find(|(seed_host, _)| seed_host == host);
         self.allocated_bytes
             .saturating_sub(seed.map_or(0, |(_, bytes)| *bytes))
     }
 
-    /// What its move has yet to add to the destination.
+    /// How much more space the disk's move will take on its destination.
     pub fn bytes_incoming(&self) -> u64 {
         self.job.as_ref().map_or(0, |job| {
             job.bytes_remaining.min(self.bytes_needed_on(&job.to))
         })
     }
 
+    /// How much must still be sent to move the disk.
     pub fn bytes_remaining(&self) -> u64 {
         self.job
             .as_ref()

@@ -1,4 +1,7 @@
-//! The best host for a new copy.
+//! Chooses the host for a new copy.
+//!
+//! Hosts that are down, cordoned or full, or that have a conflicting copy, are ruled out. Each
+//! other candidate gets a [`Cost`], and the lowest cost wins.
 
 use std::collections::BTreeMap;
 
@@ -6,32 +9,42 @@ use tidewater_ownership::HostName;
 
 use super::model::{Disk, Site, Sites};
 
-/// The best of this many faultless hosts is good enough, whatever the size of the fleet.
-const CHOICES: usize = 64;
+/// The search ends once this many faultless hosts have been compared, so that its cost does not
+/// grow with the fleet. The number is a judgement.
+const CANDIDATES_MAX: usize = 64;
 
+/// What a new copy is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
+    /// The copy is the destination of a move.
     Move,
+    /// The copy is a standby, or the replacement for one.
     Standby,
 }
 
-/// What ruled each host out.
+/// No host can take the copy. Each host is counted under the first reason that ruled it out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, thiserror::Error)]
 #[error(
     "of the other hosts, {down} are down, {cordoned} cordoned, {full} without room, and \
      {occupied} hold a copy already. Add a host, free some space, or `tidewater host uncordon` one"
 )]
 pub struct NoPlace {
+    /// The hosts that are down.
     pub down: usize,
+    /// The hosts that are cordoned or being evacuated.
     pub cordoned: usize,
+    /// The hosts that lack the space.
     pub full: usize,
+    /// The hosts that already have a copy which rules out another.
     pub occupied: usize,
 }
 
-/// Lower is better, and earlier fields count for more.
+/// The drawbacks of one host. Costs are compared field by field, so an earlier field outweighs all
+/// later ones, and lower is better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
-    /// Moving onto the standby leaves the new standby on the host that was to be left.
+    /// A move to the standby's host exchanges roles, which would leave the standby on the host that
+    /// is to be emptied.
     displaces_standby: bool,
     unreachable: bool,
     apart_from_siblings: bool,
@@ -43,12 +56,13 @@ struct Cost {
     incoming_bytes: u64,
     tenths_full: u64,
     copies: u64,
-    /// So that placements made side by side do not all choose the same host.
+    /// A random tie-breaker, so that simultaneous placements do not all choose the same host.
     scatter: u64,
 }
 
 impl Cost {
-    /// No host that comes later among the candidates can be better, except by being emptier.
+    /// Whether the host has no serious drawback. A later candidate can then be better only by being
+    /// emptier.
     fn is_faultless(self) -> bool {
         let is_risky =
             self.displaces_standby || self.unreachable || self.shares_rack_with_other_copy;
@@ -62,6 +76,7 @@ pub(super) trait Traffic {
     fn other_senders(&self, source: &HostName, destination: &HostName) -> usize;
 }
 
+/// The [`Traffic`] of a network in which nothing is under way.
 struct Quiet;
 
 impl Traffic for Quiet {
@@ -79,7 +94,8 @@ pub fn place(sites: &Sites, disk: &Disk, purpose: Purpose) -> Result<HostName, N
     place_together(sites, &[disk], purpose, &Quiet)
 }
 
-/// Chooses one host for all of `disks`. What they have reserved must not count as incoming.
+/// Chooses one host for all of `disks`. The caller must first subtract the space that these disks
+/// have reserved from [`Site::incoming_bytes`].
 pub(super) fn place_together(
     sites: &Sites,
     disks: &[&Disk],
@@ -88,13 +104,13 @@ pub(super) fn place_together(
 ) -> Result<HostName, NoPlace> {
     let mut no_place = NoPlace::default();
     let mut best: Option<(Cost, &HostName)> = None;
-    let wishes: Vec<_> = disks
+    let constraints: Vec<_> = disks
         .iter()
         .map(|disk| Constraints::new(sites, disk, purpose))
         .collect();
     let mut faultless = 0;
     for (number, (host, site)) in (0..).zip(candidates(sites, disks)) {
-        if faultless == CHOICES {
+        if faultless == CANDIDATES_MAX {
             break;
         }
         let needed = disks.iter().map(|disk| disk.bytes_needed_on(host));
@@ -109,9 +125,9 @@ pub(super) fn place_together(
         } else if needed.fold(0, u64::saturating_add) > site.room_bytes() {
             no_place.full += 1;
         } else {
-            let costs = wishes
+            let costs = constraints
                 .iter()
-                .map(|wish| wish.cost(number, host, site, traffic));
+                .map(|constraint| constraint.cost(number, host, site, traffic));
             let candidate = costs.max().map(|cost| (cost, host));
             faultless += usize::from(candidate.is_some_and(|(cost, _)| cost.is_faultless()));
             best = best.into_iter().chain(candidate).min();
@@ -120,18 +136,19 @@ pub(super) fn place_together(
     best.map(|(_, host)| host.clone()).ok_or(no_place)
 }
 
-/// Every host once: those that the disks have a reason to like, then the rest from anywhere on.
+/// Yields every host once. First come the hosts with a stale copy, a disk of the same VM or the
+/// planned move. The rest follow from a starting point that depends on the disk's id.
 fn candidates<'a>(
     sites: &'a Sites,
     disks: &[&'a Disk],
 ) -> impl Iterator<Item = (&'a HostName, &'a Site)> {
-    let liked = disks.iter().flat_map(|disk| {
+    let preferred = disks.iter().flat_map(|disk| {
         let seeds = disk.seeds.iter().map(|(host, _)| host);
         seeds
             .chain(&disk.siblings)
             .chain(disk.job.iter().map(|job| &job.to))
     });
-    let liked: BTreeMap<_, _> = liked
+    let preferred: BTreeMap<_, _> = preferred
         .filter_map(|host| sites.hosts.get_key_value(host))
         .collect();
     let seed = disks.first().map_or(0, |disk| disk.id.as_u64_pair().1);
@@ -141,24 +158,26 @@ fn candidates<'a>(
         .iter()
         .skip(start)
         .chain(sites.hosts.iter().take(start));
-    liked
+    preferred
         .clone()
         .into_iter()
-        .chain(all.filter(move |(host, _)| !liked.contains_key(host)))
+        .chain(all.filter(move |(host, _)| !preferred.contains_key(host)))
 }
 
+/// Whether `host` already has a copy of `disk` that rules out a new one for `purpose`.
 fn is_occupied(disk: &Disk, host: &HostName, purpose: Purpose) -> bool {
     let is_standby = disk.standby.as_ref() == Some(host);
     let is_destination = disk.job.as_ref().is_some_and(|job| job.to == *host);
     disk.replacement.as_ref() == Some(host)
         || match purpose {
             Purpose::Standby => is_standby || is_destination,
-            // A move can start toward the standby, but cannot turn to it.
+            // A new move may go to the standby's host, but an existing move cannot be redirected
+            // there.
             Purpose::Move => is_standby && disk.job.is_some() && !is_destination,
         }
 }
 
-/// All that a cost depends on besides the candidate, looked up once for the whole fleet.
+/// The facts about one disk that its costs depend on, looked up once for all candidates.
 struct Constraints<'a> {
     disk: &'a Disk,
     planned: Option<&'a HostName>,
@@ -202,7 +221,7 @@ impl<'a> Constraints<'a> {
             unreachable: traffic.is_silent(host) || disk.abandoned.contains(host),
             apart_from_siblings: self.siblings.is_some_and(|there| there != host),
             shares_rack_with_other_copy: self.other_copys_rack == Some(&site.rack),
-            lacks_seed: disk.seeds.iter().all(|(holder, _)| holder != host),
+            lacks_seed: disk.seeds.iter().all(|(seed_host, _)| seed_host != host),
             crosses_capped_uplink: self.capped_rack.is_some_and(|rack| *rack != site.rack),
             other_senders: traffic.other_senders(&disk.owner, host),
             departs_from_plan: self.planned != Some(host),

@@ -1,4 +1,5 @@
-//! The registry as one JSON document, which either kind of store can be made from.
+//! Backs the registry up as one JSON document, and restores that document into an empty store,
+//! either embedded or etcd.
 
 use std::collections::BTreeMap;
 
@@ -9,27 +10,36 @@ use tidewater_transport::Security;
 
 use super::entries::{Entry, Generation, HEAD};
 
+/// The version of the backup document.
 const FORMAT: u32 = 1;
 
+/// Every entry of the registry at one revision, by key.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Backup {
     format: u32,
     entries: BTreeMap<String, Box<RawValue>>,
 }
 
+/// Why [`restore`] failed.
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
+    /// The document is not a complete backup in a format that this version knows.
     #[error("this is not a whole backup of a registry ({0})")]
     Unreadable(String),
+    /// The store already holds a registry. Nothing was written.
     #[error("the store is not empty. Stop its controllers, and restore into a new one")]
     Occupied,
+    /// The store could not be opened.
     #[error(transparent)]
     Open(#[from] tidewater_registry::OpenError),
+    /// A write failed, so the store may hold part of the backup.
     #[error("{0}. Empty the store, and restore again")]
     Write(#[from] tidewater_registry::Error),
 }
 
 impl Backup {
+    /// Reads the whole registry. Values that are not JSON are left out. The only such value that a
+    /// controller writes is that of [`HEAD`], which a restore writes anew.
     pub(crate) async fn take(registry: &dyn Registry) -> Result<Self, tidewater_registry::Error> {
         let listing = registry.list("").await?.entries.into_iter();
         let entries = listing
@@ -62,27 +72,28 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
     generation.identity = "a backup".to_owned();
 
     let registry = tidewater_registry::open(location, security.store_client_config()).await?;
-    let claim = Transaction::new().if_absent(HEAD).put(HEAD, "");
-    if registry.commit(claim).await? == Outcome::Conflict {
+    let reservation = Transaction::new().if_absent(HEAD).put(HEAD, "");
+    if registry.commit(reservation).await? == Outcome::Conflict {
         return Err(RestoreError::Occupied);
     }
-    // The generation goes last: without it, no controller takes the store for a whole one.
+    // The generation is written last. Controllers refuse a store without one, so they never use a
+    // partly restored registry.
     let generation = serde_json::to_string(&generation).expect("a generation is plain data");
     let values = entries
         .into_iter()
         .map(|(key, value)| (key, value.get().to_owned()));
     let mut values = values.chain([(generation_key, generation)]).peekable();
     while values.peek().is_some() {
-        let mut batch = Transaction::new().put(HEAD, "");
+        let mut transaction = Transaction::new().put(HEAD, "");
         let mut bytes = 0;
         for (key, value) in values.by_ref().take(Transaction::OPERATIONS_MAX - 1) {
             bytes += key.len() + value.len();
-            batch = batch.put(key, value);
+            transaction = transaction.put(key, value);
             if bytes > Transaction::BYTES_MAX / 2 {
                 break;
             }
         }
-        let _unconditional = registry.commit(batch).await?;
+        let _unconditional = registry.commit(transaction).await?;
     }
     Ok(())
 }

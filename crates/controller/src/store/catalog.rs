@@ -1,4 +1,5 @@
-//! The registry in memory, with the indexes that keep any event from scanning all disks.
+//! A controller's cached copy of the registry, with indexes so that no event needs a scan of all
+//! disks.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::Hash;
@@ -15,9 +16,14 @@ use tidewater_registry::Revision;
 
 use super::entries::*;
 
+/// Every entry of the registry, decoded, as of one revision.
+///
+/// The registry watch feeds each changed key to [`Catalog::apply`], a whole transaction at a time.
+/// Nothing else changes the catalog: a controller's own updates reach it through the watch too.
+/// [`Catalog::index`] always agrees with `disks` and `moves`.
 #[derive(Debug, Default)]
 pub(crate) struct Catalog {
-    /// The version of the head key: this is the registry as it was then.
+    /// The version of the [`HEAD`] key. The catalog is the registry as it was at that revision.
     pub revision: Revision,
     pub generation: Option<Versioned<Generation>>,
     pub disks: HashMap<DiskId, Versioned<DiskRecord>>,
@@ -35,15 +41,20 @@ pub(crate) struct Catalog {
     pub index: Index,
 }
 
+/// Sets of disks and moves that would otherwise take a scan to find.
 #[derive(Debug, Default)]
 pub(crate) struct Index {
     by_host: HashMap<HostName, BTreeSet<DiskId>>,
     by_vm: HashMap<String, BTreeSet<DiskId>>,
+    /// Disks whose first owner has yet to claim them.
     pub uninitialized: BTreeSet<DiskId>,
     /// Deleted disks of which some copy is left.
     pub deleted: BTreeSet<DiskId>,
+    /// Disks with a move, queued or under way.
     pub moving: BTreeSet<DiskId>,
+    /// Disks with a standby.
     pub protected: BTreeSet<DiskId>,
+    /// Disks whose standby is being replaced by one on another host.
     pub rehoming: BTreeSet<DiskId>,
     /// Disks with a retired copy that is to expire, and is not discarded yet.
     pub retaining: BTreeSet<DiskId>,
@@ -51,12 +62,14 @@ pub(crate) struct Index {
     pub keeping: BTreeSet<DiskId>,
     /// Disks whose owner may have lost them to a replica before the registry was restored.
     pub contested: BTreeSet<DiskId>,
+    /// Every move, in the order in which they started.
     pub history: BTreeSet<(Timestamp, MoveId)>,
     /// For each evacuation, each disk's latest move.
     pub evacuated: HashMap<String, BTreeMap<DiskId, (Timestamp, MoveId)>>,
 }
 
-/// A change that soft state or a waiting agent has to learn of.
+/// A change to the catalog that the leader's soft state or a waiting agent has to learn of.
+/// `before` is the entry's previous value.
 #[derive(Debug)]
 pub(crate) enum CatalogChange {
     Disk {
@@ -75,10 +88,18 @@ pub(crate) enum CatalogChange {
     Heard(HostName),
 }
 
-type Unreadable = Box<dyn std::error::Error>;
+/// The error of a key or a value that cannot be decoded.
+type DecodeError = Box<dyn std::error::Error>;
+
+/// A key's new value, or `None` if the key was deleted. `id` is the part after the prefix.
+struct KeyChange<'a> {
+    id: &'a str,
+    value: Option<&'a [u8]>,
+    version: Revision,
+}
 
 impl Catalog {
-    /// Takes in one key's new value, or its deletion.
+    /// Applies one key's new value, or its deletion, which was committed at revision `at`.
     pub(crate) fn apply(
         &mut self,
         key: &str,
@@ -96,9 +117,9 @@ impl Catalog {
         key: &str,
         value: Option<&[u8]>,
         version: Revision,
-    ) -> Result<Option<CatalogChange>, Unreadable> {
+    ) -> Result<Option<CatalogChange>, DecodeError> {
         let (prefix, id) = key.split_once('/').unwrap_or((key, ""));
-        let change = (id, value, version);
+        let change = KeyChange { id, value, version };
         match prefix {
             HEAD => self.revision = version,
             DiskRecord::PREFIX => {
@@ -132,11 +153,21 @@ impl Catalog {
                 set(&mut self.heard, change)?;
                 return Ok(Some(CatalogChange::Heard(id.parse()?)));
             }
-            NameEntry::PREFIX => _ = set(&mut self.names, change)?,
-            Tombstone::PREFIX => _ = set(&mut self.tombstones, change)?,
-            LostStandby::PREFIX => _ = set(&mut self.lost_standbys, change)?,
-            HighWaterMarksEntry::PREFIX => _ = set(&mut self.stored_high_water_marks, change)?,
-            RequestEntry::PREFIX => _ = set(&mut self.requests, change)?,
+            NameEntry::PREFIX => {
+                set(&mut self.names, change)?;
+            }
+            Tombstone::PREFIX => {
+                set(&mut self.tombstones, change)?;
+            }
+            LostStandby::PREFIX => {
+                set(&mut self.lost_standbys, change)?;
+            }
+            HighWaterMarksEntry::PREFIX => {
+                set(&mut self.stored_high_water_marks, change)?;
+            }
+            RequestEntry::PREFIX => {
+                set(&mut self.requests, change)?;
+            }
             _ => {}
         }
         Ok(None)
@@ -179,6 +210,7 @@ impl Catalog {
         ended_now.then_some(CatalogChange::MoveEnded(id))
     }
 
+    /// The generation and the revision that the catalog has reached.
     pub(crate) fn mark(&self) -> RegistryMark {
         let generation = self
             .generation
@@ -203,6 +235,7 @@ impl Catalog {
         }
     }
 
+    /// The record of the disk that has this name now.
     pub(crate) fn named(&self, name: &DiskName) -> Option<&Versioned<DiskRecord>> {
         self.disks.get(&self.names.get(name)?.0)
     }
@@ -230,6 +263,7 @@ impl Catalog {
         })
     }
 
+    /// How many records [`Catalog::on_host`] yields.
     pub(crate) fn count_on(&self, host: &HostName) -> usize {
         self.index.by_host.get(host).map_or(0, BTreeSet::len)
     }
@@ -255,6 +289,8 @@ impl Catalog {
         Some(self.index.evacuated.get(evacuation)?.get(&disk)?.0)
     }
 
+    /// The peer address of every host that has a copy in `records`, or is the destination of a
+    /// queued move.
     pub(crate) fn peers<'a>(
         &self,
         records: impl IntoIterator<Item = &'a DiskRecord>,
@@ -278,6 +314,7 @@ impl Catalog {
             .filter(|evacuation| !evacuation.state.is_final())
     }
 
+    /// The running or paused evacuation that covers `host`.
     pub(crate) fn evacuation_of(&self, host: &HostName) -> Option<&Versioned<EvacuationEntry>> {
         self.active_evacuations()
             .find(|evacuation| evacuation.hosts.contains(host))
@@ -289,7 +326,8 @@ impl Catalog {
             .find(|record| record.origin == Origin::Recovery { from: copy })
     }
 
-    /// Whether `host` may know more than the records do, since the registry was restored.
+    /// Whether the registry was restored and still waits for a report from `host`, which may know
+    /// more than the records do.
     pub(crate) fn awaits(&self, host: &HostName) -> bool {
         self.generation.as_ref().is_some_and(|generation| {
             let heard = self.heard.get(host).map(|heard| heard.value);
@@ -312,13 +350,14 @@ impl Catalog {
         matches!(heard, Some(Heard::RemovedIn { generation, .. }) if generation == self.mark().generation)
     }
 
-    /// A host that keeps `record` frozen.
+    /// A host that keeps `record` frozen after a restore: one that has yet to report, or one that
+    /// may have taken the disk over.
     pub(crate) fn freezing<'a>(&self, record: &'a DiskRecord) -> Option<&'a HostName> {
         let awaited = record
             .copies()
             .map(|(location, _)| &location.host)
             .find(|host| self.awaits(host));
-        awaited.or(record.possible_owners.first().map(|rival| &rival.host))
+        awaited.or(record.possible_owners.first().map(|owner| &owner.host))
     }
 }
 
@@ -357,6 +396,7 @@ impl Index {
     }
 }
 
+/// Adds `id` to the set under `key`, or removes it. A set that becomes empty is dropped.
 fn enter_under<K: Clone + Eq + Hash>(
     index: &mut HashMap<K, BTreeSet<DiskId>>,
     key: &K,
@@ -376,16 +416,16 @@ fn enter_under<K: Clone + Eq + Hash>(
 fn decode<T: Entry>(
     value: Option<&[u8]>,
     version: Revision,
-) -> Result<Option<Versioned<T>>, Unreadable> {
+) -> Result<Option<Versioned<T>>, DecodeError> {
     let value = value.map(serde_json::from_slice).transpose()?;
     Ok(value.map(|value| Versioned { value, version }))
 }
 
-/// Returns the value that was there.
+/// Stores or deletes one entry of `table`, and returns its previous value.
 fn set<K: Ord + FromStr<Err: std::error::Error + 'static>, T: Entry>(
     table: &mut BTreeMap<K, Versioned<T>>,
-    (id, value, version): (&str, Option<&[u8]>, Revision),
-) -> Result<Option<T>, Unreadable> {
+    KeyChange { id, value, version }: KeyChange,
+) -> Result<Option<T>, DecodeError> {
     let before = match decode(value, version)? {
         Some(after) => table.insert(id.parse()?, after),
         None => table.remove(&id.parse()?),

@@ -1,4 +1,5 @@
-//! Transactions that keep a record, its name and its move's history in step.
+//! Builds registry transactions that keep a disk's record, its name and its moves' history
+//! consistent with each other.
 
 use std::time::Duration;
 
@@ -11,15 +12,21 @@ use super::catalog::Catalog;
 use super::entries::*;
 use crate::clock;
 
-/// Writes that take effect only if what they were decided from is unchanged.
+/// A registry transaction under construction. Its writes take effect only if the entries that they
+/// were decided from are unchanged.
+///
+/// Callers name those entries with [`Self::expect`] or [`Self::replace`], and then commit the
+/// update with [`super::Store::commit`]. Every update also expects the generation and writes
+/// [`HEAD`].
 #[must_use]
 #[derive(Debug)]
 pub(crate) struct RegistryUpdate {
     transaction: Transaction,
-    /// For the log, once it is committed.
+    /// The lines to log once the transaction is committed.
     notes: Vec<Note>,
 }
 
+/// A log line that describes one change, with the disk and the move that it concerns.
 #[derive(Debug)]
 pub(crate) struct Note {
     pub text: String,
@@ -28,7 +35,8 @@ pub(crate) struct Note {
 }
 
 impl RegistryUpdate {
-    /// Nothing that was decided before a restore was noticed may land after it.
+    /// Starts an update that expects `generation` to be current, so that nothing which was decided
+    /// before a restore was noticed can take effect afterwards.
     pub(crate) fn new(generation: Option<&Versioned<Generation>>) -> Self {
         let edit = Self {
             transaction: Transaction::new().put(HEAD, ""),
@@ -45,12 +53,14 @@ impl RegistryUpdate {
         self
     }
 
+    /// Writes an entry, whatever its present value is.
     pub(crate) fn put<T: Entry>(mut self, id: &T::Id, value: &T) -> Self {
         let json = serde_json::to_vec(value).expect("entries came from JSON, and have text keys");
         self.transaction = self.transaction.put(T::key(id), json);
         self
     }
 
+    /// Writes an entry, provided that it is still as it was read.
     pub(crate) fn replace<T: Entry>(
         self,
         id: &T::Id,
@@ -65,6 +75,7 @@ impl RegistryUpdate {
         self
     }
 
+    /// Adds a line to log once the update is committed.
     pub(crate) fn note(mut self, text: String) -> Self {
         self.notes.push(Note {
             text,
@@ -85,22 +96,25 @@ impl RegistryUpdate {
         self
     }
 
-    /// A new record under a name that is free.
+    /// Adds a new disk record, provided that its name is free.
     pub(crate) fn create(self, record: &DiskRecord) -> Self {
         self.replace(&record.id, None, record)
             .replace(&record.name, None, &NameEntry(record.id))
             .note_about(record, None, format!("created on {}", record.owner.host))
     }
 
-    /// Applies `changes` in order, and returns the record that they make. A move that they abort
-    /// is given `reason`, and one that they end keeps what has been `heard` of it.
+    /// Applies `changes` in order to the record that was `read`, and returns the resulting record.
+    ///
+    /// This also updates the entries that depend on the record: the history of a move that starts
+    /// or ends, and the name and tombstone of a disk that is deleted. A move that the changes abort
+    /// is given `reason` as its error. `reported` supplies the figures of a move that ends.
     pub(crate) fn change(
         mut self,
         catalog: &Catalog,
         read: &Versioned<DiskRecord>,
         changes: &[Change],
         reason: Option<&str>,
-        heard: impl Fn(MoveId) -> ReportedFigures,
+        reported: impl Fn(MoveId) -> ReportedFigures,
     ) -> Result<(Self, DiskRecord), Refusal> {
         let mut record = read.value.clone();
         for change in changes {
@@ -116,7 +130,7 @@ impl RegistryUpdate {
                 ended,
             } = record.apply(change, clock::unix_seconds())?;
             if let Some((job, outcome)) = ended {
-                let ending = ending(outcome, reason, heard(job.id));
+                let ending = ending(outcome, reason, reported(job.id));
                 let mut entry = MoveEntry::new(&record, job, Some(ending));
                 entry.started_at = match catalog.moves.get(&entry.job.id) {
                     Some(started) => started.started_at,
@@ -165,19 +179,20 @@ impl RegistryUpdate {
     }
 }
 
-fn ending(outcome: Outcome, reason: Option<&str>, heard: ReportedFigures) -> Ending {
-    let has_sources_tally =
+/// Describes how a move ended, for its history entry.
+fn ending(outcome: Outcome, reason: Option<&str>, reported: ReportedFigures) -> Ending {
+    let has_stats_from_source =
         matches!(outcome, Outcome::Completed(move_stats) if move_stats != MoveStats::default());
-    let is_unheard = !heard.is_from_source && !has_sources_tally;
-    let heard = heard.move_stats;
+    let is_unheard = !reported.is_from_source && !has_stats_from_source;
+    let reported = reported.move_stats;
     let (state, error, move_stats) = match outcome {
-        Outcome::Completed(move_stats) => (MoveState::Completed, None, move_stats.higher(heard)),
+        Outcome::Completed(move_stats) => (MoveState::Completed, None, move_stats.higher(reported)),
         Outcome::Aborted(cause) => (
             MoveState::Aborted,
             cause.or(reason.map(str::to_owned)),
-            heard,
+            reported,
         ),
-        Outcome::Failed(reason) => (MoveState::Failed, Some(reason), heard),
+        Outcome::Failed(reason) => (MoveState::Failed, Some(reason), reported),
     };
     Ending {
         state,

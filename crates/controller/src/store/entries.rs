@@ -1,4 +1,8 @@
-//! What the registry holds: one kind of JSON value under each prefix.
+//! The types of the registry's entries. Each key is `PREFIX/ID`, and each prefix has one type of
+//! JSON value.
+//!
+//! Registries outlive versions of the controller, so prefixes and field names must keep their
+//! spelling, and a new field needs a default.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -14,9 +18,11 @@ use tidewater_ownership::{
 };
 use tidewater_registry::Revision;
 
-/// Every transaction writes this key, so its version tells how far a mirror has to get.
+/// Every transaction writes this key. Its version is therefore the revision that a controller's
+/// cache must reach in order to be current.
 pub(crate) const HEAD: &str = "head";
 
+/// A type of value in the registry, and the keys under which it is stored.
 pub(crate) trait Entry: Serialize + DeserializeOwned {
     const PREFIX: &str;
     type Id: Display + ?Sized;
@@ -51,6 +57,7 @@ entries! {
     "heard" / HostName => Heard,
 }
 
+/// An entry's value, with the revision that last wrote it. An update can expect that version.
 #[derive(Clone, Debug)]
 pub(crate) struct Versioned<T> {
     pub value: T,
@@ -65,12 +72,12 @@ impl<T> Deref for Versioned<T> {
     }
 }
 
-/// Exists for as long as the disk is not deleted.
+/// Maps a disk's name to its id, for as long as the disk is not deleted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct NameEntry(pub DiskId);
 
-/// Takes the place of a deleted disk's record. A host that is rolled back can bring back a copy,
-/// which would otherwise pass for a disk that was made after the last backup.
+/// Takes the place of a deleted disk's record. A host that is rolled back can bring back a copy of
+/// the disk, which would otherwise be taken for a disk that was made after the last backup.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Tombstone {
     pub at: Timestamp,
@@ -105,8 +112,8 @@ pub(crate) struct LostStandby {
     pub host: HostName,
 }
 
-/// Written with the record when a move starts, and again when it ends. In between, the record
-/// knows better than `job`.
+/// The history of one move. It is written together with the disk's record when the move starts, and
+/// again when it ends. In between, `job` is out of date, and the record has the current one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct MoveEntry {
     pub disk: DiskId,
@@ -132,6 +139,7 @@ impl MoveEntry {
     }
 }
 
+/// How and when a move ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ending {
     pub state: tidewater_api::MoveState,
@@ -142,12 +150,14 @@ pub(crate) struct Ending {
     #[serde(default)]
     #[serde(rename = "is_tally_final")]
     pub are_stats_final: bool,
-    /// Whether the leader ended the move without having heard from its source what it had sent.
+    /// Whether the leader ended the move before its source had reported what it had sent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unheard: bool,
     pub at: Timestamp,
 }
 
+/// An operator's order to empty some hosts. The leader's planning task carries it out. The fields
+/// are described at [`tidewater_api::StartEvacuation`] and [`tidewater_api::Evacuation`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct EvacuationEntry {
     pub id: String,
@@ -161,22 +171,27 @@ pub(crate) struct EvacuationEntry {
     pub error: Option<String>,
 }
 
+/// A registered host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HostEntry {
     pub registration: Registration,
     pub cordoned: bool,
 }
 
+/// The cap on what a rack's hosts together may send to other racks. A rack without a cap has no
+/// entry.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct RackEntry {
     pub uplink_bytes_per_second: u64,
 }
 
-/// The highest positions at which one host's copies have been seen.
+/// The highest positions at which one host's copies have been seen. A copy that later reports a
+/// lower position has been rolled back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HighWaterMarksEntry(pub BTreeMap<CopyId, Position>);
 
-/// What became of an operator's request, for when it arrives again.
+/// The result of an operator's request, stored under the request's id in the transaction that made
+/// the change. A retry gets this result, instead of making the change again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RequestEntry {
     pub at: Timestamp,
@@ -184,25 +199,32 @@ pub(crate) struct RequestEntry {
     pub cas_result: Result<serde_json::Value, Problem>,
 }
 
-/// One stretch of the registry's life in which nothing went backwards.
+/// A period in the registry's life in which nothing went backwards.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Generation {
+    /// Rises from one generation to the next. It is usually the Unix time at which this one began.
     pub number: u64,
     /// The store's identity when the generation began.
     pub identity: String,
-    /// Whether hosts may know more than the records do, until they are [`Heard`].
+    /// Whether the generation began with a restore. If so, each host may know more than the records
+    /// do, until it has a [`Heard`] entry for this generation.
     pub restored: bool,
-    /// Whether only a host says that it was restored. Any host can say so.
+    /// Whether the only evidence of the restore is a host's word, which a compromised host could
+    /// give falsely.
     #[serde(default)]
     #[serde(rename = "on_hearsay")]
     pub is_unconfirmed: bool,
 }
 
 impl Generation {
+    /// The id of the only generation entry.
     pub(crate) const ID: &str = "current";
 
-    /// Whether a host that has `seen` this mark knew a registry that is not this one at `head`.
-    /// One that was never restored has had no other generation, so it was started from nothing.
+    /// Whether a host that has `seen` this mark proves that the registry, now at `head`, has gone
+    /// backwards.
+    ///
+    /// A later mark proves it. So does a mark of any other generation if this one did not begin
+    /// with a restore: such a registry has had no other generation, so it has replaced a lost one.
     pub(crate) fn is_disproved_by(&self, seen: RegistryMark, head: Revision) -> bool {
         seen > RegistryMark {
             generation: self.number,
@@ -214,10 +236,11 @@ impl Generation {
 /// Why a restored registry need not wait for a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Heard {
-    /// The records were brought up to its report in this generation.
+    /// The records were brought up to date with the host's report in this generation.
     In(u64),
     /// An operator removed the host, under a version that did not record when.
     Removed,
-    /// An operator removed the host in `generation`, before or after it `was_heard` in that one.
+    /// An operator removed the host in `generation`. `was_heard` says whether the host had reported
+    /// in that generation first.
     RemovedIn { generation: u64, was_heard: bool },
 }

@@ -1,4 +1,12 @@
-//! Hard state: the registry's entries, read and written by their types.
+//! The controllers' durable state, which lives in the registry.
+//!
+//! The registry is a key-value store with transactions. `entries` gives each key a type.
+//! [`Catalog`] is a controller's cached copy of all entries. A [`RegistryUpdate`] is a transaction
+//! that takes effect only if the entries that it was decided from are unchanged. [`Store`] reads
+//! single entries, commits updates and begins generations.
+//!
+//! A *generation* is a period in which the registry never went backwards. A new one begins when the
+//! registry is found to have been restored from a backup or replaced.
 
 mod backup;
 mod catalog;
@@ -19,16 +27,18 @@ use tidewater_registry::{Outcome, Registry, Revision};
 use crate::clock;
 use crate::failure::{ApiError, ApiResult};
 
-/// Generations are numbered by a clock. One that is further ahead than this is a lie, which would
-/// use up the numbers.
+/// Generations are numbered by the clock, in seconds. A host that names one more than ten years
+/// ahead is not trusted, because it could otherwise use up the numbers. The margin is a judgement.
 const GENERATION_LEAP_MAX: u64 = 10 * 365 * 24 * 3600;
 
+/// Typed access to the registry itself, which bypasses the [`Catalog`].
 #[derive(Clone, Debug)]
 pub(crate) struct Store {
     pub registry: Arc<dyn Registry>,
 }
 
 impl Store {
+    /// Reads one entry as it is now.
     pub(crate) async fn get<T: Entry>(&self, id: &T::Id) -> ApiResult<Option<Versioned<T>>> {
         let Some(entry) = self.registry.get(&T::key(id)).await? else {
             return Ok(None);
@@ -56,7 +66,8 @@ impl Store {
             .unwrap_or_default())
     }
 
-    /// Returns `None` on a conflict. Every change is logged here, with who asked for it.
+    /// Commits `edit`, and logs its notes together with `by`, who asked for it. Returns the new
+    /// revision, or `None` if an entry that the update expected has changed.
     pub(crate) async fn commit(
         &self,
         edit: RegistryUpdate,
@@ -92,7 +103,8 @@ impl Store {
         }
     }
 
-    /// Makes sure that there is a generation, and that it belongs to this store.
+    /// Makes sure that the registry has a generation, and that the generation began in this store.
+    /// If it began in another, the entries came from a backup, and a new generation begins.
     pub(crate) async fn check_generation(&self) -> ApiResult<()> {
         loop {
             let identity = self.registry.status().await?.identity;
@@ -125,16 +137,19 @@ impl Store {
         }
     }
 
-    /// Freezes every disk until its hosts have reported, unless someone else has done so since
-    /// the generation `spoiled`.
+    /// Begins a generation after `spoiled`, the one that was found to have gone backwards, unless
+    /// another controller has already done so. This freezes every disk until its hosts have
+    /// reported.
     ///
-    /// A restored store forgets which numbers came after its backup, so the clock helps to find
-    /// an unused one. If that fails, the first host to have seen a higher one gets here again.
+    /// A restored store forgets which numbers came after its backup, so the clock helps to find an
+    /// unused one. If the number was used after all, the first host that has seen a higher one
+    /// causes another call.
     pub(crate) async fn begin_generation(&self, spoiled: u64, why: &str) -> ApiResult<()> {
         self.begin(spoiled, why, false).await
     }
 
-    /// As [`Store::begin_generation`], on the word of a host.
+    /// Like [`Store::begin_generation`], when the only evidence is what `host` says. The generation
+    /// is marked as unconfirmed.
     pub(crate) async fn begin_generation_for(
         &self,
         host: &HostName,

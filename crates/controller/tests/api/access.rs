@@ -1,4 +1,5 @@
-//! With TLS and etcd, so that each refusal also has to hold through a follower.
+//! Tests of what each role may do. They use TLS and etcd, so that each refusal must also hold when
+//! a follower forwards the request.
 
 use std::path::Path;
 
@@ -65,7 +66,7 @@ async fn each_role_may_do_only_its_part() {
     for impostor in [birch, cluster.client.clone(), client(Role::Viewer, "ash")] {
         assert_refused(
             Agent::new("ash", "a", impostor)
-                .swap(&record, claim(&record), &[])
+                .compare_and_swap(&record, claim(&record), &[])
                 .await,
             "may not",
         );

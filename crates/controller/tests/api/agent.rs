@@ -1,4 +1,5 @@
-//! An agent with no data: it follows its orders, wins its swaps, and reports what a test says.
+//! A scripted agent with no data. It follows its orders, wins its compare-and-swaps, and reports
+//! what a test tells it to.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ pub(crate) const PAUSE_MICROS: u64 = 4000;
 
 type Script = Box<dyn Fn(&mut Report) + Send>;
 
+/// What the agent knows, and the switches through which a test steers it.
 #[derive(Default)]
 pub(crate) struct State {
     pub orders: Orders,
@@ -81,7 +83,7 @@ impl Agent {
         self.state.lock().script = Some(Box::new(script));
     }
 
-    pub(crate) async fn swap(
+    pub(crate) async fn compare_and_swap(
         &self,
         record: &DiskRecord,
         change: Change,

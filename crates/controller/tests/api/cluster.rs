@@ -1,4 +1,4 @@
-//! Controllers in this process, and the shorthand that the stories are told in.
+//! Runs controllers in the test's own process, and provides the helpers that the tests share.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -27,12 +27,13 @@ pub(crate) enum Kind {
     Etcd,
 }
 
+/// Controllers, their registry, scripted agents and a client.
 pub(crate) struct Cluster {
     pub client: Client,
     pub addresses: Vec<SocketAddr>,
     pub agents: BTreeMap<&'static str, Agent>,
     pub registry: Arc<dyn Registry>,
-    /// For controllers that start from now on.
+    /// Command-line flags for the controllers that start from now on.
     pub flags: Vec<String>,
     pub security: Security,
     pub directory: TempDir,
@@ -48,6 +49,7 @@ pub(crate) async fn patiently<T>(work: impl Future<Output = T>) -> T {
         .expect("waited three minutes")
 }
 
+/// Polls `look` until it returns a value.
 pub(crate) async fn until<T>(look: impl AsyncFn() -> Option<T>) -> T {
     loop {
         if let Some(found) = look().await {
@@ -84,7 +86,8 @@ pub(crate) fn move_to(disk: &str, to: &str) -> StartMove {
 }
 
 impl Cluster {
-    /// With the hosts `ash` and `aspen` in rack `a`, and `birch` and `beech` in rack `b`.
+    /// Starts a cluster with the hosts `ash` and `aspen` in rack `a`, and `birch` and `beech` in
+    /// rack `b`.
     pub(crate) async fn start(kind: Kind) -> Self {
         let mut cluster = Self::without_hosts(kind, Security::insecure()).await;
         for host in ["ash", "aspen", "birch", "beech"] {
@@ -144,7 +147,7 @@ impl Cluster {
         )
     }
 
-    /// The first one leads.
+    /// Starts the controllers in order, so that the first becomes the leader.
     pub(crate) async fn start_controllers(&mut self) {
         for (address, slot) in self.addresses.iter().zip(&mut self.controllers) {
             let arguments = [

@@ -1,3 +1,5 @@
+//! Tests of a disk's life, and of the compare-and-swaps on its record.
+
 use tidewater_api::agent::{Comparison, PROTOCOL_VERSION, Verified};
 use tidewater_api::*;
 use tidewater_ownership::{Change, Epoch, Position, Sequence};
@@ -9,12 +11,12 @@ on_both_registries! {
     a_disk_is_made_grown_and_deleted_and_its_name_is_free_again,
     bad_input_is_refused_and_changes_nothing,
     a_disk_that_its_host_cannot_make_leaves_no_trace,
-    of_racing_swaps_exactly_one_wins,
-    a_host_can_swap_only_for_its_own_copies,
+    of_racing_compare_and_swaps_exactly_one_wins,
+    a_host_can_compare_and_swap_only_for_its_own_copies,
     lists_are_paged_and_filtered,
-    verification_is_an_errand_for_the_owner,
+    verification_is_a_task_for_the_owner,
     a_second_agent_under_one_name_is_refused_but_a_restarted_one_is_welcome,
-    heartbeats_write_nothing_and_witnessed_positions_never_fall,
+    heartbeats_write_nothing_and_high_water_marks_never_fall,
     a_host_is_removed_only_when_it_is_down_and_its_disks_are_written_off,
 }
 
@@ -63,7 +65,7 @@ async fn a_disk_is_made_grown_and_deleted_and_its_name_is_free_again(cluster: Cl
     assert_ne!(cluster.create("db", "birch").await.id, disk.id);
     let late_claim = async || {
         cluster.agents["ash"]
-            .swap(&record, claim(&record), &[])
+            .compare_and_swap(&record, claim(&record), &[])
             .await
             .err()
     };
@@ -133,13 +135,15 @@ async fn a_disk_that_its_host_cannot_make_leaves_no_trace(cluster: Cluster) {
     );
 }
 
-async fn of_racing_swaps_exactly_one_wins(cluster: Cluster) {
+async fn of_racing_compare_and_swaps_exactly_one_wins(cluster: Cluster) {
     cluster.create("db", "ash").await;
     for _ in 0..10 {
         let record = cluster.record("db").await;
-        let swaps = (0..8).map(|_| cluster.agents["ash"].swap(&record, claim(&record), &[]));
+        let swaps =
+            (0..8).map(|_| cluster.agents["ash"].compare_and_swap(&record, claim(&record), &[]));
         let answers = futures_util::future::join_all(swaps).await;
-        // A try that the client repeated elsewhere may have won unheard.
+        // A try may have won without the client's knowledge, if the client repeated it on another
+        // controller.
         assert!(answers.iter().flatten().filter(|answer| answer.won).count() <= 1);
         assert!(
             answers
@@ -151,18 +155,18 @@ async fn of_racing_swaps_exactly_one_wins(cluster: Cluster) {
     }
 }
 
-async fn a_host_can_swap_only_for_its_own_copies(cluster: Cluster) {
+async fn a_host_can_compare_and_swap_only_for_its_own_copies(cluster: Cluster) {
     cluster.create("db", "ash").await;
     let record = cluster.record("db").await;
     assert_refused(
         cluster.agents["birch"]
-            .swap(&record, claim(&record), &[])
+            .compare_and_swap(&record, claim(&record), &[])
             .await,
         "own copies",
     );
     assert_refused(
         cluster.agents["ash"]
-            .swap(&record, Change::Delete, &[])
+            .compare_and_swap(&record, Change::Delete, &[])
             .await,
         "own copies",
     );
@@ -195,7 +199,7 @@ async fn lists_are_paged_and_filtered(cluster: Cluster) {
     assert_eq!(page("host=ash").await, ("ac".to_owned(), None));
 }
 
-async fn verification_is_an_errand_for_the_owner(cluster: Cluster) {
+async fn verification_is_a_task_for_the_owner(cluster: Cluster) {
     cluster.create("db", "ash").await;
     assert!(cluster.client.verify_disk(&name("db")).await.unwrap().equal);
     cluster.agents["ash"].script(|report| {
@@ -246,7 +250,7 @@ async fn a_second_agent_under_one_name_is_refused_but_a_restarted_one_is_welcome
     assert_refused::<()>(Err(refusal), "Upgrade");
 }
 
-async fn heartbeats_write_nothing_and_witnessed_positions_never_fall(cluster: Cluster) {
+async fn heartbeats_write_nothing_and_high_water_marks_never_fall(cluster: Cluster) {
     cluster.create("db", "ash").await;
     let ash = &cluster.agents["ash"];
     let copy = cluster.record("db").await.owner.copy;

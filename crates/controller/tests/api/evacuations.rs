@@ -1,3 +1,5 @@
+//! Tests of evacuations, from the operator's order to the empty host.
+
 use tidewater_api::*;
 
 use crate::agent::ALLOCATED_BYTES;
@@ -47,9 +49,9 @@ async fn an_evacuation_outlives_its_leader_and_empties_a_rack_of_disks_and_stand
     cluster.create("guarded", "birch").await;
     cluster.protect("guarded", Some("aspen"), false).await;
     cluster.decline_handoffs(true);
-    cluster
-        .agent("ash")
-        .script(|report| _ = report.guests.insert(name("disk-1"), 1));
+    cluster.agent("ash").script(|report| {
+        report.guests.insert(name("disk-1"), 1);
+    });
 
     let order = StartEvacuation {
         racks: vec!["a".to_owned()],

@@ -1,3 +1,5 @@
+//! Tests of clients that fail over between controllers, and of requests that arrive more than once.
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -13,7 +15,7 @@ use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently};
 
 on_both_registries! {
     a_client_gets_past_dead_and_paused_controllers,
-    a_request_that_arrives_twice_is_obeyed_once,
+    a_request_that_arrives_twice_is_applied_once,
     a_refused_retry_keeps_the_first_try_from_landing_later,
     a_repeated_detach_is_not_refused_because_a_guest_has_come_since,
 }
@@ -47,7 +49,7 @@ async fn a_client_gets_past_dead_and_paused_controllers(mut cluster: Cluster) {
     );
 }
 
-async fn a_request_that_arrives_twice_is_obeyed_once(cluster: Cluster) {
+async fn a_request_that_arrives_twice_is_applied_once(cluster: Cluster) {
     cluster.create("db", "ash").await;
     let id = uuid::Uuid::new_v4().to_string();
     let delete = || {
@@ -101,9 +103,9 @@ async fn a_repeated_detach_is_not_refused_because_a_guest_has_come_since(mut clu
     let retry = first.try_clone().unwrap().header(RETRY_HEADER, "1");
     assert_eq!(first.send().await.unwrap().status(), StatusCode::OK);
 
-    cluster
-        .agent("ash")
-        .script(|report| _ = report.guests.insert(name("db"), 1));
+    cluster.agent("ash").script(|report| {
+        report.guests.insert(name("db"), 1);
+    });
     assert_eq!(retry.send().await.unwrap().status(), StatusCode::OK);
 }
 

@@ -1,4 +1,4 @@
-//! Reports are a host's word, and the host may be lying.
+//! A compromised host may report anything, and the controller must survive that.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -1,3 +1,5 @@
+//! Tests of alerts, events and metrics, and of the OpenAPI description.
+
 use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -89,7 +91,7 @@ async fn a_disk_that_is_rebuilt_in_place_is_not_said_to_have_moved(cluster: Clus
     };
     assert!(
         cluster.agents["ash"]
-            .swap(&record, supplant, &[])
+            .compare_and_swap(&record, supplant, &[])
             .await
             .unwrap()
             .won

@@ -1,3 +1,5 @@
+//! Tests of single moves, and of the figures that are shown for them.
+
 use tidewater_api::agent::Phase;
 use tidewater_api::*;
 use tidewater_ownership::{Change, Epoch, MoveStats};
@@ -9,7 +11,7 @@ on_both_registries! {
     a_destination_that_its_owner_waits_for_outlasts_the_give_up_time_and_an_abort,
     a_stale_copy_is_no_seed_while_the_owners_copy_is_unusable,
     a_move_to_a_host_that_is_removed_fails_only_when_it_gives_up,
-    a_held_move_waits_in_ready_and_its_tally_outlives_the_leader,
+    a_held_move_waits_in_ready_and_its_statistics_outlive_the_leader,
     an_abort_and_a_handoff_never_both_win,
     ready_is_never_shown_from_an_old_report_and_bytes_sent_never_falls,
     the_destination_counts_for_a_source_that_is_out_of_reach,
@@ -28,7 +30,7 @@ fn held(disk: &str, to: &str) -> StartMove {
     }
 }
 
-async fn a_held_move_waits_in_ready_and_its_tally_outlives_the_leader(mut cluster: Cluster) {
+async fn a_held_move_waits_in_ready_and_its_statistics_outlive_the_leader(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     let id = cluster
         .client
@@ -105,7 +107,7 @@ async fn an_abort_and_a_handoff_never_both_win(cluster: Cluster) {
             move_stats: MoveStats::default(),
         };
         let (_, aborted) = tokio::join!(
-            cluster.agents[to].swap(&record, commit, &[]),
+            cluster.agents[to].compare_and_swap(&record, commit, &[]),
             cluster.client.abort_move(id)
         );
         let state = cluster.client.show_move(id).await.unwrap().state;

@@ -1,3 +1,5 @@
+//! Tests of a registry that is restored from a backup, rolled back or lost.
+
 use tidewater_api::*;
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, Origin, Position, Role, Sequence};
 use tidewater_registry::Transaction;
@@ -13,13 +15,13 @@ on_both_registries! {
     a_rollback_that_keeps_the_stores_identity_is_noticed,
     a_stranger_gets_the_disk_of_a_closed_owner_only_on_an_operators_word,
     the_next_leader_knows_where_a_silent_hosts_copy_was_seen,
-    a_destination_that_may_have_won_is_kept_until_a_witness_reports,
+    a_destination_that_may_have_won_is_kept_until_a_host_that_knows_reports,
     a_destination_that_only_asked_is_not_given_the_disk,
     a_standby_that_has_owned_the_disk_since_starts_over,
     a_move_that_was_aborted_after_the_backup_is_aborted_again,
     a_promotion_that_is_committed_anew_does_not_revive_its_first_successor,
     no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report,
-    a_disk_that_the_backup_has_unborn_is_not_made_again,
+    a_disk_that_is_uninitialized_in_the_backup_is_not_made_again,
     a_move_that_is_under_way_at_the_backup_carries_on_with_a_new_copy,
     a_removed_host_that_returns_with_the_disk_gets_it_if_nobody_has_served_since,
     a_second_winner_of_an_epoch_is_kept_though_nobody_tells_of_the_rollback,
@@ -61,7 +63,7 @@ async fn a_former_owner_wins_nothing_from_a_restored_registry(mut cluster: Clust
     awaits_only(&cluster, "birch").await;
     assert!(cluster.alert(AlertKind::RegistryFrozen).await.is_some());
     let frozen = cluster.agents["ash"]
-        .swap(&old, claim(&old), &["birch"])
+        .compare_and_swap(&old, claim(&old), &["birch"])
         .await;
     assert!(matches!(frozen, Err(ClientError::Unknown(_))), "{frozen:?}");
 
@@ -69,7 +71,7 @@ async fn a_former_owner_wins_nothing_from_a_restored_registry(mut cluster: Clust
     thawed(&cluster, generation).await;
     let answer = until(async || {
         cluster.agents["ash"]
-            .swap(&old, claim(&old), &["birch"])
+            .compare_and_swap(&old, claim(&old), &["birch"])
             .await
             .ok()
     })
@@ -256,7 +258,8 @@ async fn until_stale(cluster: &Cluster, host: &str, copy: CopyId) {
     until(async || state().filter(|state| *state == agent::CopyState::Stale)).await;
 }
 
-/// Moves `db` from `ash` to `birch`, which is left stopped, and as if it had heard no verdict.
+/// Moves `db` from `ash` to `birch`. `birch` is left stopped, as if it had never received the
+/// result of its compare-and-swap.
 async fn hand_over_unheard(cluster: &mut Cluster) -> DiskRecord {
     let source = cluster.record("db").await.owner.copy;
     cluster.relocate("db", "birch").await;
@@ -272,7 +275,9 @@ async fn hand_over_unheard(cluster: &mut Cluster) -> DiskRecord {
     record
 }
 
-async fn a_destination_that_may_have_won_is_kept_until_a_witness_reports(mut cluster: Cluster) {
+async fn a_destination_that_may_have_won_is_kept_until_a_host_that_knows_reports(
+    mut cluster: Cluster,
+) {
     cluster.create("db", "ash").await;
     let (_, backup) = generation_and_backup(&cluster).await;
     let lost = hand_over_unheard(&mut cluster).await;
@@ -412,7 +417,7 @@ async fn no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report(mut 
     assert!(matches!(later, Err(ClientError::Unknown(_))), "{later:?}");
 }
 
-async fn a_disk_that_the_backup_has_unborn_is_not_made_again(mut cluster: Cluster) {
+async fn a_disk_that_is_uninitialized_in_the_backup_is_not_made_again(mut cluster: Cluster) {
     cluster.decline_handoffs(true);
     let back_up = async {
         let uninitialized = cluster.record("db").await;
@@ -433,7 +438,7 @@ async fn a_disk_that_the_backup_has_unborn_is_not_made_again(mut cluster: Cluste
     awaits_only(&cluster, "birch").await;
     let answer = until(async || {
         cluster.agents["ash"]
-            .swap(&uninitialized, claim(&uninitialized), &[])
+            .compare_and_swap(&uninitialized, claim(&uninitialized), &[])
             .await
             .ok()
     })
@@ -501,7 +506,7 @@ async fn a_second_winner_of_an_epoch_is_kept_though_nobody_tells_of_the_rollback
     let standby = record.standby.as_ref().unwrap().location.copy;
     assert!(
         cluster.agents["ash"]
-            .swap(&record, claim(&record), &[])
+            .compare_and_swap(&record, claim(&record), &[])
             .await
             .unwrap()
             .won

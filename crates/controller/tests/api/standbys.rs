@@ -1,3 +1,5 @@
+//! Tests of adding, watching and promoting standbys.
+
 use std::time::Instant;
 
 use tidewater_api::*;
@@ -6,7 +8,7 @@ use tidewater_ownership::{Epoch, Sequence};
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
 on_both_registries! {
-    a_standby_goes_to_another_rack_and_swaps_roles_on_promotion,
+    a_standby_goes_to_another_rack_and_exchanges_roles_on_promotion,
     lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clears,
     a_lag_alert_outlasts_a_report_of_unknown_age,
     no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_still_reports,
@@ -23,7 +25,7 @@ on_both_registries! {
     a_standby_in_its_owners_rack_raises_an_alert,
 }
 
-async fn a_standby_goes_to_another_rack_and_swaps_roles_on_promotion(cluster: Cluster) {
+async fn a_standby_goes_to_another_rack_and_exchanges_roles_on_promotion(cluster: Cluster) {
     cluster.create("db", "ash").await;
     assert_refused(
         cluster.client.promote_standby(&name("db")).await,
@@ -123,7 +125,7 @@ async fn no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_sti
     cluster.agents["ash"].script(|report| report.standbys[0].durable.sequence = Sequence(9));
     cluster.agents["birch"].script(|report| {
         let copy = &mut report.copies[0];
-        copy.open_id = copy.open_id + 1;
+        copy.open_id += 1;
         copy.durable.sequence = Sequence(4);
         copy.point_taken_at = copy.point_taken_at.map(|millis| millis - 60_000);
     });

@@ -199,9 +199,9 @@ impl Fleet {
                 let sent = (guest.allocated_bytes - guest.copied_bytes)
                     .min(offered)
                     .min(*room);
-                bulk = bulk - sent;
-                *room = *room - sent;
-                sharers = sharers - 1;
+                bulk -= sent;
+                *room -= sent;
+                sharers -= 1;
                 guest.copied_bytes += sent;
                 job.bytes_per_second = whole((sent + mirrored) / seconds);
                 job.seconds_admitted += if job.stage == MoveStage::Queued {

@@ -1,3 +1,5 @@
+//! Tests of single rounds of planning.
+
 use std::collections::BTreeSet;
 
 use tidewater_controller::planner::{

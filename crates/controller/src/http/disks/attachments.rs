@@ -1,4 +1,5 @@
-//! Where a disk's guest plugs in.
+//! Attaches disks to hosts, and detaches them. An attachment gives the guest on one host the right
+//! to write. A fence takes that right away, and the disk's owner enforces it.
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
@@ -40,11 +41,11 @@ async fn attach_disk(
         ))
     });
     decision.await?;
-    let is_settled = |cluster: &Cluster| {
+    let is_decided = |cluster: &Cluster| {
         let outcome = ready_attachment(cluster, &disk, &host);
         !outcome.is_err_and(|failure| failure.0.kind == ProblemKind::Unavailable)
     };
-    controller.wait_at_most(REPORT_TIMEOUT, is_settled).await;
+    controller.wait_at_most(REPORT_TIMEOUT, is_decided).await;
     controller.read(|cluster| ready_attachment(cluster, &disk, &host).map(Json))
 }
 
@@ -62,8 +63,8 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> ApiR
         })?;
     let socket = cluster
         .host_status(host)
-        .filter(|presence| presence.attachments.get(disk) == Some(&number))
-        .and_then(|presence| presence.sockets.get(disk).cloned())
+        .filter(|status| status.attachments.get(disk) == Some(&number))
+        .and_then(|status| status.sockets.get(disk).cloned())
         .ok_or_else(|| ApiError::unavailable(format!("{host} has yet to make the socket")))?
         .map_err(|why| {
             // This is no refusal: the attachment is in the record, and may have fenced a guest.
@@ -72,7 +73,8 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> ApiR
                  --vhost-dir, and run this command again"
             ))
         })?;
-    // A newcomer has fenced nobody yet, so the owner need only know which guest writes until then.
+    // The destination of a live migration fences nobody until its first write. Until then the owner
+    // need only know which guest writes now.
     let is_confirmed = if attachments.writer() == Some(number) {
         is_enforced(cluster, record)
     } else {
@@ -122,13 +124,13 @@ async fn detach_disk(
     let asked_at = controller.read(|cluster| cluster.fleet.now());
     // A guest that has only just come, or just left, is in no report yet.
     let is_vacant = |cluster: &Cluster| {
-        let presence = cluster.host_status(&host).filter(|_| cluster.is_up(&host));
-        presence.is_none_or(|status| {
+        let status = cluster.host_status(&host).filter(|_| cluster.is_up(&host));
+        status.is_none_or(|status| {
             status.measured_since(asked_at) && !status.guests.contains_key(&disk)
         })
     };
     let is_vacant = controller.wait_at_most(REPORT_TIMEOUT, is_vacant).await;
-    // The refusal is part of the decision, so that a retry gets the verdict of an earlier try.
+    // The refusal is part of the decision, so that a retry gets the result of an earlier try.
     let decision = controller.decide(&caller, |cluster| {
         if !is_vacant {
             return Err(ApiError::conflict(format!(
@@ -138,12 +140,13 @@ async fn detach_disk(
         Ok((decide::revise(cluster, cluster.record(&disk)?, &[Change::Detach(host.clone())])?, ()))
     });
     decision.await?;
-    // An owner that is up gets a moment, so that plain exports can write when the answer comes.
-    let is_settled = |cluster: &Cluster| {
+    // Wait briefly for an owner that is up, so that plain exports can write when the response
+    // comes.
+    let is_decided = |cluster: &Cluster| {
         let record = cluster.record(&disk).ok();
         record
             .is_none_or(|record| !cluster.is_up(&record.owner.host) || is_enforced(cluster, record))
     };
-    controller.wait_at_most(REPORT_TIMEOUT, is_settled).await;
+    controller.wait_at_most(REPORT_TIMEOUT, is_decided).await;
     controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
 }

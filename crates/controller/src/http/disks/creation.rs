@@ -1,4 +1,8 @@
-//! Making disks. A record is unborn until its owner has made the copy and claimed it.
+//! Creates and imports disks.
+//!
+//! The handler stores a record that is *uninitialized*: its epoch has never been won. The owner's
+//! agent finds the record in its orders, makes the copy and claims the first epoch. If that fails,
+//! the leader deletes the record, and the handler passes the agent's error on.
 
 use std::time::Duration;
 
@@ -18,7 +22,10 @@ use crate::http::reply::{Reply, Routes, Shared};
 use crate::store::RegistryUpdate;
 
 const SECTOR_BYTES: u64 = 512;
+/// Linux's `PATH_MAX`.
 const PATH_BYTES_MAX: usize = 4096;
+/// How long to wait for a new owner's report that it serves. The wait only makes the response more
+/// current.
 const SERVING_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(in crate::http) fn routes() -> Routes {
@@ -78,6 +85,7 @@ async fn import_disk(
         .map(Json)
 }
 
+/// Refuses a size that no disk can have.
 pub(super) fn check_size(size_bytes: u64) -> ApiResult<()> {
     if size_bytes == 0 || size_bytes > DISK_BYTES_MAX || !size_bytes.is_multiple_of(SECTOR_BYTES) {
         return Err(ApiError::invalid(format!(
@@ -87,6 +95,7 @@ pub(super) fn check_size(size_bytes: u64) -> ApiResult<()> {
     Ok(())
 }
 
+/// Builds the record of an uninitialized disk. A VM label must follow the rule for disk names.
 pub(super) fn new_record(
     name: DiskName,
     size_bytes: u64,
@@ -98,7 +107,7 @@ pub(super) fn new_record(
         .map(str::parse::<DiskName>)
         .transpose()
         .map_err(ApiError::invalid)?;
-    // The time in the id is the disk's age.
+    // A version 7 UUID contains its creation time, from which the disk's age is read later.
     Ok(DiskRecord {
         vm,
         ..DiskRecord::new(DiskId::now_v7(), name, size_bytes, origin, owner)
@@ -118,6 +127,8 @@ async fn create_and_wait(
     await_created(controller, id.await?, &record.name).await
 }
 
+/// Decides the update that stores a new record, provided that its name and any imported image are
+/// not in use.
 pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<RegistryUpdate> {
     let name = &record.name;
     let host = &record.owner.host;
@@ -127,7 +138,7 @@ pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<Reg
         )));
     }
     if let Some(path) = record.imported_path(record.owner.copy) {
-        let uses_it = |other: &DiskRecord| {
+        let uses_path = |other: &DiskRecord| {
             other.copies().any(|(location, _)| {
                 location.host == *host && other.imported_path(location.copy) == Some(path)
             })
@@ -135,7 +146,7 @@ pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<Reg
         if let Some(other) = cluster
             .catalog
             .on_host(host)
-            .find(|other| !other.deleted && uses_it(other))
+            .find(|other| !other.deleted && uses_path(other))
         {
             let path = path.display();
             let other = &other.name;
@@ -151,7 +162,7 @@ pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<Reg
         .create(record))
 }
 
-/// Waits until the owner has claimed the disk, or the leader has given it up.
+/// Waits until the owner has claimed the disk, or the leader has given up on creating it.
 pub(super) async fn await_created(
     controller: &Controller,
     id: DiskId,
@@ -174,7 +185,8 @@ pub(super) async fn await_created(
     once_serving(controller, name).await
 }
 
-/// A disk that has just got an owner, which is given a moment to report that it serves.
+/// Shows a disk that has just got a new owner, after a brief wait for that owner to report that it
+/// serves.
 pub(in crate::http) async fn once_serving(
     controller: &Controller,
     name: &DiskName,

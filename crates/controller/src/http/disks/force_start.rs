@@ -1,4 +1,4 @@
-//! Overruling an owner that waits for another host before it serves.
+//! Overrules an owner that waits for another host before it serves.
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
@@ -58,7 +58,7 @@ async fn force_start_disk(
         let host_task =
             HostTaskHandle::new(&controller, &owner.host, HostTask::ForceStart(owner.copy))
                 .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
-        let outcome = controller.until(|cluster| match host_task.progress(cluster) {
+        let outcome = controller.until(|cluster| match host_task.state(cluster) {
             HostTaskState::Done(outcome) => Some(outcome.map_err(|why| refuse(&why))),
             HostTaskState::Running if cluster.is_up(&owner.host) => None,
             HostTaskState::Running | HostTaskState::Forgotten => Some(Err(ApiError::unavailable(

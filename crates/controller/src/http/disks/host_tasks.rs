@@ -1,4 +1,5 @@
-//! Asking a host to do something once, on behalf of a request.
+//! Asks a host to do something once, on behalf of a request. The task travels in the host's orders,
+//! and its result in a report. Tasks are soft state, so a new leader knows none.
 
 use tidewater_api::agent::{HostTask, Verified};
 use tidewater_ownership::HostName;
@@ -7,23 +8,28 @@ use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::fleet::PendingHostTask;
 
+/// Bounds the size of a host's orders. The number is a judgement.
 const TASKS_PER_HOST_MAX: usize = 64;
 
-/// An errand that stays in a host's orders for as long as someone waits for it.
+/// Keeps a task in a host's orders. Dropping the handle withdraws the task.
 pub(super) struct HostTaskHandle<'a> {
     controller: &'a Controller,
     host: &'a HostName,
     id: u64,
 }
 
+/// How far a host task has got.
 pub(super) enum HostTaskState {
+    /// The host has not reported a result yet.
     Running,
+    /// The host has reported this result, or this error message.
     Done(Result<Verified, String>),
-    /// With the rest of the soft state.
+    /// The task was dropped with the rest of the leader's soft state.
     Forgotten,
 }
 
 impl<'a> HostTaskHandle<'a> {
+    /// Adds a task to the host's orders. Returns `None` if the host already has too many.
     pub(super) fn new(
         controller: &'a Controller,
         host: &'a HostName,
@@ -49,7 +55,7 @@ impl<'a> HostTaskHandle<'a> {
         })
     }
 
-    pub(super) fn progress(&self, cluster: &Cluster) -> HostTaskState {
+    pub(super) fn state(&self, cluster: &Cluster) -> HostTaskState {
         match cluster
             .fleet
             .host_tasks

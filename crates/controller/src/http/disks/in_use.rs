@@ -12,7 +12,8 @@ use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
 
-/// Hosts report every second. One that has fallen silent counts as down after five.
+/// How long to wait for new reports. Hosts report every second, and a silent one counts as down
+/// after five, so by this time each has done one or the other.
 const FRESH_REPORTS_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a host gets to notice that a guest has closed its connection, and to report that.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -27,7 +28,7 @@ pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName)
         let is_late = |host: &&HostName| {
             cluster
                 .host_status(host)
-                .is_some_and(|presence| !presence.measured_since(asked_at))
+                .is_some_and(|status| !status.measured_since(asked_at))
         };
         hosts_up(cluster).find(is_late).cloned()
     };
@@ -76,11 +77,11 @@ fn expect_detached(record: &DiskRecord) -> ApiResult<()> {
 /// that is only paused or cut off keeps its forwarded sessions open, and an agent that died does not.
 fn guest_host<'a>(cluster: &'a Cluster, disk: &DiskName) -> Option<&'a HostName> {
     hosts_up(cluster).find_map(|host| {
-        let presence = cluster.host_status(host)?;
-        if presence.guests.contains_key(disk) {
+        let status = cluster.host_status(host)?;
+        if status.guests.contains_key(disk) {
             return Some(host);
         }
-        presence
+        status
             .forwarders
             .get(disk)?
             .iter()

@@ -1,4 +1,5 @@
-//! Showing, checking and deleting disks.
+//! The calls on disks. This module shows, verifies and deletes them, and its submodules do the
+//! rest.
 
 pub(super) mod attachments;
 pub(super) mod creation;
@@ -111,7 +112,7 @@ async fn delete_disk(
         ))
     });
     let deleted = decision.await?;
-    // Hosts that are up get a moment, so that the exports are gone when the answer comes.
+    // Wait briefly for the hosts that are up, so that the exports are gone when the response comes.
     let is_released = |cluster: &Cluster| {
         let mut left = cluster
             .catalog
@@ -122,7 +123,8 @@ async fn delete_disk(
         left.all(|(location, role)| role != Role::Discarded || !cluster.is_up(&location.host))
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_released).await;
-    // If the owner's host has turned out to be down, this keeps its copy before the host can return.
+    // If the owner's host has turned out to be down, plan at once. That marks its copy as kept
+    // before the host can return and delete it.
     let is_unreached = controller.read(|cluster| {
         let record = cluster.catalog.disks.get(&deleted.id);
         record.is_some_and(|record| decide::keep_unreached_copy(cluster, record).is_some())
@@ -154,7 +156,7 @@ async fn verify_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> R
             .disks
             .get(&id)
             .filter(|record| record.owner == owner && !record.deleted);
-        match (host_task.progress(cluster), record) {
+        match (host_task.state(cluster), record) {
             (HostTaskState::Done(outcome), _) => Some(outcome.map_err(|why| refuse(&why))),
             (HostTaskState::Running, Some(record)) => cluster
                 .is_owner_lost(record)

@@ -1,4 +1,4 @@
-//! Making a new disk from what is left of another, and discarding a copy that was kept for that.
+//! Makes a new disk from what is left of another, and discards old copies that were kept for that.
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
@@ -25,7 +25,7 @@ pub(in crate::http) fn routes() -> Routes {
         .routes(routes!(discard_copy))
 }
 
-/// Makes a new disk from the standby's point, or from a stale, quarantined or kept copy.
+/// Makes a new disk from the standby's recovery point, or from a stale, quarantined or kept copy.
 #[utoipa::path(post, path = "/v1/disks/{disk}/recover", tag = "disks", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
 async fn recover_disk(
@@ -36,7 +36,7 @@ async fn recover_disk(
 ) -> Reply<Disk> {
     controller.await_hosts().await;
     // A host that has just returned may not have heard yet that its copy is retired.
-    let has_stood_down = |cluster: &Cluster| {
+    let is_retired = |cluster: &Cluster| {
         let kept = request
             .from
             .as_ref()
@@ -44,9 +44,7 @@ async fn recover_disk(
         let report = kept.and_then(|(_, retired)| cluster.copy_report(&retired.location));
         report.is_none_or(|copy| matches!(copy.state, CopyState::Stale | CopyState::Missing))
     };
-    controller
-        .wait_at_most(REPORT_TIMEOUT, has_stood_down)
-        .await;
+    controller.wait_at_most(REPORT_TIMEOUT, is_retired).await;
     let decision = controller.decide(&caller, |cluster| {
         if let Some(host) = &request.from {
             decide::expect_host(cluster, host)?;
@@ -72,7 +70,8 @@ async fn recover_disk(
         let name = request.new_name.clone();
         let owner = new_copy_on(&source.host);
         let new = new_record(name, old.size_bytes.max(copy_bytes), origin, owner, None)?;
-        // Rewriting the old record makes whoever is about to discard the source look again.
+        // Rewriting the old record makes a concurrent update that would discard the source
+        // conflict, and be decided again.
         Ok((
             insertion(cluster, &new)?.replace(&old.id, Some(old), &old.value),
             (new.id, from),
@@ -103,7 +102,8 @@ async fn discard_copy(
     decision.await.map(Json)
 }
 
-/// If the host has both kinds of old copy, the one that holds nothing unique goes first.
+/// Chooses the copy to discard. If the host has both a stale and a kept copy, the stale one goes
+/// first, because it holds nothing unique.
 fn choose_discard<'a>(
     cluster: &'a Cluster,
     disk: &DiskName,
@@ -144,7 +144,8 @@ fn choose_discard<'a>(
     ))
 }
 
-/// The standby's point comes first. Any other copy must be asked for, by its host.
+/// Chooses the copy to recover from. The standby's recovery point is preferred. Any other copy is
+/// used only if `from` names its host.
 fn choose_source<'a>(
     cluster: &Cluster,
     record: &'a DiskRecord,
@@ -168,8 +169,8 @@ fn choose_source<'a>(
         ));
     }
     let owner_state = cluster.copy_report(&record.owner).map(|copy| copy.state);
-    let is_shut = matches!(owner_state, Some(CopyState::Quarantined | CopyState::Stale));
-    if is_shut && from == Some(&record.owner.host) {
+    let cannot_serve = matches!(owner_state, Some(CopyState::Quarantined | CopyState::Stale));
+    if cannot_serve && from == Some(&record.owner.host) {
         return Ok(described(&record.owner, CopyRole::Owner, None));
     }
     // A restored registry retires a standby that it does not know, and that copy still has a point.

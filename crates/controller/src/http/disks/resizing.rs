@@ -1,4 +1,5 @@
-//! Growing a disk. The record changes once, and each copy then grows by itself.
+//! Grows a disk. The record changes once, and each copy then grows when its agent sees the new
+//! size.
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
@@ -35,7 +36,7 @@ async fn resize_disk(
         .read_current(|cluster| Ok(cluster.record(&disk)?.value.clone()))
         .await?;
     let was_current = controller.read(|cluster| has_current_standby(cluster, &before));
-    // There is no way back, so a size that the hosts can't hold must be refused now.
+    // A disk cannot shrink, so a size that its hosts cannot hold must be refused now.
     let fit = match size_bytes > before.size_bytes {
         true => expect_fit(&controller, &before, size_bytes).await,
         false => Ok(()),
@@ -93,7 +94,8 @@ fn has_current_standby(cluster: &Cluster, record: &DiskRecord) -> bool {
     render::standby(cluster, record).is_some_and(|standby| standby.state == StandbyState::Current)
 }
 
-/// A standby that is down is not waited for.
+/// Asks the hosts of the owner and the standbys whether their file systems allow an image of
+/// `size_bytes`. A standby that is down is skipped.
 async fn expect_fit(
     controller: &Controller,
     record: &DiskRecord,
@@ -114,7 +116,7 @@ async fn expect_fit(
             },
         )
         .ok_or_else(|| refuse("it is busy with too many others. Try again later"))?;
-        let outcome = controller.until(|cluster| match host_task.progress(cluster) {
+        let outcome = controller.until(|cluster| match host_task.state(cluster) {
             HostTaskState::Done(outcome) => Some(outcome.map(drop).map_err(|why| refuse(&why))),
             HostTaskState::Running if cluster.is_up(host) => None,
             HostTaskState::Running if *copy != record.owner.copy => Some(Ok(())),

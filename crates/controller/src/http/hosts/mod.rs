@@ -1,4 +1,4 @@
-//! Showing and cordoning hosts.
+//! The calls on hosts. This module shows and cordons them, and its submodules do the rest.
 
 pub(super) mod racks;
 pub(super) mod removal;

@@ -1,4 +1,4 @@
-//! Racks, and the caps on their uplinks.
+//! Lists racks, and sets the caps on their uplinks.
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};

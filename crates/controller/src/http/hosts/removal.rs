@@ -1,4 +1,8 @@
-//! Forgetting a host that is gone for good, one change of each record at a time.
+//! Removes a host that is gone for good.
+//!
+//! A host may be named in more records than fit in one transaction. Those records are therefore
+//! changed first, one step at a time, and the host's own entry is deleted last. A removal that is
+//! interrupted can be repeated.
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
@@ -32,7 +36,7 @@ async fn remove_host(
     controller.await_hosts().await;
     for _ in 0..CONFLICTS_MAX {
         let edits = controller
-            .read_current(|cluster| clearance(cluster, &host))
+            .read_current(|cluster| remaining_steps(cluster, &host))
             .await?;
         if edits.is_empty() {
             break;
@@ -41,7 +45,7 @@ async fn remove_host(
     }
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.host_entry(&host)?;
-        if !clearance(cluster, &host)?.is_empty() {
+        if !remaining_steps(cluster, &host)?.is_empty() {
             return Err(ApiError::unavailable(format!(
                 "copies keep being placed on {host}"
             )));
@@ -68,8 +72,8 @@ async fn remove_host(
     decision.await.map(Json)
 }
 
-/// The next steps that must be taken before `host` can be forgotten.
-fn clearance(cluster: &Cluster, host: &HostName) -> ApiResult<Vec<RegistryUpdate>> {
+/// The next updates that must be committed before `host` can be removed, or why it cannot be.
+fn remaining_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec<RegistryUpdate>> {
     cluster.host_entry(host)?;
     if cluster.is_up(host) {
         return Err(ApiError::conflict(format!(
