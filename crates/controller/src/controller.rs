@@ -201,7 +201,7 @@ impl Controller {
                     .request
                     .and_then(|id| cluster.catalog.requests.get(&id))
                 {
-                    return serde_json::from_value(earlier.cas_result.clone().map_err(ApiError)?)
+                    return serde_json::from_value(earlier.result.clone().map_err(ApiError)?)
                         .map_err(|_| {
                             ApiError::invalid("this request id was used for another request")
                         });
@@ -226,7 +226,7 @@ impl Controller {
                     None,
                     &RequestEntry {
                         at: Timestamp::now(),
-                        cas_result: outcome,
+                        result: outcome,
                     },
                 );
             }

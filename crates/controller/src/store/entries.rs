@@ -196,7 +196,7 @@ pub(crate) struct HighWaterMarksEntry(pub BTreeMap<CopyId, Position>);
 pub(crate) struct RequestEntry {
     pub at: Timestamp,
     #[serde(rename = "verdict")]
-    pub cas_result: Result<serde_json::Value, Problem>,
+    pub result: Result<serde_json::Value, Problem>,
 }
 
 /// A period in the registry's life in which nothing went backwards.
