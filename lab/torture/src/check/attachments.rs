@@ -155,15 +155,6 @@ impl<'a> Attachments<'a> {
             .any(|attached| attached.overlaps(span))
     }
 
-    /// Whether a `disk attach` may have taken effect at any time in `span`.
-    pub(super) fn may_become_attached(&self, span: Span) -> bool {
-        self.commands
-            .iter()
-            .filter(|command| command.attach().is_some())
-            .filter_map(AttachmentCommand::effect)
-            .any(|effect| effect.overlaps(span))
-    }
-
     fn identify(&mut self) {
         for (index, command) in self.commands.iter().enumerate() {
             let Some((host, name)) = command.printed() else {

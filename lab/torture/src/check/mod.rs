@@ -17,7 +17,7 @@ mod verdict;
 pub use counts::Counts;
 pub use verdict::{Breach, Violation};
 
-use crate::history::{Action, Answer, DiskHistory, History, RECOVERY};
+use crate::history::{Action, Answer, Connection, DiskHistory, History, RECOVERY, Request, Span};
 use attachments::Attachments;
 use handoffs::Handoffs;
 use ledger::{EIO, EPERM, Ledger};
@@ -53,7 +53,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         reads::check(disk, &ledger, points, &mut findings);
         let attachments = Attachments::new(disk, &restores);
         fences::check(disk, &attachments, &restores, &ledger, &mut findings);
-        check_calms(history, disk, &attachments, &mut findings);
+        check_calms(history, disk, &attachments, &handoffs, &mut findings);
     }
     findings.into_violations()
 }
@@ -61,12 +61,13 @@ pub fn check(history: &History) -> Vec<Violation> {
 /// Checks that a `follow/` guest sees no error and no reconnect while there is no fault, whatever is
 /// moved. The same holds for the guest of a live attachment.
 ///
-/// A plain write may be refused while the disk may be attached. It may get an I/O error only if the
-/// attachment may have begun while the write was on its way, since a first try may then have landed.
+/// A plain write may be refused while the disk may be attached. The refusal may be an I/O error only
+/// if a handoff may have cut off a first try of the write, since that try may have landed.
 fn check_calms(
     history: &History,
     disk: &DiskHistory,
     attachments: &Attachments,
+    handoffs: &Handoffs,
     findings: &mut Findings,
 ) {
     for connection in disk
@@ -83,7 +84,8 @@ fn check_calms(
                         attachments.may_be_attached(request.span)
                     }
                     (Action::Write { .. }, Answer::Error(EIO)) => {
-                        attachments.may_become_attached(request.span)
+                        attachments.may_be_attached(request.span)
+                            && may_have_met_a_handoff(connection, request, handoffs)
                     }
                     _ => false,
                 },
@@ -103,4 +105,18 @@ fn check_calms(
             }
         }
     }
+}
+
+/// Whether `request` may have been sent towards a former owner. That takes a handoff since the last
+/// request of the connection that had been answered, because each request finds the owner anew.
+fn may_have_met_a_handoff(connection: &Connection, request: &Request, handoffs: &Handoffs) -> bool {
+    let previous = connection
+        .requests
+        .iter()
+        .rfind(|earlier| earlier.span.end < request.span.start);
+    let since_previous = Span {
+        start: previous.map_or(connection.span.start, |previous| previous.span.start),
+        end: request.span.end,
+    };
+    handoffs.may_have_promoted(since_previous) || handoffs.may_have_moved(since_previous, |_| true)
 }

@@ -279,8 +279,15 @@ fn a_plain_write_may_be_refused_in_a_calm_only_while_an_attachment_may_exist() {
     let maybe_attach =
         |scenario: &mut Scenario| scenario.fail_to_attach("ash", Exclusive, unknown());
     assert_eq!(fail_after(EPERM, maybe_attach), []);
-    // This attachment may have taken effect while the write was on its way.
-    assert_eq!(fail_after(EIO, maybe_attach), []);
+    assert_eq!(fail_after(EIO, maybe_attach), [GuestDisturbed]);
+
+    let hand_over = |scenario: &mut Scenario| scenario.show_move("completed");
+    assert_eq!(fail_after(EIO, hand_over), [GuestDisturbed]);
+    let attach_and_hand_over = |scenario: &mut Scenario| {
+        scenario.attach("ash", Exclusive, 1);
+        scenario.show_move("completed");
+    };
+    assert_eq!(fail_after(EIO, attach_and_hand_over), []);
 
     let attach_and_detach = |scenario: &mut Scenario| {
         scenario.attach("ash", Exclusive, 1);
