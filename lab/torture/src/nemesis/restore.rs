@@ -85,8 +85,9 @@ impl<'a> Nemesis<'a> {
         self.end_outage(late)?;
 
         let aftermath = self.aftermath(None);
-        self.await_thaw(aftermath.ended);
-        if kind == FaultKind::RegistryLost {
+        let has_thawed = self.await_thaw(aftermath.ended);
+        // While the registry is frozen, a host may have a newer copy that `disk show` does not list.
+        if has_thawed && kind == FaultKind::RegistryLost {
             self.force_start_waiting_owners(Span {
                 start: calm_began,
                 end: replaced,
@@ -136,7 +137,8 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Waits until the hosts have corrected the registry. Its answers are judged from then on.
-    fn await_thaw(&self, faults_ended: Time) {
+    /// Returns false, and records a failed recovery, if that does not happen in time.
+    fn await_thaw(&self, faults_ended: Time) -> bool {
         let has_thawed = || {
             self.harness.ensure_hosts_are_up()?;
             let alerts = self.harness.ask(|cli| cli.alerts()).value?;
@@ -151,7 +153,7 @@ impl<'a> Nemesis<'a> {
             sleep_ms(1500);
             has_thawed()
         });
-        if let Err(error) = thawed {
+        if let Err(error) = &thawed {
             let span = self.harness.since(faults_ended);
             let still_wrong = Some(format!("{error:#}"));
             self.harness.history.lock().recoveries.push(Recovery {
@@ -160,6 +162,7 @@ impl<'a> Nemesis<'a> {
                 still_wrong,
             });
         }
+        thawed.is_ok()
     }
 
     /// Runs `disk force-start` for each owner that waits for a replica which has been deleted.
