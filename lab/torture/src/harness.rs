@@ -86,8 +86,6 @@ pub(crate) struct Subject {
     pub(crate) next_stamp: AtomicU32,
     /// Guests share it while they have requests out, so its holder has the disk at rest.
     pub(crate) quiet: RwLock<()>,
-    /// Its owner's storage was destroyed, and it will be deleted after a last look.
-    pub(crate) is_doomed: AtomicBool,
     pub(crate) retired: AtomicBool,
     /// Held during each command about its attachments, so that those never overlap.
     pub(crate) attaching: Mutex<()>,

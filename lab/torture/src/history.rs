@@ -196,6 +196,10 @@ pub struct DiskHistory {
     pub moves: Vec<Seen<Move>>,
     /// Whether `alerts` listed this disk's lag.
     pub lag_alerts: Vec<Seen<bool>>,
+    /// The epoch that was shown after the owner's storage had been destroyed, if that happened.
+    /// Only the registry still knows of that epoch.
+    #[serde(default)]
+    pub destroyed_epoch: Option<u64>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

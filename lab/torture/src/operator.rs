@@ -104,7 +104,6 @@ fn subject(harness: &Harness, name: String, layout: Layout) -> Result<Subject> {
         tls,
         next_stamp: AtomicU32::new(0),
         quiet: RwLock::default(),
-        is_doomed: AtomicBool::new(false),
         retired: AtomicBool::new(false),
         attaching: Mutex::default(),
         host_being_detached: Mutex::default(),
@@ -322,7 +321,9 @@ impl Operator<'_> {
         let result = wait_for("recovery", left, || {
             let view = self.harness.view(&self.subject.name)?;
             if destroyed.contains(&view.owner) {
-                self.subject.is_doomed.store(true, Ordering::Relaxed);
+                self.harness.record(&view.name, |history| {
+                    history.destroyed_epoch = Some(view.epoch)
+                });
                 return Ok(false);
             }
             self.ensure_healthy(&view).map(|()| true)

@@ -161,9 +161,16 @@ pub(super) fn check(
     findings: &mut Findings,
 ) {
     for Seen { span, value: view } in owners.by_start.iter().copied() {
-        let has_fallen = owners
-            .before(*span)
-            .is_some_and(|last| last.value.epoch > view.epoch);
+        let has_fallen = owners.before(*span).is_some_and(|last| {
+            // An epoch may be forgotten if both its owner's storage and the registry were lost.
+            let between = Span {
+                start: last.span.end,
+                end: span.start,
+            };
+            let may_be_forgotten = disk.destroyed_epoch == Some(last.value.epoch)
+                && handoffs.restores.overlap(between);
+            last.value.epoch > view.epoch && !may_be_forgotten
+        });
         let owning = view
             .copies
             .iter()

@@ -4,7 +4,7 @@
 //! The host that was down returns first, and one that knows better returns some seconds later.
 //! No host loses its storage in this round, so the hosts are witnesses of all that happened.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
@@ -22,15 +22,6 @@ use crate::{
 impl<'a> Nemesis<'a> {
     /// `kind` says whether there is a backup.
     pub(super) fn replace_registry(&self, kind: FaultKind, random: &mut Rng) -> Result<Aftermath> {
-        // The registry is the only witness of a disk whose owner was destroyed in an earlier round.
-        if self
-            .harness
-            .subjects()
-            .iter()
-            .any(|disk| disk.is_doomed.load(Ordering::Relaxed))
-        {
-            return Ok(self.aftermath(None));
-        }
         let calm_began = self
             .harness
             .history

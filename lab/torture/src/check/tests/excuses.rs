@@ -145,3 +145,19 @@ fn a_wait_is_overruled_only_for_a_replica_that_was_given_up_in_this_round() {
         scenario.order(Order::Abort("m".into()), Outcome::Done);
     }));
 }
+
+#[test]
+fn an_epoch_may_fall_only_if_both_its_owner_and_the_registry_were_lost() {
+    let fall = |destroyed_epoch, fault| {
+        breaches(|scenario| {
+            scenario.show(2, "ash", 0.0);
+            scenario.disk().destroyed_epoch = destroyed_epoch;
+            scenario.fault(fault);
+            scenario.show(1, "ash", 0.0);
+        })
+    };
+    assert_eq!(fall(Some(2), RegistryLost), []);
+    assert_eq!(fall(Some(2), Kill), [Epoch]);
+    assert_eq!(fall(Some(1), RegistryLost), [Epoch]);
+    assert_eq!(fall(None, RegistryLost), [Epoch]);
+}
