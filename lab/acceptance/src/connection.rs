@@ -9,6 +9,7 @@ use tidewater_transport::Security;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
+/// A blocking NBD connection, for tests that send single requests.
 #[derive(Debug)]
 pub struct Connection {
     client: Client,
@@ -16,6 +17,7 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Connects to an NBD URI. As with libnbd, the URI names the certificates for TLS.
     pub fn open(uri: &str) -> Result<Self> {
         let runtime = runtime()?;
         Ok(Self {
@@ -24,10 +26,12 @@ impl Connection {
         })
     }
 
+    /// The size of the export, as the server gave it at the handshake.
     pub fn size_bytes(&self) -> u64 {
         self.client.size_bytes()
     }
 
+    /// Writes `data` at a byte offset, and waits for the acknowledgement.
     pub fn write(&self, offset: u64, data: &[u8]) -> Result<()> {
         self.execute(Request::Write {
             offset,
@@ -37,6 +41,7 @@ impl Connection {
         .map(drop)
     }
 
+    /// Reads `length` bytes at a byte offset.
     pub fn read(&self, offset: u64, length: u32) -> Result<Bytes> {
         match self.execute(Request::Read { offset, length })? {
             Reply::Data(data) => Ok(data),
@@ -44,6 +49,7 @@ impl Connection {
         }
     }
 
+    /// Sends any request, and waits for its reply.
     pub fn execute(&self, request: Request) -> Result<Reply> {
         Ok(self.runtime.block_on(execute(&self.client, request))?)
     }

@@ -21,15 +21,20 @@ use crate::workload::{Layout, Pattern, Step};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 
-/// Clones are the same guest.
+/// A guest that keeps a ledger of its writes, so that it can check any copy of its disk.
+///
+/// [`Guest::install`] makes one, [`Guest::start`] has it write in the background, and
+/// [`Guest::verify`] checks a copy. Clones share the ledger, and so are the same guest.
 #[derive(Clone, Debug)]
 pub struct Guest {
+    /// The parts of the disk that the guest uses.
     pub layout: Layout,
     ledger: Arc<Mutex<Ledger>>,
     random: Arc<Mutex<Rng>>,
 }
 
-/// A guest's writing, which ends at its first error unless it reconnects.
+/// The thread in which a guest writes. It ends at its first error, unless it was started with
+/// [`Guest::start_reconnecting`].
 #[derive(Debug)]
 pub struct Writing {
     progress: Arc<Progress>,
@@ -126,7 +131,8 @@ impl Guest {
         Ok(writing)
     }
 
-    /// Sends no more after an error, but sees all that is in flight to its end.
+    /// Writes until it is stopped. After an error it sends nothing more, but still waits for every
+    /// request that is in flight.
     async fn run_scenario(
         &self,
         client: &Client,
@@ -205,7 +211,7 @@ impl Writing {
         Ok(())
     }
 
-    /// Fails if the guest ever saw an error.
+    /// Stops the guest, and fails if it ever saw an error.
     pub fn stop(mut self) -> Result<()> {
         self.progress.stopping.store(true, Relaxed);
         self.join()

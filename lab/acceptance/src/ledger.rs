@@ -42,7 +42,7 @@ pub(crate) struct Write {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Outcome {
     Acknowledged,
-    /// It must never land.
+    /// The write was refused, so it must never land.
     Refused,
     Unknown,
 }
@@ -84,7 +84,8 @@ impl Ledger {
         }
     }
 
-    /// Holds `data` against the ledger. No write to it may have been sent since it was asked for.
+    /// Checks `data` against the ledger. No write to those sectors may have been sent since the
+    /// read was.
     pub(crate) fn check(&self, first_sector: u64, data: &[u8]) -> Result<()> {
         let mut expected = [0; SECTOR];
         for (sector, found) in (first_sector..).zip(data.chunks(SECTOR)) {

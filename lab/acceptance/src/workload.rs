@@ -10,17 +10,19 @@ const PIECE_SECTORS: u64 = 512;
 /// A piece starts with this much data, and the rest of it is a hole until the guest writes there.
 const FILLED_SECTORS: u64 = 384;
 
-/// The pieces of a disk that a guest uses.
+/// The parts of a disk that a guest uses. They are pieces of 256 KiB, so that even a huge disk is
+/// quick to fill and to check.
 #[derive(Clone, Debug)]
 pub struct Layout {
+    /// The size of the whole disk.
     pub size_bytes: u64,
-    /// In sectors.
+    /// The first sector of each piece.
     starts: Vec<u64>,
 }
 
 impl Layout {
-    /// About `data_bytes`, spread evenly. Both ends are used, and so is each side of the evenly
-    /// spaced edges between, which are powers of two if the sizes are.
+    /// Spreads pieces of about `data_bytes` in all evenly over the disk. One lies at each end. The
+    /// others straddle evenly spaced offsets, which are powers of two if both sizes are.
     pub fn scattered(size_bytes: u64, data_bytes: u64) -> Self {
         let sectors = size_bytes / SECTOR_BYTES;
         let pieces = data_bytes / SECTOR_BYTES / PIECE_SECTORS;
@@ -55,20 +57,22 @@ impl Layout {
         starts.map(move |start| start..sectors.min(start + PIECE_SECTORS))
     }
 
-    /// The ends of the pieces, so that the disk's last sector has data.
+    /// The writes that give the disk its first data. They fill the end of each piece, so that the
+    /// disk's last sector has data.
     pub(crate) fn filling(&self) -> impl Iterator<Item = Step> {
         self.pieces()
             .map(|piece| Step::write(piece.end - FILLED_SECTORS..piece.end))
     }
 }
 
+/// The kind of requests that a guest sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pattern {
-    /// 4 KiB anywhere, many at once.
+    /// Random writes of 4 KiB, with many in flight at once.
     Random,
-    /// 64 KiB after 64 KiB.
+    /// Sequential writes of 64 KiB.
     Sequential,
-    /// 16 KiB anywhere, each with FUA or followed by a flush.
+    /// Random writes of 16 KiB, each with FUA or followed by a flush.
     FlushHeavy,
     /// Writes and trims of any sectors, many at once, and half of them in one small hot spot.
     Overlapping,

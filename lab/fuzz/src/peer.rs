@@ -37,7 +37,8 @@ pub fn frames(input: &[u8]) {
     });
 }
 
-/// `input` is a caller's greeting. The authority is new, so no voucher in it may be believed.
+/// `input` is a caller's hello. The authority is new, so no client certificate proof in it may be
+/// accepted.
 pub fn greeting(input: &[u8]) {
     // The files are gone at once, and what was loaded from them stands.
     static HOST: LazyLock<Security> = LazyLock::new(|| {

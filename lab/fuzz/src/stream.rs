@@ -142,7 +142,8 @@ pub fn inbound(input: &[u8]) {
     let _ = copy.put_to_use();
 }
 
-/// `input` is a replica's welcome and its replies. Whatever they are, the owner opens again.
+/// `input` is a receiver's hello and its replies. Whatever they are, the owner's copy must open
+/// again.
 pub fn outbound(input: &[u8]) {
     let Ok(((is_standby, welcome), steps)) = postcard::take_from_bytes(input) else {
         return;

@@ -9,7 +9,8 @@ use tidewater_rig::Run;
 
 const WRITERS: [&str; 2] = ["1", "2"];
 
-/// Names, each `WRITER-NUMBER-CHECKSUM`. A writer starts a file once it has synced the one before.
+/// The names of files that a guest has written, each of the form `WRITER-NUMBER-CHECKSUM`. A writer
+/// starts a file only after it has synced the one before.
 #[derive(Clone, Debug)]
 pub struct Files(Vec<String>);
 
@@ -57,7 +58,8 @@ impl Files {
         })
     }
 
-    /// Those that had been synced when the newest in `listing` were begun.
+    /// Returns those of the files that had been synced when the newest ones in `listing` were
+    /// begun.
     pub fn synced_before(&self, listing: &str) -> Self {
         let begun = newest(parse(listing).map(|(_, name)| name));
         let is_older = |(writer, number)| begun.get(writer).is_some_and(|begun| number < *begun);
@@ -80,7 +82,8 @@ impl Files {
     }
 }
 
-/// A sparse image with an empty ext4. Its inode tables are left for the guest to zero.
+/// Creates a sparse image with an empty ext4 file system. Its inode tables are left for the guest
+/// to zero.
 pub fn make_file_system(image: &Path) -> Result<()> {
     let options = [
         "-q",

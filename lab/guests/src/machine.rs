@@ -31,17 +31,21 @@ cp "$1"/boot/vmlinuz-* ../kernel
 /// writes out of a migration, whatever the disk is. `journal/guests.md` has the counts.
 const MEMORY: &str = "262152K";
 
+/// The root of this checkout.
 pub fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
-/// It may be in one QEMU after another. They all append to one transcript.
+/// A Linux guest that takes shell commands on a serial port.
+///
+/// It may run in one QEMU process after another, as it migrates or is booted again. They all append
+/// to one transcript of its console.
 #[derive(Debug)]
 pub struct Machine<'a> {
     sandbox: &'a Sandbox,
     name: String,
     tools: PathBuf,
-    /// Names the QEMU that takes orders now.
+    /// The host whose QEMU runs the guest now, and so receives its commands.
     pub host: String,
     qemu: Option<Process>,
     orders: Cell<u32>,
@@ -49,6 +53,7 @@ pub struct Machine<'a> {
 }
 
 impl<'a> Machine<'a> {
+    /// Prepares the guest's kernel and initial file system, but does not boot it.
     pub fn new(sandbox: &'a Sandbox, name: &str, host: &str) -> Result<Self> {
         Command::new(repository().join("scripts/fetch-guest")).run()?;
         let tools = repository().join(".cache/guest").canonicalize()?;
@@ -72,7 +77,7 @@ impl<'a> Machine<'a> {
         })
     }
 
-    /// What starts it on `host`, less its disks.
+    /// Returns the QEMU command line that starts the guest on `host`, without its disks.
     pub fn command_line(&self, host: &str) -> String {
         let tools = self.tools.display();
         let home = self.sandbox.path(&self.name);
@@ -92,7 +97,8 @@ impl<'a> Machine<'a> {
         )
     }
 
-    /// Ends any QEMU that this started before.
+    /// Boots the guest with the QEMU arguments `disks`. It first ends any QEMU that an earlier call
+    /// started.
     pub fn boot(&mut self, place: &Place, disks: &str) -> Result<()> {
         self.qemu = None;
         let line = format!("exec {} {disks}", self.command_line(&self.host));
@@ -110,6 +116,7 @@ impl<'a> Machine<'a> {
         self.await_boot()
     }
 
+    /// Waits until the guest has booted one more time.
     pub fn await_boot(&mut self) -> Result<()> {
         self.boots += 1;
         wait_for("the guest to boot", TIMEOUT, || {
@@ -136,6 +143,7 @@ impl<'a> Machine<'a> {
         })
     }
 
+    /// Runs a shell command in the guest, which must succeed, and returns what the console showed.
     pub fn run(&self, command: &str) -> Result<String> {
         let (has_succeeded, output) = self.attempt(command)?;
         ensure!(has_succeeded, "`{command}` failed in the guest: {output}");
@@ -181,7 +189,7 @@ impl<'a> Machine<'a> {
         self.sandbox.log_path(&self.name)
     }
 
-    /// Its whole lines.
+    /// Reads the complete lines that the console has shown.
     fn transcript(&self) -> Result<String> {
         let mut bytes = fs::read(self.transcript_path())?;
         bytes.truncate(

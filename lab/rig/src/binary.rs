@@ -1,4 +1,4 @@
-//! Finding the product's binary.
+//! Finds or builds the `tidewater` binary that a rig tests.
 
 use std::{env, path::PathBuf, process::Command};
 
@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 
 use crate::process::Run;
 
-/// `$TIDEWATER_BINARY`, or else this checkout's `tidewater`, built in the caller's own profile.
+/// Returns `$TIDEWATER_BINARY` if it is set. Otherwise it builds this checkout's `tidewater` once,
+/// in the caller's own profile, and returns the path of the result.
 pub fn built_binary() -> Result<PathBuf> {
     static BUILT: Mutex<Option<PathBuf>> = Mutex::new(None);
     if let Some(path) = env::var_os("TIDEWATER_BINARY") {
@@ -23,7 +24,8 @@ pub fn built_binary() -> Result<PathBuf> {
 fn build() -> Result<PathBuf> {
     let mut cargo = Command::new(env!("CARGO"));
     cargo.current_dir(env!("CARGO_MANIFEST_DIR"));
-    // Cargo describes the caller's package in these, and build scripts that watch them would rerun.
+    // Cargo sets these variables for the caller's package. Build scripts that watch them would run
+    // again if the inner Cargo inherited them.
     for (name, _) in env::vars_os() {
         let text = name.to_string_lossy();
         if text.starts_with("CARGO_PKG_") || text.starts_with("CARGO_MANIFEST_") {

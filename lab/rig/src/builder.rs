@@ -1,4 +1,4 @@
-//! Describing a cluster, and starting it.
+//! Describes a cluster, works out each node's command line, and starts the nodes.
 
 use std::{env, ffi::OsString, path::PathBuf, sync::Arc, time::Duration};
 
@@ -16,16 +16,25 @@ use crate::{
     wait::{TIMEOUT, wait_for},
 };
 
+/// Where the controllers keep the registry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Store {
+    /// The store that is built into the controller, which allows only one controller.
     Embedded,
-    Etcd { members: usize },
+    /// An etcd cluster that the rig starts.
+    Etcd {
+        /// The number of etcd processes.
+        members: usize,
+    },
 }
 
-/// The nodes that an option is for: pass a `Role`, or a node's name.
+/// The nodes that an option applies to. Callers pass a [`Role`] or a node's name, which convert to
+/// this.
 #[derive(Clone, Debug)]
 pub enum NodeSelector {
+    /// Every node that has this role.
     All(Role),
+    /// The node that has this name.
     Named(String),
 }
 
@@ -50,13 +59,16 @@ impl NodeSelector {
     }
 }
 
-/// Unless told otherwise: one controller with an embedded store, insecure, on loopback.
+/// The description of a cluster that has not been started yet.
+///
+/// By default a cluster has one controller with an embedded store, uses no TLS, and runs on
+/// loopback. Faults of the network or of storage need options that must be chosen here.
 #[derive(Clone, Debug)]
 #[must_use]
 pub struct Builder {
     binary: PathBuf,
     parent: PathBuf,
-    /// (name, rack)
+    /// Each host's name and rack.
     hosts: Vec<(String, String)>,
     controllers: usize,
     store: Store,
@@ -72,6 +84,7 @@ pub struct Builder {
 }
 
 impl Cluster {
+    /// Begins to describe a cluster whose nodes run `binary`.
     pub fn builder(binary: impl Into<PathBuf>) -> Builder {
         Builder {
             binary: binary.into(),
@@ -93,19 +106,20 @@ impl Cluster {
 }
 
 impl Builder {
+    /// Adds a host, which runs one agent.
     pub fn host(mut self, name: impl Into<String>, rack: impl Into<String>) -> Self {
         self.hosts.push((name.into(), rack.into()));
         self
     }
 
-    /// Hosts in the rack `rack-0`.
+    /// Adds several hosts, all in the rack `rack-0`.
     pub fn hosts(self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
         names
             .into_iter()
             .fold(self, |builder, name| builder.host(name, "rack-0"))
     }
 
-    /// More than one need etcd.
+    /// Sets the number of controllers. More than one needs [`Store::Etcd`].
     pub fn controllers(self, controllers: usize) -> Self {
         Self {
             controllers,
@@ -113,10 +127,12 @@ impl Builder {
         }
     }
 
+    /// Chooses where the registry is kept.
     pub fn store(self, store: Store) -> Self {
         Self { store, ..self }
     }
 
+    /// Chooses whether every connection uses mutual TLS, with certificates from a new authority.
     pub fn tls(self, tls: bool) -> Self {
         Self { tls, ..self }
     }
@@ -137,7 +153,8 @@ impl Builder {
         }
     }
 
-    /// Namespaces, with each agent's egress capped (0: not). It doesn't tell the agents.
+    /// Gives each node a namespace, and limits what each agent sends to this many Mbit/s. Zero
+    /// means no limit. The agents are not told the limit.
     pub fn egress_mbit(self, egress_mbit: u64) -> Self {
         Self {
             egress_mbit,
@@ -145,7 +162,7 @@ impl Builder {
         }
     }
 
-    /// Namespaces, and for each node a sparse loop-mounted file system: what power cuts need.
+    /// Gives each node a namespace and a sparse, loop-mounted file system. Power cuts need both.
     pub fn file_systems(self, kind: FileSystem, size_bytes: u64) -> Self {
         Self {
             file_systems: Some((kind, size_bytes)),
@@ -178,6 +195,7 @@ impl Builder {
         }
     }
 
+    /// Appends arguments to the command line of the selected nodes.
     pub fn args(mut self, which: impl Into<NodeSelector>, args: &[&str]) -> Self {
         let which = which.into();
         self.args
@@ -185,6 +203,7 @@ impl Builder {
         self
     }
 
+    /// Sets an environment variable for the selected nodes.
     pub fn env(mut self, which: impl Into<NodeSelector>, name: &str, value: &str) -> Self {
         self.env.push((which.into(), (name.into(), value.into())));
         self
@@ -197,7 +216,7 @@ impl Builder {
         Ok(cluster)
     }
 
-    /// Lays the cluster out, and leaves starting its nodes to the caller.
+    /// Creates the cluster's directories, network and certificates, but starts no node.
     pub fn build(self) -> Result<Cluster> {
         let members = match self.store {
             Store::Embedded => 0,
@@ -318,6 +337,7 @@ impl Builder {
     }
 }
 
+/// Starts etcd, the controllers and the agents in that order, and waits until each group listens.
 fn boot(cluster: &Cluster) -> Result<()> {
     for role in [Role::Etcd, Role::Controller, Role::Agent] {
         cluster.with_role(role).try_for_each(Node::start)?;
@@ -353,7 +373,7 @@ fn etcd_args(node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Resu
         .filter(|node| node.role() == Role::Etcd)
         .map(member_config)
         .collect();
-    // A controller with `--tls` speaks it to etcd too.
+    // A controller that has `--tls` uses TLS for etcd too, so etcd needs a certificate.
     let issue = |authority: &Authority| {
         authority.issue("controller", node.name(), Some(node.place().address()))
     };
@@ -374,6 +394,7 @@ fn options<const N: usize>(pairs: [(&str, String); N]) -> Vec<OsString> {
         .collect()
 }
 
+/// Describes every node that has `role`, and joins the descriptions with commas.
 fn list(nodes: &[Node], role: Role, describe: impl Fn(&Node) -> String) -> String {
     nodes
         .iter()
@@ -383,6 +404,7 @@ fn list(nodes: &[Node], role: Role, describe: impl Fn(&Node) -> String) -> Strin
         .join(",")
 }
 
+/// Returns the options that apply to `node`.
 fn chosen<T: Clone>(options: &[(NodeSelector, T)], node: &Node) -> Vec<T> {
     let mine = options.iter().filter(|(which, _)| which.includes(node));
     mine.map(|(_, option)| option.clone()).collect()

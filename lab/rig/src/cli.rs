@@ -1,4 +1,4 @@
-//! The operator's command line.
+//! Runs the operator's command line against a cluster, and parses its JSON output.
 
 use std::{
     ffi::OsString,
@@ -22,14 +22,18 @@ use crate::{
 #[derive(Debug, thiserror::Error)]
 #[error("`tidewater {command}` ended with {code:?}: {message}")]
 pub struct CliError {
+    /// The arguments that the command was given.
     pub command: String,
-    /// 1: refused, 2: bad usage, 3: outcome unknown, 124: the rig's timeout, 0: bad JSON.
+    /// The exit code. 1 is a refusal, 2 is bad usage, 3 is an unknown outcome and 124 is the rig's
+    /// timeout. 0 means that the output was not the expected JSON. It is `None` if the command
+    /// could not be started or was killed.
     pub code: Option<i32>,
+    /// What the command wrote to stderr, or why its output could not be parsed.
     pub message: String,
 }
 
 impl CliError {
-    /// The command is known to have had no effect, or to have failed for good.
+    /// Whether the command exited 1, which means that it had no effect or has failed for good.
     pub fn is_refusal(&self) -> bool {
         self.code == Some(1)
     }
@@ -37,6 +41,8 @@ impl CliError {
 
 type Result<T> = std::result::Result<T, CliError>;
 
+/// An operator of one cluster. Each method runs the `tidewater` binary once and waits for it to
+/// exit.
 #[derive(Clone, Debug)]
 pub struct Cli {
     pub(crate) binary: PathBuf,
@@ -47,7 +53,8 @@ pub struct Cli {
 }
 
 impl Cli {
-    /// An operator of a cluster that the rig did not start. Without an authority it is insecure.
+    /// Makes an operator of a cluster that the rig did not start. It uses TLS only if there is an
+    /// `authority`.
     pub fn outside(
         binary: PathBuf,
         controllers: &str,
@@ -64,7 +71,7 @@ impl Cli {
         })
     }
 
-    /// The same operator, giving up on a command after `timeout`.
+    /// Returns the same operator, who gives up on each command after `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self {
             timeout,
@@ -72,7 +79,7 @@ impl Cli {
         }
     }
 
-    /// The same operator, asking only these controllers (`IP:PORT[,IP:PORT...]`).
+    /// Returns the same operator, who asks only these controllers (`IP:PORT[,IP:PORT...]`).
     pub fn through(&self, controllers: impl ToString) -> Self {
         Self {
             controllers: controllers.to_string(),
@@ -80,7 +87,7 @@ impl Cli {
         }
     }
 
-    /// The same operator, typing at another place.
+    /// Returns the same operator, whose commands run at another place on the network.
     pub fn from(&self, place: &Place) -> Self {
         Self {
             place: place.clone(),
@@ -88,7 +95,7 @@ impl Cli {
         }
     }
 
-    /// Someone else, whose certificates are in `directory`.
+    /// Returns another user, whose certificates are in `directory`.
     pub fn with_identity(&self, directory: &Path) -> Self {
         Self {
             security: vec!["--tls".into(), directory.into()],
@@ -96,7 +103,7 @@ impl Cli {
         }
     }
 
-    /// `tidewater ARGS` aimed at the cluster, without `--json`, for the caller to run.
+    /// Builds the command `tidewater ARGS` for this cluster, without `--json`. The caller runs it.
     pub fn command(&self, args: &[&str]) -> Command {
         let mut command = self.place.command("timeout");
         command
@@ -110,7 +117,8 @@ impl Cli {
         command
     }
 
-    /// Any command. Ask for a `serde_json::Value` where there is no type for its answer.
+    /// Runs any command with `--json` and parses its output. Ask for a `serde_json::Value` if the
+    /// rig has no type for that output.
     pub fn json<T: DeserializeOwned>(&self, args: &[&str]) -> Result<T> {
         let fail = |code, message| CliError {
             command: args.join(" "),
@@ -127,19 +135,22 @@ impl Cli {
             .map_err(|error| fail(Some(0), format!("{error} in {}", text(&output.stdout))))
     }
 
-    /// Any command whose answer doesn't matter.
+    /// Runs any command, and checks only that it succeeds and prints JSON.
     pub fn run(&self, args: &[&str]) -> Result<()> {
         self.json::<serde_json::Value>(args).map(drop)
     }
 
+    /// Runs `host list`.
     pub fn hosts(&self) -> Result<Vec<Host>> {
         self.json(&["host", "list"])
     }
 
+    /// Runs `alerts`, which lists the alerts that are firing.
     pub fn alerts(&self) -> Result<Vec<Alert>> {
         self.json(&["alerts"])
     }
 
+    /// Runs `disk create`, which makes an empty disk on `host`.
     pub fn disk_create(&self, disk: &str, size_bytes: u64, host: &str) -> Result<Disk> {
         self.json(&[
             "disk",
@@ -152,6 +163,7 @@ impl Cli {
         ])
     }
 
+    /// Runs `disk import`. `path` must be under the host's [`crate::Node::import_dir`].
     pub fn disk_import(&self, disk: &str, path: &Path, host: &str) -> Result<Disk> {
         self.json(&[
             "disk",
@@ -164,59 +176,72 @@ impl Cli {
         ])
     }
 
+    /// Runs `disk show`.
     pub fn disk(&self, disk: &str) -> Result<Disk> {
         self.json(&["disk", "show", disk])
     }
 
+    /// Runs `disk list`.
     pub fn disks(&self) -> Result<Vec<Disk>> {
         self.json(&["disk", "list"])
     }
 
+    /// Runs `disk delete` without `--force`.
     pub fn disk_delete(&self, disk: &str) -> Result<()> {
         self.run(&["disk", "delete", disk])
     }
 
+    /// Runs `disk verify`, which fails if the copies differ.
     pub fn disk_verify(&self, disk: &str) -> Result<()> {
         self.run(&["disk", "verify", disk])
     }
 
+    /// Runs `disk recover`, and returns the new disk.
     pub fn disk_recover(&self, disk: &str, new: &str, flags: &[&str]) -> Result<Disk> {
         self.json(&[&["disk", "recover", disk, "--as", new], flags].concat())
     }
 
+    /// Runs `move start` with further `flags`, such as `--to HOST`.
     pub fn move_start(&self, disk: &str, flags: &[&str]) -> Result<Move> {
         self.json(&[&["move", "start", disk], flags].concat())
     }
 
+    /// Runs `move show`.
     pub fn move_show(&self, id: &str) -> Result<Move> {
         self.json(&["move", "show", id])
     }
 
+    /// Runs `move list`.
     pub fn moves(&self) -> Result<Vec<Move>> {
         self.json(&["move", "list"])
     }
 
+    /// Runs `move complete`, which releases a held move.
     pub fn move_complete(&self, id: &str, flags: &[&str]) -> Result<Move> {
         self.json(&[&["move", "complete", id], flags].concat())
     }
 
+    /// Runs `move abort`.
     pub fn move_abort(&self, id: &str) -> Result<Move> {
         self.json(&["move", "abort", id])
     }
 
+    /// Runs `evacuate`. The `flags` name the host or the rack.
     pub fn evacuate(&self, flags: &[&str]) -> Result<Evacuation> {
         self.json(&[&["evacuate"], flags].concat())
     }
 
+    /// Runs `standby add`, which returns before the standby is seeded.
     pub fn standby_add(&self, disk: &str, flags: &[&str]) -> Result<Disk> {
         self.json(&[&["standby", "add", disk], flags].concat())
     }
 
+    /// Runs `standby promote`.
     pub fn standby_promote(&self, disk: &str) -> Result<Disk> {
         self.json(&["standby", "promote", disk])
     }
 
-    /// Fails at once if the move ends in another state.
+    /// Polls until the move is in `state`. It fails at once if the move ends in another state.
     pub fn wait_for_move(&self, id: &str, state: MoveState) -> anyhow::Result<Move> {
         let job = wait_for(&format!("move {id} to be {state:?}"), TIMEOUT, || {
             let job = self.move_show(id)?;
@@ -230,6 +255,7 @@ impl Cli {
         Ok(job)
     }
 
+    /// Polls until the disk's standby is in `state`.
     pub fn wait_for_standby(&self, disk: &str, state: StandbyState) -> anyhow::Result<Disk> {
         wait_for(
             &format!("the standby of {disk} to be {state:?}"),

@@ -1,4 +1,4 @@
-//! A running cluster.
+//! A cluster's nodes, and the operations that concern several of them.
 
 use std::{collections::HashSet, path::PathBuf, sync::Arc};
 
@@ -14,8 +14,11 @@ use crate::{
     wait::{TIMEOUT, wait_for},
 };
 
-/// Dropping it ends every process and removes every file. If that happens in a panic, or after
-/// `sandbox().report_failure()`, the logs are kept and their tails printed.
+/// A set of nodes on one private network, with an operator who can reach them.
+///
+/// [`Cluster::builder`] makes one. Dropping it ends every process and removes every file. If that
+/// happens in a panic, or after [`Sandbox::report_failure`], the logs are kept and their last lines
+/// are printed.
 #[derive(Debug)]
 pub struct Cluster {
     pub(crate) nodes: Vec<Node>,
@@ -26,7 +29,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// The operator, at the client's place.
+    /// The cluster's operator, whose commands run at [`Cluster::client`].
     pub fn cli(&self) -> &Cli {
         &self.cli
     }
@@ -36,10 +39,12 @@ impl Cluster {
         &self.cli.place
     }
 
+    /// The network that joins the nodes.
     pub fn network(&self) -> &Network {
         &self.network
     }
 
+    /// The sandbox that holds the nodes' files, logs and processes.
     pub fn sandbox(&self) -> &Sandbox {
         &self.sandbox
     }
@@ -53,15 +58,18 @@ impl Cluster {
         found.unwrap_or_else(|| panic!("the cluster has no node named {name}"))
     }
 
+    /// Every node: the etcd members, then the controllers, then the agents.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }
 
+    /// The nodes that have `role`, whether or not they are running.
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(move |node| node.role() == role)
     }
 
-    /// A directory of certificates; a guest's `name` is its disk.
+    /// Issues a certificate, and returns the directory that holds it. A guest's `name` is the name
+    /// of its disk.
     pub fn issue(&self, role: &str, name: &str) -> Result<PathBuf> {
         self.authority
             .as_ref()
@@ -69,7 +77,8 @@ impl Cluster {
             .issue(role, name, None)
     }
 
-    /// An `nbd://` URI of `disk` as libnbd needs it in this cluster: with certificates, under TLS.
+    /// Returns `uri` as libnbd needs it in this cluster. Under TLS, that is an `nbds://` URI with a
+    /// guest's certificate for `disk`.
     pub fn guest_uri(&self, uri: &str, disk: &str) -> Result<String> {
         if self.authority.is_none() {
             return Ok(uri.into());
@@ -91,11 +100,13 @@ impl Cluster {
         self.network.block(&places(senders), &places(receivers))
     }
 
+    /// Drops all packets between the two groups of nodes, in both directions.
     pub fn partition(&self, left: &[&str], right: &[&str]) -> Result<()> {
         self.block(left, right)?;
         self.block(right, left)
     }
 
+    /// Ends every partition and every one-way block.
     pub fn heal(&self) -> Result<()> {
         self.network.heal()
     }

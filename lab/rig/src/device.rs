@@ -42,14 +42,14 @@ pub enum DeviceFault {
     FailingIn(Operation, Vec<PathBuf>),
 }
 
-/// The faults of one node's device. Its FUSE server asks before each operation.
+/// The faults of one node's device. The FUSE server calls [`Device::admit`] before each operation.
 #[derive(Debug, Default)]
 pub(crate) struct Device {
     state: Mutex<State>,
     fault_changed: Condvar,
 }
 
-/// While this is locked, no other operation reaches the device.
+/// The fault that is in force. While this is locked, no other operation reaches the device.
 #[derive(Debug, Default)]
 pub(crate) struct State {
     slow: Option<(Operation, Duration)>,
@@ -123,7 +123,7 @@ const FIEMAP: rustix::ioctl::Opcode = 0xC020_660B;
 const PLACE_UNKNOWN: u32 = 2;
 const EXTENTS_PER_CALL: u32 = 128;
 
-/// `struct fiemap`, with room for its answer.
+/// `struct fiemap`, with room for the extents that the kernel returns.
 #[repr(C)]
 struct ExtentMap {
     start: u64,

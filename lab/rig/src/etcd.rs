@@ -21,7 +21,7 @@ use crate::{
 /// Each member of an [`Etcd`] has three ports from here on: for clients, peers and metrics.
 const FIRST_PORT: u16 = 17410;
 
-/// Where one member is found.
+/// The name, data directory and addresses of one member.
 #[derive(Debug)]
 pub(crate) struct MemberConfig {
     pub name: String,
@@ -31,7 +31,8 @@ pub(crate) struct MemberConfig {
 }
 
 impl MemberConfig {
-    /// `tls` is the files of the authority, of the member's certificate, and of its key.
+    /// Returns this member's command line in a cluster of `all`. `tls` holds the paths of the
+    /// authority's certificate, the member's certificate and the member's key.
     pub(crate) fn args(&self, all: &[Self], tls: Option<&[PathBuf; 3]>) -> Vec<String> {
         let Self {
             name,
@@ -61,10 +62,10 @@ impl MemberConfig {
     }
 }
 
-/// A throwaway cluster on loopback, for tests that link the registry or the controller.
+/// A throwaway etcd cluster on loopback, for tests that link the registry or the controller.
 ///
-/// Every call blocks, and panics if it cannot do its job. Members skip `fsync`, so that a busy
-/// disk causes no elections: they survive being killed, but stand for no test of power loss.
+/// Every call blocks, and panics if it cannot do its job. The members skip `fsync`, so that a busy
+/// disk causes no elections. They survive being killed, but cannot be used to test a loss of power.
 #[derive(Debug)]
 pub struct Etcd {
     configs: Vec<MemberConfig>,
@@ -74,11 +75,14 @@ pub struct Etcd {
     _network: Network,
 }
 
-/// What members need to demand mutual TLS of their clients, in PEM.
+/// The PEM files with which the members demand mutual TLS of their clients.
 #[derive(Debug)]
 pub struct EtcdTls {
+    /// The certificate of the authority that clients must chain to.
     pub authority: String,
+    /// The certificate that every member presents.
     pub certificate: String,
+    /// The private key of that certificate.
     pub key: String,
 }
 
@@ -89,17 +93,18 @@ struct State {
 }
 
 impl Etcd {
-    /// Returns once every member serves.
+    /// Starts a cluster of this many members, and returns once every one of them serves.
     pub fn start(members: u16) -> Self {
         Self::launch(members, |_| None).expect("start etcd")
     }
 
-    /// `issue` makes the members' certificate for the address that they all listen on.
+    /// Starts a cluster with mutual TLS. `issue` makes the members' certificate for the address
+    /// that they all listen on.
     pub fn start_with_tls(members: u16, issue: impl FnOnce(IpAddr) -> EtcdTls) -> Self {
         Self::launch(members, |address| Some(issue(address))).expect("start etcd")
     }
 
-    /// `etcd://IP:PORT,...`, with the members in order.
+    /// Returns `etcd://IP:PORT,...`, with the members in order.
     pub fn url(&self) -> String {
         let addresses: Vec<_> = self
             .configs
@@ -109,11 +114,12 @@ impl Etcd {
         format!("etcd://{}", addresses.join(","))
     }
 
+    /// The address at which a member serves clients. Members are counted from 0.
     pub fn address(&self, member: usize) -> SocketAddr {
         self.configs[member].client
     }
 
-    /// Waits until a running member leads, and names it.
+    /// Waits until a running member is the leader, and returns its number.
     pub fn leader(&self) -> usize {
         let leads = |member: &usize| self.reports(*member, "/metrics", "server_is_leader 1");
         wait_for("etcd to elect a leader", TIMEOUT, || {
@@ -130,6 +136,7 @@ impl Etcd {
         }
     }
 
+    /// Kills a member, and keeps its data.
     pub fn kill(&mut self, member: usize) {
         self.states[member] = State::default();
     }
@@ -140,17 +147,19 @@ impl Etcd {
         self.spawn(member).expect("start etcd again");
     }
 
+    /// Stops a member with SIGSTOP, so that its connections stay open and silent.
     pub fn pause(&mut self, member: usize) {
         self.process(member).pause().expect("pause etcd");
         self.states[member].is_paused = true;
     }
 
+    /// Lets a paused member run again.
     pub fn resume(&mut self, member: usize) {
         self.process(member).resume().expect("resume etcd");
         self.states[member].is_paused = false;
     }
 
-    /// Discards the history before `revision`. Not for a cluster with TLS.
+    /// Discards the history before `revision`. It does not work on a cluster with TLS.
     pub fn compact(&self, revision: u64) {
         let body = format!(r#"{{"revision": {revision}, "physical": true}}"#);
         http(
@@ -245,6 +254,7 @@ impl Etcd {
         (peer.ip(), peer.port() + 1).into()
     }
 
+    /// Whether the page at `path` on a member's metrics port contains `text`.
     fn reports(&self, member: usize, path: &str, text: &str) -> bool {
         http(
             self.metrics_address(member),

@@ -1,4 +1,7 @@
 //! A loop-mounted file system that can lose power.
+//!
+//! A power cut shuts the file system down, so that nothing more reaches its device, and then mounts
+//! the device again. Whatever was only in the page cache is lost.
 
 use std::{
     fs::{self, File},
@@ -19,19 +22,26 @@ use rustix::{
 
 use crate::{device::Device, fuse, image, process::Run, wait::wait_for};
 
+/// The kind of file system that a node is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileSystem {
+    /// ext4, with blocks of 4 KiB and no reserved space.
     Ext4,
+    /// XFS, with the defaults of `mkfs.xfs`.
     Xfs,
 }
 
 /// What becomes of unsynced writes. Direct writes that reached the device survive either way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PowerLoss {
-    /// All are lost.
+    /// Every unsynced write is lost.
     Total,
-    /// An arbitrary subset survives, which is what shows ordering bugs.
-    Partial { seed: u64 },
+    /// An arbitrary subset of the unsynced writes survives, which exposes mistakes in the order of
+    /// writes.
+    Partial {
+        /// Chooses the subset.
+        seed: u64,
+    },
 }
 
 /// `FS_IOC_SHUTDOWN`, and its arguments.
@@ -54,6 +64,7 @@ pub(crate) struct MountOptions {
     pub(crate) is_faulty: bool,
 }
 
+/// One node's file system, and the sparse file that serves as its device.
 #[derive(Debug)]
 pub(crate) struct LoopMount {
     device: Option<Arc<Device>>,
@@ -92,7 +103,8 @@ impl LoopMount {
         Ok(this)
     }
 
-    /// Always on a new device: the last one's dead superblock may be pinned by a mount namespace.
+    /// Mounts the file system on a new loop device. The previous one cannot be used, because a
+    /// mount namespace may still hold its superblock, which has been shut down.
     pub(crate) fn mount(&self) -> Result<()> {
         let device = self.attach_loop_device()?;
         *self.loop_device.lock() = device.trim().into();
@@ -163,7 +175,7 @@ impl LoopMount {
             .map(drop)
     }
 
-    /// From here on nothing more reaches the device.
+    /// Cuts the power. After this call nothing more reaches the device.
     pub(crate) fn shut_down(&self, loss: PowerLoss) -> Result<()> {
         let how = match loss {
             PowerLoss::Total => FLUSH_NOTHING,
@@ -194,8 +206,9 @@ impl LoopMount {
         }
     }
 
-    /// Moves the device past the end of its file. A dead ext4 still writes its cached metadata
-    /// when its last user lets go, which may be long after its successor was mounted.
+    /// Moves the loop device past the end of its file, so that its writes go nowhere. An ext4 that
+    /// was shut down still writes its cached metadata when its last user closes it, which may be
+    /// long after the file system was mounted again.
     fn sever(&self) -> Result<()> {
         let device = File::open(&*self.loop_device.lock())?;
         // SAFETY: this opcode fills in one `loop_info64`, which has the size of a `LoopStatus`.
@@ -205,7 +218,7 @@ impl LoopMount {
         Ok(unsafe { ioctl(&device, Setter::<SET_LOOP_STATUS, LoopStatus>::new(status)) }?)
     }
 
-    /// Lazily, since a checker may have an image open, and a severed device writes nothing.
+    /// Unmounts lazily, because a checker may have an image open. That is safe after `sever`.
     pub(crate) fn unmount(&self) -> Result<()> {
         Command::new("umount")
             .arg("--lazy")

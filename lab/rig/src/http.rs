@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-/// Sends `request`, such as `GET /metrics`. Returns the answer's body, if its status is 200.
+/// Sends `request`, such as `GET /metrics`. Returns the response's body if its status is 200, and
+/// fails otherwise.
 pub fn http(address: SocketAddr, request: &str, body: &str, timeout: Duration) -> Result<String> {
     let mut stream = TcpStream::connect(address)?;
     stream.set_read_timeout(Some(timeout))?;

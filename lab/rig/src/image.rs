@@ -13,7 +13,7 @@ use rustix::{
     io::Errno,
 };
 
-/// The ranges that are not holes, in order.
+/// Returns the byte ranges of the file that are not holes, in order.
 pub fn extents(file: &File) -> Result<Vec<Range<u64>>> {
     let mut extents = Vec::new();
     let mut end = 0;
@@ -27,12 +27,13 @@ pub fn extents(file: &File) -> Result<Vec<Range<u64>>> {
     }
 }
 
-/// The space that the file takes up.
+/// Returns the space that the file takes up on its file system.
 pub fn allocated_bytes(path: &Path) -> Result<u64> {
     Ok(open(path)?.metadata()?.blocks() * 512)
 }
 
-/// Fails, naming the first byte that differs, unless both read the same. Holes equal zeroes.
+/// Fails unless both files read the same, and names the first byte that differs. A hole equals
+/// zeroes.
 pub fn ensure_identical(left: &Path, right: &Path) -> Result<()> {
     const PIECE_BYTES: u64 = 1 << 20;
     let names = || format!("{} and {}", left.display(), right.display());

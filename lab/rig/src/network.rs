@@ -1,4 +1,4 @@
-//! The network between places: plain loopback, or namespaces on a bridge.
+//! The network that joins a rig's nodes: plain loopback, or network namespaces on a bridge.
 
 use std::{
     collections::BTreeSet,
@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 
 use crate::{place::Place, process::Run};
 
-/// Addresses in one network: a /20.
+/// The number of addresses in one network, which is a /20.
 const ADDRESSES: u32 = 1 << 12;
-/// Below the ephemeral range, like every port of the rig's, so no outgoing connection takes it.
+/// The port that reserves a block of loopback addresses. Like every port of the rig, it is below
+/// the ephemeral range, so no outgoing connection takes it.
 const RESERVATION_PORT: u16 = 17400;
 
 /// Whether namespaces and mounts can be made. A test that gets `false` should return at once.
@@ -37,6 +38,9 @@ pub fn have_root() -> bool {
     false
 }
 
+/// A private network, on which each [`Place`] has an address.
+///
+/// Only a bridged network can limit a place's bandwidth or drop its packets.
 #[derive(Debug)]
 pub struct Network {
     base: Ipv4Addr,
@@ -58,7 +62,7 @@ enum Fabric {
 #[derive(Debug, Default)]
 struct Wiring {
     ports: Vec<Port>,
-    /// (sender, receiver)
+    /// The pairs of sender and receiver whose packets are dropped.
     blocked: BTreeSet<(Ipv4Addr, Ipv4Addr)>,
 }
 
@@ -69,9 +73,10 @@ struct Port {
 }
 
 impl Network {
-    /// A block of 127/8 that no other run has. It needs no root, and has no caps or partitions.
+    /// Reserves a block of 127/8 that no other run has. It needs no root, and has no limits or
+    /// partitions.
     pub fn loopback() -> Result<Self> {
-        // Not the thread's generator, which a test may have seeded.
+        // The thread's own generator is not used, because a test may have seeded it.
         let mut random = fastrand::Rng::with_seed(std::process::id().into());
         let reserve = |_| {
             let base = Ipv4Addr::from((127 << 24) + random.u32(16..4095) * ADDRESSES);
@@ -87,7 +92,7 @@ impl Network {
         })
     }
 
-    /// A bridge in a namespace of its own. It needs root.
+    /// Makes a bridge in a namespace of its own. It needs root.
     pub fn bridged() -> Result<Self> {
         let base = Ipv4Addr::new(10, 213, 0, 0);
         let switch = Place::in_new_namespace(base)?;
@@ -99,7 +104,7 @@ impl Network {
         })
     }
 
-    /// A new place, whose egress is capped at `egress_mbit` unless that is 0.
+    /// Adds a place, which may send at most `egress_mbit` Mbit/s. Zero means no limit.
     pub fn add(&self, egress_mbit: u64) -> Result<Place> {
         let mut wiring = self.wiring.lock();
         let number = u32::try_from(wiring.ports.len())? + 1;
@@ -155,7 +160,7 @@ impl Network {
         receivers.try_for_each(|place| wiring.filter(place))
     }
 
-    /// Pulls the cable, so that peers get no reset when the place's programs die.
+    /// Removes the place's link, so that its peers get no reset when its programs die.
     pub(crate) fn unplug(&self, place: &Place) -> Result<()> {
         shell(
             self.switch()?,
@@ -163,7 +168,8 @@ impl Network {
         )
     }
 
-    /// Plugs in a fresh namespace: what the old sockets still held is never delivered.
+    /// Gives the place a new namespace and link. What its old sockets still held is never
+    /// delivered.
     pub(crate) fn reboot(&self, place: &Place) -> Result<()> {
         let mut wiring = self.wiring.lock();
         place.renew_namespace()?;
@@ -218,7 +224,8 @@ impl Wiring {
         found.context("the place is on another network")
     }
 
-    /// Packets are dropped on arrival: dropping them on the way out would tell the sender.
+    /// Installs the rules that drop packets for `receiver`. They are dropped on arrival, because
+    /// dropping them on the way out would give the sender an error.
     fn filter(&self, receiver: &Place) -> Result<()> {
         let senders = self
             .blocked
@@ -236,7 +243,8 @@ impl Wiring {
 impl Port {
     fn shape(&self) -> Result<()> {
         let mbit = self.egress_mbit;
-        // 2 ms of traffic, so a late timer costs no rate, and never under two GSO packets.
+        // The burst is 2 ms of traffic, so that a late timer does not lower the rate. It is never
+        // less than two GSO packets.
         let burst_bytes = (mbit * 250).max(128 << 10);
         let discipline = format!("tbf rate {mbit}mbit burst {burst_bytes} latency 20ms");
         shell(

@@ -1,4 +1,4 @@
-//! One address on a network, and the namespace behind it.
+//! A place is one address on a rig's network, together with the network namespace that has it.
 
 use std::{
     ffi::OsStr,
@@ -19,18 +19,21 @@ use rustix::{
     thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe},
 };
 
-/// Where programs, threads and sockets can be put. On loopback, all places share one namespace.
+/// An address at which programs, threads and sockets can run. On loopback, all places share the
+/// machine's namespace.
 #[derive(Clone, Debug)]
 pub struct Place {
     address: Ipv4Addr,
-    /// Nameless, so that it can't clash with another run's or be left behind.
+    /// The namespace has no name, so it cannot clash with another run's or be left behind.
     namespace: Option<Arc<RwLock<OwnedFd>>>,
 }
 
 /// A place's interface counters. They restart after a power cut.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
+    /// Bytes sent through the place's link, with headers.
     pub sent_bytes: u64,
+    /// Bytes received through the place's link, with headers.
     pub received_bytes: u64,
 }
 
@@ -49,7 +52,8 @@ impl Place {
         })
     }
 
-    /// Leaves every socket behind in the old namespace. The path stays the same.
+    /// Replaces the namespace, and leaves every socket behind in the old one. The result of
+    /// `namespace_path` stays the same.
     pub(crate) fn renew_namespace(&self) -> Result<()> {
         let namespace = self
             .namespace
@@ -67,11 +71,13 @@ impl Place {
         Some(format!("/proc/{}/fd/{descriptor}", process::id()))
     }
 
+    /// The place's IP address.
     pub fn address(&self) -> Ipv4Addr {
         self.address
     }
 
-    /// A command that runs here. The child's id is the program's own.
+    /// Builds a command that runs at this place. The child's process id is that of `program`
+    /// itself.
     pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
         let Some(path) = self.namespace_path() else {
             return Command::new(program);
@@ -81,7 +87,8 @@ impl Place {
         command
     }
 
-    /// Moves the calling thread here for good. Threads that it starts afterwards are here too.
+    /// Moves the calling thread to this place for good, along with any threads that it starts
+    /// afterwards.
     pub fn enter(&self) -> Result<()> {
         if let Some(namespace) = &self.namespace {
             move_into_link_name_space(namespace.read().as_fd(), Some(LinkNameSpaceType::Network))?;
@@ -89,11 +96,13 @@ impl Place {
         Ok(())
     }
 
-    /// Does `work` on a thread here. Sockets that it opens stay here, whoever uses them later.
+    /// Runs `work` on a thread at this place. Sockets that it opens stay here, whichever thread
+    /// uses them later.
     pub fn within<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
         on_another_thread(|| self.enter().and_then(|()| work()))
     }
 
+    /// Opens a TCP connection from this place, with Nagle's algorithm off.
     pub fn connect(&self, to: SocketAddr, timeout: Duration) -> Result<TcpStream> {
         self.within(|| {
             let stream = TcpStream::connect_timeout(&to, timeout);
@@ -103,6 +112,7 @@ impl Place {
         })
     }
 
+    /// Reads the counters of the place's link. It needs a bridged network.
     pub fn traffic(&self) -> Result<Traffic> {
         let table = self.within(|| Ok(fs::read_to_string("/proc/thread-self/net/dev")?))?;
         let row = table

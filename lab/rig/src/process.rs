@@ -1,4 +1,4 @@
-//! Running other programs.
+//! Runs other programs, to their end or in the background.
 
 use std::{
     fs::File,
@@ -11,6 +11,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::{threads::has_ended, usage::Usage};
 
+/// Adds a checked way to run a [`Command`].
 pub trait Run {
     /// Runs to the end and returns stdout. A failure quotes the command and its stderr.
     fn run(&mut self) -> Result<String>;
@@ -59,19 +60,22 @@ impl Process {
         })
     }
 
+    /// The process id.
     pub fn id(&self) -> u32 {
         self.child.id()
     }
 
+    /// The path of the file that receives the program's output.
     pub fn log(&self) -> &Path {
         &self.log
     }
 
+    /// What the process has used since it started.
     pub fn usage(&self) -> Result<Usage> {
         Usage::of(self.id())
     }
 
-    /// `None` while it runs.
+    /// How the process ended, or `None` while it runs.
     pub fn exit_status(&mut self) -> Result<Option<ExitStatus>> {
         // An error means that it has been reaped, and then `try_wait` remembers its status.
         if !has_ended(self.id().cast_signed()).unwrap_or(true) {
@@ -80,11 +84,12 @@ impl Process {
         Ok(self.child.try_wait()?)
     }
 
+    /// Waits until the process has ended.
     pub fn wait(&mut self) -> Result<ExitStatus> {
         Ok(self.child.wait()?)
     }
 
-    /// Returns once every thread has stopped.
+    /// Sends SIGSTOP, and returns once every thread has stopped.
     pub fn pause(&mut self) -> Result<()> {
         if self.signal(Signal::STOP)? {
             let changed = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
@@ -93,16 +98,18 @@ impl Process {
         Ok(())
     }
 
+    /// Sends SIGCONT.
     pub fn resume(&mut self) -> Result<()> {
         self.signal(Signal::CONT).map(drop)
     }
 
-    /// Asks it to end, with SIGTERM.
+    /// Sends SIGTERM, and does not wait for the process to end.
     pub fn terminate(&mut self) -> Result<()> {
         self.signal(Signal::TERM).map(drop)
     }
 
-    /// False if it has already ended: its id may be someone else's by now.
+    /// Sends `signal` and returns true, unless the process has ended. Its id may belong to another
+    /// process by then.
     fn signal(&mut self, signal: Signal) -> Result<bool> {
         let running = self.exit_status()?.is_none();
         if running {

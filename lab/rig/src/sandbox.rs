@@ -14,9 +14,9 @@ use anyhow::{Context, Result};
 
 use crate::process::Process;
 
-/// Waits for its stdin to close, which the kernel does even if the rig is aborted or killed.
-/// Namespaces have no names and loop devices clear themselves, so both go with their last user.
-/// The logs stay unless the rig said that all went well.
+/// A script that cleans up after a sandbox. It waits for its stdin to close, which the kernel does
+/// even if the rig is killed. It keeps the logs unless the rig wrote `passed`. Namespaces and loop
+/// devices need no cleaning, because both go away with their last user.
 const JANITOR: &str = r#"
 trap '' INT TERM HUP
 read -r verdict
@@ -28,10 +28,14 @@ if [ "$verdict" = passed ]; then doomed=$1; else doomed=$1/work; fi
 rm -rf "$doomed" || { sleep 1; rm -rf "$doomed"; }
 "#;
 
+/// A temporary directory and a process group, in which a rig keeps everything that it makes.
+///
+/// A separate janitor process kills the group, unmounts the file systems and removes the directory
+/// when the sandbox is dropped or the rig dies. Only the logs of a failed run stay.
 #[derive(Debug)]
 pub struct Sandbox {
     root: PathBuf,
-    /// Leads the process group, and so keeps its id from being reused.
+    /// An idle process that leads the process group, and so keeps the group's id from being reused.
     anchor: Child,
     janitor: Child,
     keep_logs: AtomicBool,
@@ -70,12 +74,12 @@ impl Sandbox {
         })
     }
 
-    /// A path that is removed at the end, and unmounted first if need be.
+    /// Returns a path that is removed at the end, and unmounted first if necessary.
     pub fn path(&self, name: &str) -> PathBuf {
         self.root.join("work").join(name)
     }
 
-    /// A path that is kept after a failure.
+    /// Returns the path of the log called `name`, which is kept after a failure.
     pub fn log_path(&self, name: &str) -> PathBuf {
         self.root.join("logs").join(format!("{name}.log"))
     }
@@ -112,7 +116,7 @@ impl Sandbox {
         }
     }
 
-    /// Passes `result` on, after reporting it if it is a failure.
+    /// Returns `result`, after calling [`Sandbox::report_failure`] if it is an error.
     pub fn explain<T>(&self, result: Result<T>) -> Result<T> {
         result.inspect_err(|_| self.report_failure())
     }
@@ -134,6 +138,7 @@ impl Drop for Sandbox {
     }
 }
 
+/// A failure prints the end of at most this many logs, since a fleet has thousands.
 const LOGS_SHOWN_MAX: usize = 16;
 
 fn tail(log: &Path) -> Result<String> {

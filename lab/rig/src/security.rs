@@ -31,7 +31,8 @@ impl Authority {
         Ok(this)
     }
 
-    /// The one that `tls init` made in `root`. What it issues is kept under `directory`.
+    /// Uses the authority that `tls init` has made in `root`. The certificates that it issues are
+    /// kept under `directory`.
     pub fn adopt(binary: &Path, root: &Path, directory: PathBuf) -> Result<Self> {
         std::fs::create_dir_all(&directory)?;
         Ok(Self {
@@ -41,7 +42,8 @@ impl Authority {
         })
     }
 
-    /// The directory for `--tls`. Asking again gives the same one.
+    /// Issues a certificate, and returns the directory to pass to `--tls`. A server needs its
+    /// address in `at`. Asking again for the same role and name returns the same directory.
     pub fn issue(&self, role: &str, name: &str, at: Option<Ipv4Addr>) -> Result<PathBuf> {
         let directory = self.directory.lock();
         let out = directory.join(format!("{role}-{name}"));
@@ -62,7 +64,8 @@ impl Authority {
     }
 }
 
-/// `--tls DIR`, or without an authority `--insecure`.
+/// Returns `--tls DIR` with a certificate from `authority`, or `--insecure` if there is no
+/// authority.
 pub(crate) fn security_args(
     authority: Option<&Authority>,
     role: &str,

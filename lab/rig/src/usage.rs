@@ -4,6 +4,7 @@ use std::{fs, time::Duration};
 
 use anyhow::{Context, Result};
 
+/// The resources that one process has used since it started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     /// User and system time of all its threads.
@@ -12,6 +13,7 @@ pub struct Usage {
     pub pss_bytes: u64,
     /// The most that was ever resident.
     pub peak_rss_bytes: u64,
+    /// The number of threads that it has now.
     pub threads: u64,
     /// Fetched from storage; page-cache hits and holes are not counted.
     pub storage_read_bytes: u64,
@@ -22,6 +24,7 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// Reads the figures of a running process.
     pub fn of(process_id: u32) -> Result<Self> {
         let read = |name: &str| {
             let path = format!("/proc/{process_id}/{name}");

@@ -1,4 +1,4 @@
-//! Waiting on conditions.
+//! Polls for a condition, so that tests need no fixed sleeps.
 
 use std::{
     thread,
@@ -7,10 +7,12 @@ use std::{
 
 use anyhow::{Result, bail};
 
-/// Long enough for anything that is going to happen, even on a busy machine.
+/// How long a test waits for something that must happen. It is a generous guess and not a speed
+/// target, so that a busy machine does not fail a test.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Polls until `probe` yields a value. Its errors count as "not yet"; a timeout quotes the last.
+/// Polls until `probe` returns a value. An error means that it must be tried again. After
+/// `timeout`, the call fails with `what` and the last error.
 pub fn wait_for<T>(
     what: &str,
     timeout: Duration,

@@ -1,4 +1,4 @@
-//! The part of the record that says how a disk was attached and detached.
+//! The part of the history that says how a disk was attached and detached.
 
 use serde::{Deserialize, Serialize};
 

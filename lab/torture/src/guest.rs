@@ -1,4 +1,7 @@
-//! Guests: the honest ones, and rogues that try every copy.
+//! The guests, which send random NBD requests.
+//!
+//! Honest guests use the disk as a VM would. Rogue guests write to every host's copy whatever its
+//! role, to show that only the owner accepts writes.
 
 use std::{ops::Range, thread::Scope, time::Duration};
 
@@ -12,7 +15,8 @@ use crate::{
     watcher,
 };
 
-/// Long enough to sit out any one fault, so that connections do survive them.
+/// How long a guest waits for a response. It is twice the longest pause or partition, so that
+/// connections survive those faults.
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Starts everything that connects to one disk. Each ends once the disk is retired.
@@ -83,6 +87,7 @@ pub(crate) fn start_on_old_attachments<'scope>(
     });
 }
 
+/// One thread that sends requests. Each of the methods that consume it is one kind of guest.
 struct Guest<'a> {
     harness: &'a Harness<'a>,
     subject: &'a Subject,
@@ -90,7 +95,8 @@ struct Guest<'a> {
 }
 
 impl<'a> Guest<'a> {
-    /// Uses `follow/` through any host, and stays for as long as the connection does, or nearly.
+    /// Uses `follow/` through random hosts, and stays on each connection until it breaks or a
+    /// random number of batches has been sent.
     fn follow(mut self) {
         while self.subject.is_in_use() {
             let host = self.harness.any_host(&mut self.random);
@@ -249,8 +255,9 @@ impl<'a> Guest<'a> {
         vec![write, session::read(self.sectors())]
     }
 
-    /// It has no reads, whose data would block the server while the guest is still sending. It
-    /// has no trims either, since one that is never answered would excuse zeroes for ever after.
+    /// Returns hundreds of writes and a few flushes. There are no reads, whose data would block the
+    /// server while the guest is still sending. There are no trims either, since one that is never
+    /// answered would excuse zeroes for the rest of the run.
     fn deep_batch(&mut self) -> Vec<Action> {
         let depth = self.random.u32(200..600);
         let action = |_| match self.random.u8(..100) {
@@ -260,6 +267,7 @@ impl<'a> Guest<'a> {
         (0..depth).map(action).collect()
     }
 
+    /// Opens one connection, and sends up to `batches_max` batches of requests on it.
     fn attach(&mut self, host: &str, export: Export, batches_max: u32) {
         sleep_ms(self.random.u64(10..100));
         if self.is_being_detached(host) {
@@ -280,7 +288,8 @@ impl<'a> Guest<'a> {
             if session.is_broken() || !is_accepted || must_leave {
                 return;
             }
-            // Bursts, so that a handoff meets requests in flight, but the record stays small.
+            // Requests come in bursts, so that a handoff meets some in flight while the history
+            // stays small.
             if self.random.u8(..3) == 0 {
                 sleep_ms(self.random.u64(..100));
             }
@@ -316,8 +325,9 @@ impl<'a> Guest<'a> {
         (0..depth).map(action).collect()
     }
 
-    /// All guests crowd around one spot, so their requests overlap. It soon moves on, so what
-    /// they left there lasts long enough to be read after the next handoff or fault.
+    /// Picks the sectors of a request. All guests crowd around one spot, so that their requests
+    /// overlap. The spot soon moves on, so what they left there lasts long enough to be read after
+    /// the next handoff or fault.
     fn sectors(&mut self) -> Range<u32> {
         let spot = self.shared_random(SECOND / 20).u32(..SECTORS);
         let (start, count) = match self.random.u8(..100) {
@@ -333,7 +343,8 @@ impl<'a> Guest<'a> {
         start..(start + count).min((start + 1).next_multiple_of(ISLAND_SECTORS))
     }
 
-    /// The same numbers for all of the disk's guests, throughout one `period`.
+    /// Returns a generator that gives all of the disk's guests the same numbers throughout one
+    /// `period`.
     fn shared_random(&self, period: Time) -> Rng {
         Rng::with_seed(self.subject.layout.salt ^ (self.harness.now() / period))
     }

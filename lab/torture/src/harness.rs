@@ -1,4 +1,5 @@
-//! What the guests, operators and faults of one cluster share: the clock, the record, the phase.
+//! The state that one cluster's guests, operators and nemesis share: the clock, the history and the
+//! phase of the round.
 
 use std::{
     collections::BTreeMap,
@@ -25,16 +26,21 @@ use crate::{
 /// Makes a guest's certificates for a disk, or none in an insecure cluster.
 pub(crate) type Issuer<'a> = &'a (dyn Fn(&str) -> Result<Option<PathBuf>> + Sync);
 
+/// What every thread of one cluster's run works through.
+///
+/// Every command goes through [`Harness::ask`], and every time comes from [`Harness::now`], so that
+/// the whole history is on one clock.
 pub(crate) struct Harness<'a> {
     pub(crate) cli: Cli,
-    /// Each host's `--nbd`.
+    /// Each host's NBD address.
     pub(crate) hosts: BTreeMap<String, SocketAddr>,
     pub(crate) issuer: Issuer<'a>,
     pub(crate) history: Mutex<History>,
     pub(crate) phase: Mutex<Phase>,
     /// The disks that are in use now.
     pub(crate) subjects: Mutex<Vec<Arc<Subject>>>,
-    /// Operators share it while they give commands.
+    /// Operators hold this for reading while they give commands, so that the nemesis can wait for
+    /// them.
     operating: RwLock<()>,
     /// What time 0 was on the clock that stamps the logs.
     pub(crate) began_at: SystemTime,
@@ -43,21 +49,21 @@ pub(crate) struct Harness<'a> {
     aim_slot_changed: Condvar,
 }
 
+/// What the operators must do in the current part of a round.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
+    /// Operators give random commands.
     Working,
     /// Operators give no commands until the recovery, but guests carry on.
     OperatorsStopped,
     /// The faults ended at `since`, and each operator must show that its disk has recovered,
     /// unless its owner is among the `destroyed`.
-    Recovering {
-        since: Time,
-        destroyed: Vec<String>,
-    },
+    Recovering { since: Time, destroyed: Vec<String> },
+    /// The run has ended, and operators delete their disks.
     Over,
 }
 
-/// The moment that an operator is about to bring about, for a fault to be aimed at.
+/// A handoff or promotion that an operator is about to start, at which a fault can be aimed.
 #[derive(Clone, Debug)]
 pub(crate) enum Aim {
     Handoff {
@@ -72,8 +78,10 @@ pub(crate) enum Aim {
     },
 }
 
+/// The place where an operator hands an [`Aim`] to the one fault that is waiting for it.
 #[derive(Default)]
 struct AimSlot {
+    /// Whether a fault is waiting.
     is_set: bool,
     aim: Option<Aim>,
 }
@@ -83,9 +91,12 @@ pub(crate) struct Subject {
     pub(crate) name: String,
     pub(crate) layout: Layout,
     pub(crate) tls: Option<Arc<ClientConfig>>,
+    /// The number that the next write carries in its data.
     pub(crate) next_stamp: AtomicU32,
-    /// Guests share it while they have requests out, so its holder has the disk at rest.
+    /// Guests hold this for reading while they have requests in flight. Whoever holds it for
+    /// writing therefore has an idle disk.
     pub(crate) quiet: RwLock<()>,
+    /// Set when the disk is about to be deleted, which tells its guests to stop.
     pub(crate) retired: AtomicBool,
     /// Held during each command about its attachments, so that those never overlap.
     pub(crate) attaching: Mutex<()>,
@@ -149,7 +160,8 @@ impl<'a> Harness<'a> {
         drop(self.operating.write());
     }
 
-    /// Waits until operators may give commands. One holds the result while it gives them.
+    /// Waits until operators may give commands. The caller holds the returned guard while it gives
+    /// them.
     pub(crate) fn await_permit(&self) -> (Phase, RwLockReadGuard<'_, ()>) {
         loop {
             let permit = self.operating.read();
@@ -188,10 +200,12 @@ impl<'a> Harness<'a> {
             .expect("a cluster has hosts")
     }
 
+    /// Lets `add` read or extend the history of `disk`, under the history's lock.
     pub(crate) fn record<T>(&self, disk: &str, add: impl FnOnce(&mut DiskHistory) -> T) -> T {
         add(self.history.lock().disks.entry(disk.into()).or_default())
     }
 
+    /// Records something that must never happen, which fails the run.
     pub(crate) fn surprise(&self, value: String) {
         let span = self.since(self.now());
         self.history.lock().surprises.push(Seen { span, value });
@@ -216,6 +230,7 @@ impl<'a> Harness<'a> {
         Seen { span, value }
     }
 
+    /// Runs `disk show`, and records its output.
     pub(crate) fn view(&self, disk: &str) -> Result<Disk, CliError> {
         let Seen { span, value } = self.ask(|cli| cli.disk(disk));
         let view = value?;
@@ -228,7 +243,8 @@ impl<'a> Harness<'a> {
         Ok(view)
     }
 
-    /// Records a move of a disk under test, unless it is known to have ended just so.
+    /// Records a sighting of a move of a disk under test, unless the move is already known to have
+    /// ended in that state.
     pub(crate) fn saw_move(&self, span: Span, job: &Move) {
         if let Some(history) = self.history.lock().disks.get_mut(&job.disk) {
             let last = history.moves.iter().rfind(|seen| seen.value.id == job.id);
@@ -241,7 +257,8 @@ impl<'a> Harness<'a> {
         }
     }
 
-    /// Offers a target. True if a fault was lying in wait, and is now about to strike.
+    /// Offers a target for a fault. Returns true if a fault was waiting for one, and is now about
+    /// to happen.
     pub(crate) fn offer(&self, aim: Aim) -> bool {
         let mut aim_slot = self.aim_slot.lock();
         let is_taken = aim_slot.is_set && aim_slot.aim.is_none();
@@ -252,7 +269,8 @@ impl<'a> Harness<'a> {
         is_taken
     }
 
-    /// Lies in wait for a target, unless another fault already does.
+    /// Waits up to `timeout` for an operator to offer a target. Returns `None` at once if another
+    /// fault is already waiting.
     pub(crate) fn await_aim(&self, timeout: Duration) -> Option<Aim> {
         let mut aim_slot = self.aim_slot.lock();
         if std::mem::replace(&mut aim_slot.is_set, true) {

@@ -1,4 +1,7 @@
-//! The record of a run: all that the checker is told.
+//! The history of a run, which is all that the checker knows about it.
+//!
+//! Every event has a [`Span`] and not a single time, because a client knows only that the event
+//! happened between its request and the response.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,31 +17,38 @@ use crate::attachment::AttachmentCommand;
 
 /// Microseconds since the run began, on the one clock that stamps everything.
 pub type Time = u64;
+/// One second, as a [`Time`].
 pub const SECOND: Time = 1_000_000;
+/// The time of an event that did not happen. It is later than every other time.
 pub const NEVER: Time = Time::MAX;
 
 /// How soon after the last fault everything must work again.
 pub const RECOVERY: Duration = Duration::from_secs(30);
 
-/// The sectors that guests use of each disk, whatever its size.
+/// The number of sectors that guests use of each disk, whatever its size.
 pub const SECTORS: u32 = 8192;
 
-/// Stamped before asking and after the answer, so the real event lies within it.
+/// A period that contains an event. The clock is read before the request and after the response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub struct Span {
+    /// The first moment of the period.
     pub start: Time,
+    /// The last moment of the period, or [`NEVER`] if it has not ended.
     pub end: Time,
 }
 
 impl Span {
+    /// Whether the two periods have any moment in common.
     pub fn overlaps(self, other: Self) -> bool {
         self.start <= other.end && other.start <= self.end
     }
 
+    /// Whether all of `other` lies within this period.
     pub fn contains(self, other: Self) -> bool {
         self.start <= other.start && other.end <= self.end
     }
 
+    /// Returns the same period with a later end.
     pub fn extended(self, by: Time) -> Self {
         Self {
             end: self.end.saturating_add(by),
@@ -47,16 +57,19 @@ impl Span {
     }
 }
 
+/// Everything that was done to one cluster, and everything that was seen of it.
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct History {
+    /// Every fault, in the order in which they were recorded.
     pub faults: Vec<Fault>,
-    /// From a proven recovery to the next fault.
+    /// The calms, which are the periods without faults. Each lasts from a proven recovery until the
+    /// next round of faults.
     pub calms: Vec<Span>,
     /// Each wait for the cluster to recover from its faults.
     pub recoveries: Vec<Recovery>,
     /// Processes that ended by themselves, and answers that the interface doesn't allow.
     pub surprises: Vec<Seen<String>>,
-    /// Names are never reused.
+    /// What happened to each disk, by its name. Names are never reused.
     pub disks: BTreeMap<String, DiskHistory>,
 }
 
@@ -70,18 +83,23 @@ impl History {
     }
 }
 
+/// One fault that the nemesis made.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Fault {
+    /// The period in which the fault may have been in force.
     pub span: Span,
+    /// What went wrong.
     pub kind: FaultKind,
-    /// From when a power cut could lose no more, its node being off.
+    /// When the node was certainly off, after which a power cut could lose nothing more. For a
+    /// fault that leaves its node running, this is the fault's end.
     pub off_since: Time,
-    /// `None` if it could have been any.
+    /// The node that suffered the fault, or `None` if it could have been any.
     pub node: Option<String>,
+    /// A description for people. The summary's counts also search it for a few words.
     pub detail: String,
 }
 
-/// What went wrong. The methods say all that a fault excuses.
+/// What went wrong. The methods of this type say everything that each kind of fault excuses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize, ValueEnum)]
 #[value(rename_all = "verbatim")]
 pub enum FaultKind {
@@ -91,9 +109,9 @@ pub enum FaultKind {
     Pause,
     /// Packets are dropped, in one direction or both.
     Partition,
-    /// Of an agent.
+    /// An agent loses power.
     PowerCut,
-    /// Of a controller or an etcd member, which hold no writes.
+    /// A controller or an etcd member loses power. Neither holds any guest's writes.
     RegistryPowerCut,
     /// An agent's data directory is emptied.
     Emptied,
@@ -103,7 +121,7 @@ pub enum FaultKind {
     DeviceRolledBack,
     /// The registry is restored from a backup. This lasts until the hosts have corrected it.
     RegistryRestored,
-    /// The same, with an empty registry.
+    /// The registry is replaced by an empty one. This lasts until the hosts have corrected it.
     RegistryLost,
     /// One thread of a process is stopped.
     ThreadStall,
@@ -169,32 +187,44 @@ impl FaultKind {
     }
 }
 
+/// One wait for a disk, or for the whole cluster, to work again after a round of faults.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Recovery {
     /// From the end of the last fault, until all was well or the rig stopped waiting.
     pub span: Span,
+    /// The disk that was waited for, or `None` for the cluster.
     pub disk: Option<String>,
+    /// What was still wrong when the rig stopped waiting, or `None` after a recovery.
     pub still_wrong: Option<String>,
 }
 
+/// A value that a command returned.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Seen<T> {
+    /// The period in which the command ran.
     pub span: Span,
+    /// What the command returned.
     pub value: T,
 }
 
+/// Everything that was done to one disk, and everything that was seen of it.
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct DiskHistory {
+    /// The size with which the disk was created.
     #[serde(default)]
     pub size_bytes: u64,
+    /// Every NBD connection that sent a request, in the order in which they were closed.
     pub connections: Vec<Connection>,
+    /// The commands about the disk, except those about attachments.
     pub commands: Vec<Command>,
-    /// In the order in which they were given.
+    /// The commands about attachments, in the order in which they were given.
     #[serde(default)]
     pub attachment_commands: Vec<AttachmentCommand>,
+    /// Each output of `disk show`, which the rig calls a view.
     pub views: Vec<Seen<Disk>>,
+    /// Each sighting of one of the disk's moves, in the output of any command.
     pub moves: Vec<Seen<Move>>,
-    /// Whether `alerts` listed this disk's lag.
+    /// For each run of `alerts`, whether it listed this disk's lag.
     pub lag_alerts: Vec<Seen<bool>>,
     /// The epoch that was shown after the owner's storage had been destroyed, if that happened.
     /// Only the registry still knows of that epoch.
@@ -202,48 +232,69 @@ pub struct DiskHistory {
     pub destroyed_epoch: Option<u64>,
 }
 
+/// One command of an operator.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Command {
+    /// From before the command was started until it had exited.
     pub span: Span,
+    /// What the operator asked for.
     pub order: Order,
+    /// How the command ended.
     pub outcome: Outcome,
 }
 
+/// What an operator asked for. A move is named by its id.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub enum Order {
-    /// Recorded only once the move's id is known.
+    /// `move start --hold`. It is recorded as this only if the move's id became known.
     Hold(String),
+    /// `move complete`.
     Complete(String),
+    /// `move abort`.
     Abort(String),
+    /// `standby promote`.
     Promote,
+    /// `disk verify`.
     Verify,
+    /// Any other command, described by its words.
     Other(String),
 }
 
+/// What an operator can conclude from the way in which a command ended.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub enum Outcome {
+    /// It exited 0, so it took effect.
     Done,
+    /// It exited 1 with this message, so it had no effect.
     Refused(String),
+    /// It ended in another way, so it may have taken effect or may still do so.
     Unknown(String),
 }
 
+/// One NBD connection and all of its requests.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Connection {
+    /// The host that the guest connected to.
     pub host: String,
+    /// The kind of export that was opened.
     pub export: Export,
     /// From before connecting until hanging up.
     pub span: Span,
+    /// The requests, in the order in which they were sent.
     pub requests: Vec<Request>,
 }
 
+/// The kinds of NBD export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub enum Export {
+    /// `follow/DISK`, which reaches the disk wherever its owner is. It is also called a plain
+    /// export, because it belongs to no attachment.
     Follow,
     /// The export that was printed by the command at this position in `attachment_commands`.
     Attached(usize),
     /// A host's own copy, offered for writing.
     Copy,
-    /// A host's own copy, offered read-only: a standby's point.
+    /// A host's own copy, offered read-only. It shows one recovery point of a standby.
     Frozen,
     /// Another disk, which `disk recover` made from this one.
     Recovered,
@@ -261,50 +312,66 @@ impl Export {
     }
 }
 
+/// One NBD request and its response.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Request {
+    /// From before the request was sent until the response arrived or the connection ended.
     pub span: Span,
+    /// What the guest asked for.
     pub action: Action,
+    /// How the request ended.
     pub answer: Answer,
 }
 
+/// What a guest asked for. Sectors are numbered within the [`SECTORS`] that guests use.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Action {
-    /// A trim, if the content is zero.
+    /// A write, or a trim if the content is zero.
     Write {
+        /// The sectors that are written.
         sectors: Range<u32>,
+        /// What every one of those sectors is given.
         content: Content,
+        /// Whether the write must be durable before it is acknowledged (force unit access).
         fua: bool,
     },
+    /// A request to make every acknowledged write durable.
     Flush,
-    /// What was found, as runs of (sectors, content).
+    /// A read, together with what it returned.
     Read {
+        /// The sectors that are read.
         sectors: Range<u32>,
+        /// What they held, as runs of a number of sectors and their content.
         found: Vec<(u32, Content)>,
     },
 }
 
+/// What a sector holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub enum Content {
+    /// All zeroes, as on a new disk or after a trim.
     Zero,
-    /// From the write of this number, which no other write to the disk has.
+    /// The data of the write that has this number. No other write to the disk has the same number.
     Stamp(u32),
-    /// Nothing that was ever sent for this sector of this disk.
+    /// Data that was never sent for this sector of this disk.
     Garbage,
 }
 
+/// How a request ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub enum Answer {
+    /// The server reported success.
     Done,
+    /// The server responded with this NBD error number.
     Error(u32),
     /// The server closed or reset the connection.
     Dropped,
-    /// The guest got tired of waiting, and hung up.
+    /// The guest timed out or died, and closed the connection before any response.
     Abandoned,
 }
 
 impl Request {
-    /// Each sector that a successful read returned.
+    /// Returns the number and content of each sector that a successful read returned.
     pub fn found(&self) -> impl Iterator<Item = (u32, Content)> {
         let (sectors, runs) = match &self.action {
             Action::Read { sectors, found } => (sectors.clone(), found.as_slice()),
@@ -316,13 +383,15 @@ impl Request {
         )
     }
 
+    /// Whether this is a read that succeeded.
     pub fn is_good_read(&self) -> bool {
         self.answer == Answer::Done && matches!(self.action, Action::Read { .. })
     }
 }
 
 impl Connection {
-    /// From when the server is known to have been serving it.
+    /// When the first request succeeded. The server is known to have served the connection from
+    /// then on.
     pub fn first_success(&self) -> Time {
         let done = self
             .requests

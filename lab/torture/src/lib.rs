@@ -1,8 +1,14 @@
-//! Records what guests and operators send and get back while a cluster suffers faults, and holds
-//! the record against Tidewater's promises. `README.md` lists them, and what is assumed.
+//! Records what guests and operators send and get back while a cluster suffers faults, and checks
+//! that history against Tidewater's promises. `README.md` lists the promises and the assumptions.
 //!
-//! It judges by the promises and the public interface alone, and shares no code with the
+//! [`run`] starts the clusters. In each, `operator` and `rivals` give commands, `guest` and
+//! `watcher` send NBD requests, and `nemesis` makes faults. All of them add to one
+//! [`history::History`], which [`check`] judges at the end.
+//!
+//! The rig judges by the promises and the public interface alone. It shares no code with the
 //! product, not even an NBD client.
+
+#![warn(missing_docs)]
 
 pub mod attachment;
 pub mod check;

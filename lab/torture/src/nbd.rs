@@ -94,12 +94,13 @@ impl Write for TimedSocket {
     }
 }
 
+/// A blocking NBD connection in its transmission phase.
 pub(crate) struct Client {
     stream: Box<dyn Stream>,
     flags: u16,
 }
 
-/// From a directory laid out as QEMU and libnbd want it.
+/// Loads a client's certificates from a directory that is laid out as QEMU and libnbd expect.
 pub(crate) fn tls_config(directory: &Path) -> Result<Arc<ClientConfig>> {
     let certificates = |name| -> Result<Vec<_>, _> {
         CertificateDer::pem_file_iter(directory.join(name))?.collect()
@@ -120,7 +121,8 @@ pub(crate) fn tls_config(directory: &Path) -> Result<Arc<ClientConfig>> {
 }
 
 impl Client {
-    /// Once connected, each answer is awaited for up to `timeout`.
+    /// Connects and opens `export`. Afterwards, each read or write of the socket waits for up to
+    /// `timeout`.
     pub(crate) fn connect(
         address: SocketAddr,
         export: &str,
@@ -181,7 +183,8 @@ impl Client {
         self.stream.flush()
     }
 
-    /// The next reply's cookie and error number. A good read's data must be taken next.
+    /// Returns the next reply's cookie and error number. After a successful read, the caller must
+    /// call `receive_data` next.
     pub(crate) fn receive(&mut self) -> io::Result<(u64, u32)> {
         if u32::from_be_bytes(take(&mut self.stream)?) != REPLY_MAGIC {
             return Err(io::Error::new(

@@ -26,6 +26,8 @@ use crate::{
     session::{self, Session},
 };
 
+/// How long an operator waits for an NBD response, or watches a move. This is a judgement that was
+/// never measured.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The sizes of disks. The largest is the size that Tidewater is meant for.
@@ -88,7 +90,8 @@ pub(crate) fn operate(
     Ok(())
 }
 
-/// An evacuated host takes no disks until it is told to. If this fails, the next refusal retries.
+/// Lets a host take disks again after an evacuation. If the command fails, the next refusal causes
+/// another try.
 fn uncordon(harness: &Harness, host: &str) {
     harness.ask(|cli| cli.run(&["host", "uncordon", host]));
 }
@@ -117,7 +120,7 @@ struct Operator<'a> {
 }
 
 impl Operator<'_> {
-    /// Returns when the disk should be deleted.
+    /// Gives random commands, and returns when the disk should be deleted.
     fn work(&mut self, recovered_since: &mut Option<Time>) {
         loop {
             let (phase, _permit) = self.harness.await_permit();
@@ -133,7 +136,7 @@ impl Operator<'_> {
                         return;
                     }
                 }
-                // Under faults any command may fail. What matters about it is in the record.
+                // Any command may fail under faults. Its outcome is in the history.
                 _ => {
                     may_fail(self.step());
                     sleep_ms(self.random.u64(10..60));
@@ -142,6 +145,7 @@ impl Operator<'_> {
         }
     }
 
+    /// Tends the disk's open move if it has one, and otherwise gives one random command.
     fn step(&mut self) -> Result<()> {
         let name = &self.subject.name;
         if let Some(id) = self.open_moves().first() {
@@ -218,6 +222,7 @@ impl Operator<'_> {
         Ok(())
     }
 
+    /// Looks at an open move, and at random completes it, aborts it or leaves it alone.
     fn tend(&mut self, id: &str) -> Result<()> {
         let job = self.show_move(id)?;
         let dice = self.random.u8(..100);
@@ -315,7 +320,8 @@ impl Operator<'_> {
         Session::open(self.harness, self.subject, &owner, Export::Follow, TIMEOUT)?.read_all()
     }
 
-    /// Whether the disk is still worth working on.
+    /// Records whether the disk works again in time after the faults that ended at `since`. Returns
+    /// false if it does not, or if its owner's storage was destroyed.
     fn prove_recovery(&self, since: Time, destroyed: &[String]) -> bool {
         let left = RECOVERY.saturating_sub(Duration::from_micros(self.harness.now() - since));
         let result = wait_for("recovery", left, || {
@@ -337,7 +343,8 @@ impl Operator<'_> {
             still_wrong,
         });
         if let Ok(false) = result {
-            // It may be unavailable for good. If it is not, it must not be older.
+            // The disk may be unavailable for good. If a promotion brings it back, it must not have
+            // older data.
             sleep_ms(2000);
             may_fail(self.order(Order::Promote, |cli| {
                 cli.standby_promote(&self.subject.name)
@@ -376,7 +383,7 @@ impl Operator<'_> {
         self.audit()
     }
 
-    /// The last look at the disk, with its guests gone.
+    /// Reads the disk for the last time, after its guests have stopped, and deletes it.
     fn wind_up(&self) {
         may_fail(self.audit());
         may_fail(wait_for("the list of moves", RECOVERY, || {
@@ -389,7 +396,8 @@ impl Operator<'_> {
         may_fail(self.delete(&self.subject.name));
     }
 
-    /// Its guests have all hung up, but its owner may not have noticed yet.
+    /// Deletes a disk whose guests have all disconnected. That takes `--force` if it is attached,
+    /// or if its owner has not noticed yet.
     fn delete(&self, disk: &str) -> Result<()> {
         self.order(
             Order::Other(format!("disk delete {disk}")),

@@ -14,6 +14,7 @@ use crate::{
     run::{Report, await_recovery, with_operators},
 };
 
+/// A running cluster that the rig did not start, and the faults that it may suffer.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Outside {
     /// The cluster's controllers.
@@ -42,7 +43,8 @@ fn host(text: &str) -> Result<(String, SocketAddr)> {
 }
 
 impl Outside {
-    /// Every fault must have ended within `duration`: recovery is timed from then.
+    /// Keeps the cluster under load for `duration`, and then checks the history. Every fault must
+    /// have ended by then, because the recovery is timed from that moment.
     pub fn run(
         &self,
         binary: PathBuf,

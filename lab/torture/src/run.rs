@@ -1,4 +1,5 @@
-//! A whole run: clusters side by side, each in rounds of calm, faults and recovery.
+//! Conducts a whole run. Several clusters run side by side, and each repeats rounds of a calm, some
+//! faults and a proof of recovery.
 
 use std::{
     collections::BTreeSet,
@@ -23,28 +24,36 @@ use crate::{
     operator::operate,
 };
 
+/// Where a cluster keeps its registry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Registry {
+    /// One controller with its embedded store.
     Embedded,
+    /// Two controllers and three etcd members.
     Etcd,
 }
 
+/// The settings of a run.
 #[derive(Clone, Debug)]
 pub struct Plan {
+    /// The `tidewater` binary to test.
     pub binary: PathBuf,
     /// Where the nodes' devices and logs are kept.
     pub under: PathBuf,
     /// Fixes every choice, but not the timing: a failure may take several runs to come back.
     pub seed: u64,
+    /// The number of independent clusters that run side by side.
     pub clusters: usize,
-    /// The clusters take these in turn.
+    /// The kinds of registry, which the clusters take in turn.
     pub registries: Vec<Registry>,
+    /// Whether every connection uses mutual TLS.
     pub tls: bool,
-    /// In each cluster, at any one time.
+    /// The number of disks that each cluster has at any one time.
     pub disks: usize,
     /// The kinds of fault to make. Rollbacks of a device and restores bring along the kills,
     /// pauses, partitions and power cuts that they need.
     pub faults: BTreeSet<FaultKind>,
+    /// The points of `docs/crash-points.md` at which agents may be made to crash or stall.
     pub crash_points: Vec<String>,
     /// No round starts after this long.
     pub duration: Duration,
@@ -52,16 +61,21 @@ pub struct Plan {
     pub targets: Option<Counts>,
 }
 
+/// The result of a run.
 #[derive(Debug, Default)]
 pub struct Report {
+    /// The seed of the plan.
     pub seed: u64,
+    /// How much happened.
     pub counts: Counts,
-    /// Each with the file that holds its history.
+    /// The broken promises, each with the file that holds its history.
     pub violations: Vec<(Violation, PathBuf)>,
+    /// The counts that stayed below their targets.
     pub shortfalls: Vec<String>,
 }
 
 impl Report {
+    /// Whether no promise was broken and enough happened for that to mean something.
     pub fn passed(&self) -> bool {
         self.violations.is_empty() && self.shortfalls.is_empty()
     }
@@ -94,11 +108,12 @@ impl Report {
     }
 }
 
-/// A history on disk.
+/// A history as it is stored in a file.
 #[derive(Debug, serde::Deserialize, serde::Serialize)]
 pub struct Saved<H = History> {
-    /// Add a time in the history to find it in the logs.
+    /// When the run began. Add a time from the history to this to find the event in the logs.
     pub began_unix_seconds: f64,
+    /// The history itself.
     pub history: H,
 }
 
@@ -115,6 +130,8 @@ impl fmt::Display for Report {
     }
 }
 
+/// Runs the plan to its end. A broken promise is part of the report, and an error means that the
+/// rig itself failed.
 pub fn run(plan: &Plan) -> Result<Report> {
     let began = Instant::now();
     let progress = Mutex::new(vec![Counts::default(); plan.clusters]);
@@ -157,6 +174,7 @@ pub fn run(plan: &Plan) -> Result<Report> {
     })
 }
 
+/// Runs one cluster until `is_enough` accepts its counts, or until it fails to recover.
 fn torture(
     plan: &Plan,
     index: usize,
@@ -240,8 +258,8 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
     builder.start()
 }
 
-/// Keeps `disks` disks under load for as long as `make_faults` runs. The first of every three is
-/// attached to rival hosts.
+/// Keeps `disks` disks under load for as long as `make_faults` runs. The first of every three disks
+/// is also attached to rival hosts.
 pub(crate) fn with_operators(
     harness: &Harness,
     prefix: &str,
@@ -267,7 +285,8 @@ pub(crate) fn with_operators(
     })
 }
 
-/// Call as the last fault ends. True if all hosts came up, and all disks work, in time.
+/// Waits for the cluster to recover, and returns whether every host and disk did so in time. Call
+/// it as soon as the last fault has ended. `revive` restarts any process that has crashed.
 pub(crate) fn await_recovery(
     harness: &Harness,
     disks: usize,

@@ -1,4 +1,7 @@
-//! Sectors that say which write they came from, and where they lie on a disk.
+//! The data that guests write, and where it lies on a disk.
+//!
+//! Each sector carries its own number and its write's number, so a reader can tell which write it
+//! came from.
 
 use std::ops::Range;
 
@@ -10,9 +13,10 @@ pub(crate) const SECTOR_BYTES: usize = 512;
 /// read. No request leaves its island.
 pub(crate) const ISLAND_SECTORS: u32 = 1024;
 
-/// A disk of this size is all islands.
+/// The size of a disk that the islands fill completely.
 pub(crate) const SMALLEST_DISK_BYTES: u64 = SECTORS as u64 * SECTOR_BYTES as u64;
 
+/// Maps the sectors that guests use to offsets and contents on one disk.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Layout {
     pub(crate) size_bytes: u64,

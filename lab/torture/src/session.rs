@@ -11,7 +11,7 @@ use crate::{
     sector::{SECTOR_BYTES, islands},
 };
 
-/// Joins its disk's history when it is dropped.
+/// An open NBD connection. Its requests are added to the disk's history when it is dropped.
 pub(crate) struct Session<'a> {
     harness: &'a Harness<'a>,
     subject: &'a Subject,
@@ -45,7 +45,8 @@ fn unanswered(error: &io::Error) -> Answer {
 }
 
 impl<'a> Session<'a> {
-    /// Whether a host's own copy is `Copy` or `Frozen` is for the server to say.
+    /// Connects to an export on `host`. A host's own copy is recorded as `Frozen` if the server
+    /// offers it read-only and as `Copy` otherwise, whichever the caller asked for.
     pub(crate) fn open(
         harness: &'a Harness<'a>,
         subject: &'a Subject,
@@ -93,7 +94,7 @@ impl<'a> Session<'a> {
         self.is_broken
     }
 
-    /// Takes what was recorded so far, for the caller to file.
+    /// Takes the requests that were recorded so far. The caller must add them to a history.
     pub(crate) fn take_record(&mut self) -> Connection {
         let requests = std::mem::take(&mut self.connection.requests);
         let span = self.harness.since(self.connection.span.start);
@@ -104,11 +105,13 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Reads every sector that guests use.
     pub(crate) fn read_all(&mut self) -> Result<()> {
         self.submit(islands().map(read).collect())
     }
 
-    /// Sends them all at once, then awaits every answer. Fails unless all were done.
+    /// Sends all of the requests at once, and then waits for every response. Fails unless they all
+    /// succeeded.
     pub(crate) fn submit(&mut self, actions: Vec<Action>) -> Result<()> {
         ensure!(!self.is_broken, "the connection is broken");
         let first = self.connection.requests.len();
@@ -129,7 +132,8 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Sends them all at once, and hangs up without reading any answer, as a guest that dies.
+    /// Sends all of the requests at once, and closes the connection without reading any response,
+    /// as a guest that dies would.
     pub(crate) fn send_and_die(mut self, actions: Vec<Action>) {
         let first = self.connection.requests.len();
         let answer = self

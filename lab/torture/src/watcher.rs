@@ -10,8 +10,10 @@ use crate::{
     session::Session,
 };
 
+/// Samples the disk's standby until the disk is retired.
 pub(crate) fn watch(harness: &Harness, subject: &Subject, mut random: Rng) {
-    // Read again much later, to see that its point stayed frozen.
+    // This connection is read again much later, to check that it still shows the same recovery
+    // point.
     let mut lingering: Option<Session> = None;
     while subject.is_in_use() {
         sleep_ms(random.u64(100..700));

@@ -13,7 +13,8 @@ use tidewater_rig::{Cluster, FileSystem, TIMEOUT, built_binary, have_root, wait_
 
 use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts, with_cluster, words};
 
-/// All that the registry decides.
+/// Returns everything that the registry decides, so that a test can see that none of it has
+/// changed.
 fn decisions(cluster: &Cluster) -> Result<String> {
     let disks = cluster.cli().disks()?.into_iter().map(|disk| {
         let copies: Vec<_> = disk

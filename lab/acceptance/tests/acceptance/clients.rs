@@ -15,7 +15,8 @@ fn tool(line: &str) -> Result<String> {
     Command::new("timeout").arg("300").args(words(line)).run()
 }
 
-/// Runs `scenario` of an empty disk's own copy, of `follow/` on its owner, and of `follow/` elsewhere.
+/// Runs `scenario` on three exports of an empty disk: the owner's own copy, `follow/` on the owner,
+/// and `follow/` on another host.
 fn on_every_export(size_bytes: u64, tale: impl Fn(&str, &Path) -> Result<()>) -> Result<()> {
     with_cluster(|cluster| {
         let ash = cluster.node("ash");

@@ -38,7 +38,7 @@ fn an_image_is_imported_in_place_and_outlives_its_disk(cluster: &Cluster) -> Res
     image::ensure_identical(&path, &moved)?;
     cluster.operate("disk delete db --force")?;
     wait_until("the moved image to go", TIMEOUT, || Ok(!moved.exists()))?;
-    // A later order to that host has been obeyed, so the deletion has been too.
+    // A later order to that host has been applied, so the deletion has been too.
     cluster.cli().disk_create("later", GIB, "ash")?;
     assert_eq!(fs::metadata(&path)?.len(), GIB + 512);
     Ok(())

@@ -11,7 +11,8 @@ use crate::harness::{ClusterExt, with_cluster};
 const SOURCE: &str = "ash";
 const DESTINATION: &str = "birch";
 
-/// `owner` must own the disk while `victim` is dead, unless the two swaps may race.
+/// `owner` must own the disk while `victim` is dead, unless the two hosts' compare-and-swaps may
+/// race.
 fn dies_at(cluster: &Cluster, victim: &str, point: &str, owner: Option<&str>) -> Result<()> {
     let victim = cluster.node(victim);
     let source = cluster.node(SOURCE);
@@ -49,7 +50,7 @@ fn dies_at(cluster: &Cluster, victim: &str, point: &str, owner: Option<&str>) ->
         cluster.refusal(&format!("move abort {id}"))?;
     }
 
-    // A move that was let go stays so, and tries again by itself.
+    // A move whose hold was released stays released, and tries again by itself.
     victim.start()?;
     cluster.cli().wait_for_move(&id, MoveState::Completed)?;
     writing.wait_for_more()?;
@@ -112,7 +113,8 @@ fn a_go_that_is_late_does_not_take_the_disk_from_a_source_that_serves_again() ->
         let mut writing = guest.start(&source.follow_uri("db"), Pattern::FlushHeavy)?;
         let id = cluster.hold("db", DESTINATION)?.id;
         source.stall_at("stream-before-go", STALL)?;
-        // If the late "go" were obeyed, the source would go on serving during this second stall.
+        // If the late cutover message were sent, the source would go on serving during this second
+        // stall.
         cluster
             .node(DESTINATION)
             .stall_at("destination-before-swap", STALL / 3)?;

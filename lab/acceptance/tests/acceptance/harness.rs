@@ -1,4 +1,4 @@
-//! What most scenarios begin and end with.
+//! The setup and the steps that most acceptance tests share.
 
 use std::path::PathBuf;
 use std::process::{Child, Stdio};
@@ -12,7 +12,8 @@ pub(crate) const MIB: u64 = 1 << 20;
 pub(crate) const GIB: u64 = 1 << 30;
 pub(crate) const TIB: u64 = 1 << 40;
 
-/// `ash` and `birch` in the rack `north`, and `cedar` in `south`.
+/// Describes a cluster with the hosts `ash` and `birch` in the rack `north`, and `cedar` in
+/// `south`.
 pub(crate) fn three_hosts() -> Result<Builder> {
     let builder = Cluster::builder(built_binary()?);
     Ok(builder
@@ -21,7 +22,8 @@ pub(crate) fn three_hosts() -> Result<Builder> {
         .host("cedar", "south"))
 }
 
-/// The logs are shown if the scenario fails, and it does if any process has crashed.
+/// Starts a cluster and runs `scenario` on it. It also fails if any process has crashed, and prints
+/// the logs after a failure.
 pub(crate) fn run_scenario(
     builder: Builder,
     scenario: impl FnOnce(&Cluster) -> Result<()>,
@@ -33,6 +35,7 @@ pub(crate) fn run_scenario(
         .explain(scenario(&cluster).and_then(|()| cluster.ensure_no_crash()))
 }
 
+/// Runs `scenario` on the cluster of [`three_hosts`].
 pub(crate) fn with_cluster(scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
     run_scenario(three_hosts()?, scenario)
 }
@@ -42,25 +45,28 @@ pub(crate) fn words(line: &str) -> Vec<&str> {
     line.split_whitespace().collect()
 }
 
-/// The steps that scenarios are told in.
+/// Steps that many tests take on a cluster.
 pub(crate) trait ClusterExt {
-    /// `tidewater LINE --json`, which must succeed.
+    /// Runs `tidewater LINE --json`, which must succeed, and returns its output.
     fn operate(&self, line: &str) -> Result<Value>;
-    /// As `operate`, in the background. [`finish`] waits for it.
+    /// Starts `tidewater LINE --json` in the background. [`finish`] waits for it.
     fn begin(&self, line: &str) -> Result<Child>;
-    /// A command that must exit 1. Returns what it said.
+    /// Runs a command that must exit 1, and returns its message.
     fn refusal(&self, line: &str) -> Result<String>;
-    /// A disk of 1 GiB with a few MiB of data.
+    /// Creates a disk of 1 GiB with a few MiB of data, and returns its guest.
     fn small_disk(&self, disk: &str, host: &str) -> Result<Guest>;
+    /// Creates a disk, fills it as `layout` says, and returns its guest.
     fn disk_with(&self, disk: &str, host: &str, layout: Layout) -> Result<Guest>;
+    /// Moves a disk, and waits until the move has completed.
     fn move_to(&self, disk: &str, host: &str) -> Result<Move>;
     /// The kinds of the alerts that are firing, in the order in which they are listed.
     fn alert_kinds(&self) -> Result<Vec<String>>;
-    /// A held move that is `ready`.
+    /// Starts a held move, and waits until it is `ready`.
     fn hold(&self, disk: &str, host: &str) -> Result<Move>;
+    /// Returns the path of the disk's image on `host`.
     fn image(&self, disk: &str, host: &str) -> Result<PathBuf>;
-    /// The registry and every host agree that `host` alone may write, and it has all that `guest`
-    /// wrote.
+    /// Checks that the registry and every running host agree that only `host` may write, and that
+    /// its copy has everything that `guest` wrote.
     fn ensure_owner(&self, disk: &str, host: &str, guest: &Guest) -> Result<()>;
 }
 
@@ -153,7 +159,8 @@ impl ClusterExt for Cluster {
     }
 }
 
-/// The exit code of a command from [`ClusterExt::begin`], and the one value that it printed.
+/// Waits for a command from [`ClusterExt::begin`], and returns its exit code and the one JSON value
+/// that it printed.
 pub(crate) fn finish(command: Child) -> Result<(Option<i32>, Value)> {
     let output = command.wait_with_output()?;
     Ok((
@@ -162,7 +169,7 @@ pub(crate) fn finish(command: Child) -> Result<(Option<i32>, Value)> {
     ))
 }
 
-/// The only move that is under way, once there is one.
+/// Waits until a move is under way, and returns it.
 pub(crate) fn active_move(cluster: &Cluster) -> Result<Move> {
     wait_for("a move to start", TIMEOUT, || {
         let mut moves = cluster.cli().moves()?.into_iter();

@@ -1,4 +1,4 @@
-//! A move that is held, let go, aborted or given up.
+//! A move that is held, released, aborted or given up.
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
@@ -77,7 +77,8 @@ fn an_abort_that_races_the_handoff_tells_the_truth(cluster: &Cluster) -> Result<
     for _ in 0..10 {
         let id = cluster.hold("db", other)?.id;
         let completing = cluster.begin(&format!("move complete {id}"))?;
-        // Not a wait: it moves the abort about, from before the handoff to after it.
+        // This sleep waits for nothing. It varies when the abort arrives, from before the handoff
+        // to after it.
         std::thread::sleep(std::time::Duration::from_millis(fastrand::u64(..30)));
         match cluster.cli().move_abort(&id) {
             Ok(_) => drop(cluster.cli().wait_for_move(&id, MoveState::Aborted)?),

@@ -30,7 +30,7 @@ fn with_power_switches(scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<
 fn sigterm_under_load_makes_every_acknowledged_write_durable() -> Result<()> {
     with_power_switches(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
-        // It never flushes, and any error ends it.
+        // This guest never flushes, and any error ends it.
         let mut writing = guest.start(&cluster.node("birch").follow_uri("db"), Pattern::Random)?;
         reboot(cluster.node("ash"), true)?;
         writing.wait_for_more()?;

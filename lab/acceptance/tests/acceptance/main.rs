@@ -1,4 +1,4 @@
-//! Stories told with the real binary: a process for each host, real sockets, and raw files.
+//! Tests of the real binary, with a process for each host, real sockets and raw files.
 
 /// Runs each scenario twice: with the embedded registry, and with two controllers on etcd.
 macro_rules! on_both_registries {

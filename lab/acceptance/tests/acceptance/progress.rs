@@ -105,7 +105,8 @@ fn a_move_to_the_standby_counts_on_after_a_restart_and_leaves_out_the_seeding() 
         write(MIB)?;
         let before = shown_above(cluster, &id, MIB)?;
 
-        // The standby stays up, and tells the source what it had sent since its ledger was stored.
+        // The standby stays up, and tells the source what was sent after the source last stored its
+        // resume state.
         cluster.node("ash").kill();
         cluster.node("ash").start()?;
         write(MIB / 4)?;

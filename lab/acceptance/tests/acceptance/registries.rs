@@ -79,7 +79,8 @@ fn what_a_move_has_sent_never_falls_while_the_leader_or_etcd_stands_still() -> R
                 .context("there is no etcd")?;
             etcd.pause()?;
             std::thread::scope(|scope| {
-                // Part of the fault: the term runs out, and then a request's patience with elections.
+                // This is part of the fault. The leader's term runs out, and then so does the time
+                // for which a request waits for an election.
                 sleep(Duration::from_secs(3));
                 let asking: Vec<_> = controllers
                     .iter()
@@ -95,7 +96,8 @@ fn what_a_move_has_sent_never_falls_while_the_leader_or_etcd_stands_still() -> R
     )
 }
 
-/// After `back_up`, one disk moves, and another is made. Then what it returned puts the past back.
+/// Calls `back_up`, moves one disk and creates another. It then restores the earlier registry with
+/// the step that `back_up` returned.
 fn forget_a_move<Restore: FnOnce() -> Result<()>>(
     cluster: &Cluster,
     back_up: impl FnOnce() -> Result<Restore>,
@@ -130,7 +132,8 @@ fn forget_a_move<Restore: FnOnce() -> Result<()>>(
     cluster.ensure_owner("later", "cedar", &later)
 }
 
-/// Returns what replaces the registry with the backup, and leaves the controller stopped.
+/// Backs the registry up. Returns a step that restores that backup and leaves the controller
+/// stopped.
 pub(crate) fn back_up(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> {
     let file = cluster.sandbox().path("backup");
     let controller = cluster.node("controller-0");

@@ -7,7 +7,7 @@ use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for};
 
 use crate::harness::{ClusterExt, GIB, MIB, TIB, with_cluster};
 
-/// Neither ends on a block.
+/// Neither of these sizes is a whole number of blocks.
 const SMALL: u64 = GIB + 512;
 const LARGE: u64 = 200 * GIB + 1024;
 const DATA_BYTES: u64 = 32 * MIB;

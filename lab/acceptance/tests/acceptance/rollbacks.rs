@@ -1,4 +1,5 @@
-//! Owners that may have been rolled back, while the witness that could tell is out of reach.
+//! Owners that may have been rolled back, while the controller or replica that saw their later
+//! state is out of reach. The tests call such a controller or replica a witness.
 
 use std::process::Command;
 
@@ -111,7 +112,7 @@ fn a_rolled_back_owner_waits_for_its_late_sync_standby_and_is_rebuilt_from_it() 
         start_all_but_birch(cluster)?;
         ensure_owner_waits_for_birch(cluster)?;
 
-        // Starting again must not make the doubt go away.
+        // The owner must still wait after another restart.
         cluster.node("ash").kill();
         wait_until("the owner to be missed", TIMEOUT, || {
             Ok(cluster.operate("disk show db")?["waiting"].is_null())

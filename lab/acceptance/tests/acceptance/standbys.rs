@@ -107,7 +107,8 @@ fn a_paused_owner_wakes_to_find_its_standby_promoted_and_serves_nothing() -> Res
     })
 }
 
-/// The owner's pleas to unlist its standby would arrive, but it would never hear the answer.
+/// The owner's requests to mark its standby as out of sync would arrive, but it would never get the
+/// responses.
 fn promote_past_a_deaf_owner(delay: Duration) -> Result<()> {
     if !have_root() {
         return Ok(());

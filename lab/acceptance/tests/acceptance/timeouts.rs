@@ -1,4 +1,5 @@
-//! What is waited for, and for how long: silent destinations, and copies that nobody needs.
+//! Timeouts: how long a silent destination is waited for, and how long a copy that nobody needs is
+//! kept.
 
 use std::fs::{self, File};
 

@@ -60,7 +60,7 @@ fn a_move_to_an_agent_of_another_protocol_says_so_and_waits_for_its_upgrade() ->
                 let error = cli.move_show(&job.id)?.error.unwrap_or_default();
                 Ok(error.contains("speaks protocol 999") && error.contains("upgrade the older"))
             });
-            // A caller that says nothing ends the stranger.
+            // A connection that sends nothing tells the fake agent to stop.
             TcpStream::connect(birch.listen_address())?;
             has_said_so
         })?;

@@ -1,4 +1,4 @@
-//! One machine of a cluster: its process, directory and link, and what can go wrong with them.
+//! One machine of a cluster: its process, its directory and its link, and the faults of each.
 
 mod storage;
 
@@ -28,10 +28,14 @@ use crate::{
     usage::Usage,
 };
 
+/// The program that a node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
+    /// A member of the etcd cluster that holds the registry.
     Etcd,
+    /// `tidewater controller`.
     Controller,
+    /// `tidewater agent`, which makes the node a host of disks.
     Agent,
 }
 
@@ -43,11 +47,15 @@ pub(crate) struct Launch {
     pub(crate) env: Vec<(String, String)>,
 }
 
-/// A node's files as they once were.
+/// A copy of a node's files, which [`Node::roll_back`] can put back.
 #[derive(Debug)]
 pub struct Snapshot(tempfile::TempDir);
 
-/// Every method takes `&self`, so that faults can come from any thread.
+/// One machine of a cluster, which runs at most one process at a time.
+///
+/// A test starts and stops the process, and makes faults, through the methods of this type. They
+/// all take `&self`, so that faults can come from any thread. The node's name, address and files
+/// stay the same across restarts.
 #[derive(Debug)]
 pub struct Node {
     name: String,
@@ -56,7 +64,8 @@ pub struct Node {
     directory: PathBuf,
     mount: Option<LoopMount>,
     clock: Option<WallClock>,
-    // Declared before the sandbox, so that the process is gone before its directory.
+    // This field is declared before the sandbox, so that the process ends before its directory is
+    // removed.
     state: Mutex<State>,
     network: Arc<Network>,
     sandbox: Arc<Sandbox>,
@@ -109,14 +118,17 @@ impl Node {
         self.state.lock().launch = launch;
     }
 
+    /// The host's name, or `controller-N` or `etcd-N`.
     pub fn name(&self) -> &str {
         &self.name
     }
 
+    /// The program that the node runs.
     pub fn role(&self) -> Role {
         self.role
     }
 
+    /// The node's place on the network.
     pub fn place(&self) -> &Place {
         &self.place
     }
@@ -131,47 +143,49 @@ impl Node {
         self.directory.join("import")
     }
 
-    /// Its `--listen`; for etcd, where clients connect.
+    /// The address that is given to `--listen`. For etcd, it is where clients connect.
     pub fn listen_address(&self) -> SocketAddr {
         (self.place.address(), 17401).into()
     }
 
+    /// The address at which an agent serves NBD.
     pub fn nbd_address(&self) -> SocketAddr {
         (self.place.address(), 17402).into()
     }
 
-    /// This host's own copy of `disk`, without TLS.
+    /// The NBD URI of this host's own copy of `disk`, without TLS.
     pub fn copy_uri(&self, disk: &str) -> String {
         format!("nbd://{}/{disk}", self.nbd_address())
     }
 
-    /// `disk` wherever it is, through this host, without TLS.
+    /// The NBD URI that reaches `disk` through this host wherever its owner is, without TLS.
     pub fn follow_uri(&self, disk: &str) -> String {
         self.copy_uri(&format!("follow/{disk}"))
     }
 
-    /// All that it has logged, across restarts.
+    /// Reads everything that the node has logged, across restarts.
     pub fn log(&self) -> Result<String> {
         Ok(String::from_utf8_lossy(&fs::read(self.sandbox.log_path(&self.name))?).into_owned())
     }
 
-    /// `None` unless it is running or paused.
+    /// The id of the node's process, if that is running or paused.
     pub fn process_id(&self) -> Option<u32> {
         let mut state = self.state.lock();
         let process = state.process.as_mut()?;
         matches!(process.exit_status(), Ok(None)).then(|| process.id())
     }
 
+    /// Whether the node has a process. A paused process counts as running.
     pub fn is_running(&self) -> bool {
         self.process_id().is_some()
     }
 
-    /// How it ended, if it has ended by itself since it was last started.
+    /// How the process ended, if it has ended by itself since it was last started.
     pub fn exit_status(&self) -> Option<ExitStatus> {
         self.state.lock().process.as_mut()?.exit_status().ok()?
     }
 
-    /// Since it was last started.
+    /// What the process has used since it was last started.
     pub fn usage(&self) -> Result<Usage> {
         Usage::of(
             self.process_id()
@@ -197,12 +211,14 @@ impl Node {
             .set_offset(seconds)
     }
 
-    /// Starts it unless it runs, restoring power if need be. Doesn't wait for it to answer.
+    /// Starts the process unless it is running, and restores the power first if that was cut. It
+    /// does not wait for the process to answer.
     pub fn start(&self) -> Result<()> {
         self.start_with(|_| {})
     }
 
-    /// As `start`, with arguments or environment added for this one life of the process.
+    /// Like [`Node::start`], but `adjust` can add arguments or environment variables. They apply
+    /// only until the next restart.
     pub fn start_with(&self, adjust: impl FnOnce(&mut Command)) -> Result<()> {
         self.restore_power()?;
         let mut state = self.state.lock();
@@ -255,12 +271,13 @@ impl Node {
         self.sandbox.path(&format!("{}.stalls", self.name))
     }
 
-    /// `kill -9`, which keeps the page cache. Returns once the process is gone.
+    /// Kills the process with SIGKILL, which keeps the page cache. Returns once the process is
+    /// gone.
     pub fn kill(&self) {
         self.state.lock().process = None;
     }
 
-    /// SIGTERM. Returns how the process ended.
+    /// Stops the process with SIGTERM, and returns how it ended.
     pub fn stop(&self) -> Result<ExitStatus> {
         let mut process = self
             .state
@@ -273,11 +290,14 @@ impl Node {
         process.wait()
     }
 
+    /// Kills the process and starts it again.
     pub fn restart(&self) -> Result<()> {
         self.kill();
         self.start()
     }
 
+    /// Stops the process with SIGSTOP, so that its connections stay open and silent. It does
+    /// nothing if there is no process.
     pub fn pause(&self) -> Result<()> {
         self.state
             .lock()
@@ -286,6 +306,7 @@ impl Node {
             .map_or(Ok(()), Process::pause)
     }
 
+    /// Lets a paused process run again.
     pub fn resume(&self) -> Result<()> {
         self.state
             .lock()
@@ -294,8 +315,9 @@ impl Node {
             .map_or(Ok(()), Process::resume)
     }
 
-    /// The process sees no I/O error, its peers get no reset, and unsynced writes are lost.
-    /// It stays off until `start` or `restore_power`. Needs namespaces and a file system.
+    /// Cuts the node's power. The process sees no I/O error, its peers get no reset, and unsynced
+    /// writes are lost. The node stays off until `start` or `restore_power`. Needs
+    /// `Builder::file_systems`.
     pub fn cut_power(&self, loss: PowerLoss) -> Result<()> {
         let mount = self
             .mount
@@ -313,7 +335,7 @@ impl Node {
         mount.unmount()
     }
 
-    /// Brings back its files and its link after a power cut, but not its process.
+    /// Brings back the node's files and link after a power cut, but does not start its process.
     pub fn restore_power(&self) -> Result<()> {
         let mut state = self.state.lock();
         if let (true, Some(mount)) = (state.powered_off, &self.mount) {
@@ -324,7 +346,7 @@ impl Node {
         Ok(())
     }
 
-    /// Kills it and empties its data directory.
+    /// Kills the process and empties the node's data directory.
     pub fn wipe(&self) -> Result<()> {
         self.kill();
         self.restore_power()?;
@@ -333,7 +355,8 @@ impl Node {
         self.sync_files()
     }
 
-    /// Copies its data and imported images, holes kept. It must be paused or down.
+    /// Copies the node's data and imported images, and keeps their holes. The process must be
+    /// paused or down.
     pub fn snapshot(&self) -> Result<Snapshot> {
         self.restore_power()?;
         let snapshot = tempfile::tempdir_in(self.sandbox.path(""))?;
@@ -341,7 +364,7 @@ impl Node {
         Ok(Snapshot(snapshot))
     }
 
-    /// Kills it and puts its files back as they were.
+    /// Kills the process and replaces the node's files with those of `snapshot`.
     pub fn roll_back(&self, snapshot: &Snapshot) -> Result<()> {
         ensure!(
             snapshot.0.path().exists(),
@@ -353,7 +376,8 @@ impl Node {
         self.sync_files()
     }
 
-    /// What the rig did to the files must not be undone by the next power cut.
+    /// Syncs the node's file system, so that the next power cut cannot undo what the rig did to the
+    /// files.
     fn sync_files(&self) -> Result<()> {
         if self.mount.is_some() {
             let root = fs::File::open(&self.directory)?;

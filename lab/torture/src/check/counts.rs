@@ -1,4 +1,4 @@
-//! How much happened. A run in which too little did proves nothing.
+//! Counts how much happened in a run, because a run in which too little happened proves nothing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,11 +20,12 @@ use crate::history::{
     Outcome, SECTORS, Span,
 };
 
+/// The number of events of each kind, by name. It can be parsed from `NAME=COUNT,...`.
 #[derive(Clone, Debug, Default)]
 pub struct Counts(BTreeMap<String, u64>);
 
 impl Counts {
-    /// What any run must show, however short.
+    /// The counts that every run must reach, however short it is.
     pub fn least() -> Self {
         let least = "writes=1000,flushes=100,reads=100,writes-refused=10,handoffs=5,\
                      standby-images=5,promotions=1,fences=1,faults=3,power-cuts=1";
@@ -37,6 +38,7 @@ impl Counts {
         self
     }
 
+    /// Counts the events in a history.
     pub fn of(history: &History) -> Self {
         let mut counts = Self::default();
         // A fault that is only assumed never ends.
@@ -230,6 +232,7 @@ impl Counts {
         *self.0.entry(name.into()).or_default() += count;
     }
 
+    /// Describes each count that is below its value in `targets`.
     pub fn shortfalls(&self, targets: &Self) -> Vec<String> {
         let shortfall = |(name, target): (&String, &u64)| {
             let count = self.0.get(name).unwrap_or(&0);

@@ -1,4 +1,4 @@
-//! When a disk can have changed hands, going by its moves and promotions.
+//! Works out from a disk's moves and promotions when its owner can have changed.
 
 use std::collections::BTreeMap;
 
@@ -7,6 +7,7 @@ use tidewater_rig::{Move, MoveState};
 use super::restores::Restores;
 use crate::history::{DiskHistory, History, NEVER, Order, Outcome, SECOND, Seen, Span, Time};
 
+/// The events that can explain a change of one disk's owner or standby.
 pub(super) struct Handoffs<'a> {
     pub(super) restores: &'a Restores,
     /// For each move, all the sightings of it in one registry.
@@ -59,7 +60,7 @@ impl<'a> Handoffs<'a> {
             |seen: &&Seen<Move>| matches!(seen.value.state, MoveState::Aborted | MoveState::Failed);
         self.move_sightings.iter().any(|sightings| {
             let registry = self.restores.count_before(sightings[0].span.start);
-            // A move that outlives a restore has another story in the new registry.
+            // A move that outlives a restore has separate sightings in the new registry.
             registry >= self.restores.count_before(within.start)
                 && sightings.iter().any(|seen| fits(&seen.value))
                 && !sightings.iter().any(is_called_off)
@@ -82,7 +83,8 @@ pub(super) fn decision(sightings: &[&Seen<Move>]) -> Span {
     }
 }
 
-/// An evacuation concerns every disk, but is filed with the one whose operator ordered it.
+/// Lists the evacuations. Each concerns every disk, but is recorded only with the disk whose
+/// operator ordered it.
 fn evacuations(history: &History) -> impl Iterator<Item = (&str, Span)> {
     history
         .disks

@@ -1,8 +1,9 @@
-//! What each write is owed: from when it must be visible, and what may have lost it.
+//! The ledger of a disk's writes: from when each must be visible, and which faults may have lost
+//! it.
 //!
-//! Requests that overlap in time may land in either order, and one with no good answer may land
-//! at any later time, or never. So a sector's content is wrong only if some write that the reader
-//! is owed was sent after that content's write had been acknowledged.
+//! Requests that overlap in time may land in either order. A write that failed or got no response
+//! may land at any later time, or never. A sector's content is therefore wrong only if the reader
+//! must see some write that was sent after the content's own write had been acknowledged.
 
 use std::{collections::HashMap, fmt};
 
@@ -17,6 +18,8 @@ pub(super) const EPERM: u32 = 1;
 /// NBD's I/O error, which does not say whether a write landed.
 pub(super) const EIO: u32 = 5;
 
+/// One write or trim, with the times that decide who must see it. Each time is `NEVER` if its event
+/// did not happen.
 pub(super) struct Write<'a> {
     pub(super) connection: &'a Connection,
     request: &'a Request,
@@ -26,13 +29,16 @@ pub(super) struct Write<'a> {
     flushed: Time,
     /// The start of the first power cut, or failure of syncs, that found it unflushed.
     at_risk_since: Time,
-    /// When a flush succeeded on a connection that had to drop if the write was lost.
+    /// When a flush succeeded on a connection that would have been dropped if the write had been
+    /// lost.
     confirmed: Time,
+    /// Whether the write was refused, so that it must never land.
     pub(super) is_refused: bool,
 }
 
 impl Write<'_> {
-    /// From when it can't land any more. An endangered write may be replayed.
+    /// The time after which the write cannot land any more. A write that a power cut put at risk
+    /// may be replayed until it is confirmed or its connection ends.
     fn lands_by(&self) -> Time {
         match self.at_risk_since {
             NEVER => self.acknowledged,
@@ -73,18 +79,21 @@ impl fmt::Display for Write<'_> {
     }
 }
 
-/// Which writes a reader is owed.
+/// Selects the writes that a reader must see.
 #[derive(Clone, Copy)]
 pub(super) struct Expectation<'a> {
+    /// The reader must see the writes that were acknowledged before this time.
     pub(super) before: Time,
-    /// Only those flushed by then, rather than all that were acknowledged.
+    /// Whether it must see only those that were also flushed by then.
     pub(super) only_flushed: bool,
-    /// When the reader had its answer.
+    /// When the reader had its response.
     pub(super) answered: Time,
+    /// The reader's connection, if that must not hide a loss.
     pub(super) observer: Option<Observer<'a>>,
 }
 
-/// A connection, which must be dropped rather than hide a loss.
+/// A connection on which a loss must not be hidden. If a write that it answers for is lost, the
+/// server must replay the write or drop the connection.
 #[derive(Clone, Copy)]
 pub(super) struct Observer<'a> {
     pub(super) connection: &'a Connection,
@@ -99,24 +108,29 @@ impl<'a> Observer<'a> {
         }
     }
 
+    /// Whether the write was sent on this connection, or after this connection had begun to follow
+    /// the disk.
     fn answers_for(self, write: &Write) -> bool {
         std::ptr::eq(self.connection, write.connection)
             || (self.connection.export.follows_the_disk() && self.since < write.sent)
     }
 }
 
-/// The writes that a sector's content may have come from, at their most lenient.
+/// The times of the write that a sector's content came from. Zeroes may come from several trims,
+/// and then these are the latest times of any.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Origin {
     pub(super) acknowledged: Time,
     pub(super) lands_by: Time,
 }
 
+/// Every write to one disk, indexed by sector, for the checks of reads to consult.
 pub(super) struct Ledger<'a> {
-    /// In the order they were sent, as are the lists below.
+    /// The writes in the order in which they were sent, which is also the order of the lists below.
     writes: Vec<Write<'a>>,
     by_stamp: HashMap<u32, usize>,
-    /// For each sector: (sent, index) of its acknowledged writes.
+    /// For each sector, when each of its acknowledged writes was sent, and that write's index in
+    /// `writes`.
     acknowledged: Vec<Vec<(Time, usize)>>,
     /// For each sector: when a trim was sent, and the origin of zeroes from then on.
     zeroes: Vec<Vec<(Time, Origin)>>,
@@ -248,7 +262,8 @@ impl<'a> Ledger<'a> {
         self.writes.push(write);
     }
 
-    /// The earliest answer to a flush that was sent after `time`.
+    /// Returns the earliest response to a flush that was sent after `time`, on a connection that
+    /// `counts`.
     fn first_flush(&self, time: Time, counts: impl Fn(Observer) -> bool) -> Time {
         let mut first = NEVER;
         let later = &self.flushes[self.flushes.partition_point(|(span, _)| span.start <= time)..];
@@ -262,7 +277,7 @@ impl<'a> Ledger<'a> {
         first
     }
 
-    /// When the last flush was sent that had been answered by `time`.
+    /// Among the flushes that had been answered by `time`, returns when the last was sent.
     pub(super) fn last_flush(&self, time: Time) -> Time {
         let earlier = &self.flushes[..self.flushes.partition_point(|(span, _)| span.start < time)];
         earlier
@@ -283,7 +298,8 @@ impl<'a> Ledger<'a> {
             .map_or_else(|| format!("{content:?}"), Write::to_string)
     }
 
-    /// `None` if nobody had sent such content by the time that it was read.
+    /// Finds where a sector's content came from. Returns `None` if nobody had sent such content by
+    /// the time that it was read.
     pub(super) fn origin(&self, sector: u32, content: Content, read: Time) -> Option<Origin> {
         if content == Content::Zero {
             let trims = &self.zeroes[sector as usize];
@@ -297,7 +313,7 @@ impl<'a> Ledger<'a> {
         })
     }
 
-    /// A write that the reader is owed, and that must have replaced content of this origin.
+    /// Finds a write that the reader must see, and that must have replaced content of this origin.
     pub(super) fn missing(
         &self,
         sector: u32,
@@ -307,7 +323,8 @@ impl<'a> Ledger<'a> {
         self.missing_among(sector, origin.acknowledged, expectation, |_| true)
     }
 
-    /// A write that the reader is owed, among those that were sent after `since` and that `fits`.
+    /// Finds a write that the reader must see, among those that were sent after `since` and that
+    /// `fits` accepts.
     pub(super) fn missing_among(
         &self,
         sector: u32,

@@ -1,4 +1,8 @@
-//! Holds a history against the promises. Pure: the same history always gets the same verdict.
+//! Checks a history against the promises.
+//!
+//! The checker is a pure function, so the same history always gives the same result. It reports
+//! only what is certain: where the history allows several orders of events, one order that keeps
+//! the promises is enough.
 
 mod attachments;
 mod counts;
@@ -25,6 +29,7 @@ use ownership::Owners;
 use restores::Restores;
 use verdict::Findings;
 
+/// Returns the earliest violation of each kind on each disk, in order of time.
 pub fn check(history: &History) -> Vec<Violation> {
     let mut findings = Findings::default();
     for surprise in &history.surprises {

@@ -1,4 +1,5 @@
-//! Promises 3 and 4, as the operator sees them: what commands say is what happened.
+//! Checks promises 3 and 4 as an operator sees them: what commands say about moves and promotions
+//! is what happened.
 
 use tidewater_rig::{CopyRole, Move, MoveState, StandbyMode, StandbyState};
 
@@ -67,7 +68,8 @@ pub(super) fn check(
     }
 }
 
-/// `sightings` is all the sightings of one move.
+/// Looks for a reason why a move cannot have ended as it was shown to. `sightings` holds every
+/// sighting of that move.
 fn find_contradiction<'a>(
     sightings: &[&'a Seen<Move>],
     disk: &DiskHistory,

@@ -1,4 +1,5 @@
-//! Promise 2: one owner an epoch, epochs only rise, and only the owner serves the live disk.
+//! Checks promise 2: each epoch has one owner, epochs only rise, and only the owner serves the live
+//! disk.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,8 @@ use super::{
 };
 use crate::history::{Action, Answer, Connection, DiskHistory, Export, Seen, Span};
 
-/// What `disk show` said, which is never stale, except while the registry is being restored.
+/// The outputs of `disk show`, which must never be stale. Those from a time when the registry was
+/// being restored are left out.
 pub(super) struct Owners<'a> {
     pub(super) by_start: Vec<&'a Seen<Disk>>,
     by_end: Vec<&'a Seen<Disk>>,
@@ -39,6 +41,7 @@ impl<'a> Owners<'a> {
         }
     }
 
+    /// Returns the last view that had ended before `span` began.
     pub(super) fn before(&self, span: Span) -> Option<&'a Seen<Disk>> {
         let count = self
             .by_end
@@ -46,6 +49,7 @@ impl<'a> Owners<'a> {
         self.by_end[..count].last().copied()
     }
 
+    /// Returns the first view that began after `span` had ended.
     fn after(&self, span: Span) -> Option<&'a Seen<Disk>> {
         let count = self
             .by_start
@@ -53,7 +57,8 @@ impl<'a> Owners<'a> {
         self.by_start.get(count).copied()
     }
 
-    /// False only if every epoch that `span` could have met is known to be another host's.
+    /// Whether `host` may have been the owner during `span`. It is false only if every epoch that
+    /// `span` could have met is known to be another host's.
     pub(super) fn may_be(&self, host: &str, span: Span) -> bool {
         let Some((before, after)) = self.before(span).zip(self.after(span)) else {
             return true;
@@ -62,7 +67,8 @@ impl<'a> Owners<'a> {
         epochs.any(|epoch| self.of_epoch.get(&epoch).is_none_or(|owner| *owner == host))
     }
 
-    /// False if the host had been seen as no standby since it was last seen as the owner.
+    /// Whether the connection's host may have been the standby when the connection was opened. It
+    /// is false if no view has shown it as the standby since it was last shown as the owner.
     fn may_be_standby(&self, connection: &Connection, handoffs: &Handoffs) -> bool {
         let opening = Span {
             end: connection.first_success(),
@@ -79,7 +85,8 @@ impl<'a> Owners<'a> {
         }) {
             return true;
         }
-        // Between two views, it may have swapped roles with its standby and then been replaced.
+        // Between two views, the owner may have exchanged roles with its standby and then been
+        // replaced.
         if let Some(Seen {
             span: shown,
             value: before,

@@ -1,4 +1,4 @@
-//! Promises 1, 3 and 4: every read shows the writes that it is owed, and nothing else.
+//! Checks promises 1, 3 and 4: every read shows the writes that it must see, and nothing else.
 
 use super::{
     ledger::{Expectation, Ledger, Observer},
@@ -31,7 +31,8 @@ impl Reading<'_> {
     }
 }
 
-/// `readings` starts with those of earlier points, whose missing writes are checked elsewhere.
+/// Checks the reads of the live disk together with `readings`, which are reads of earlier recovery
+/// points. The module `standby` checks which writes those points lack.
 pub(super) fn check<'a>(
     disk: &'a DiskHistory,
     ledger: &Ledger,

@@ -1,4 +1,5 @@
-//! Promise 5: a standby shows one frozen point that respects flush order, and owns up to its lag.
+//! Checks promise 5: a connection to a standby shows one recovery point, that point respects the
+//! order of flushes, and the reported lag is never too low.
 
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use crate::history::{
     Connection, Content, DiskHistory, Export, Fault, SECOND, SECTORS, Seen, Span, Time,
 };
 
-/// Returns the reads of all points, each with the times between which its point must lie.
+/// Checks every image of a recovery point. Returns their reads, each with the times between which
+/// its point must lie.
 pub(super) fn check<'a>(
     disk: &'a DiskHistory,
     faults: &[Fault],
@@ -88,7 +90,7 @@ pub(super) fn check<'a>(
     readings
 }
 
-/// Every sector that the connection saw.
+/// Returns every sector that the connection read, and reports any that changed between two reads.
 fn image(connection: &Connection, findings: &mut Findings) -> Vec<(u32, Content)> {
     let mut image = vec![None; SECTORS as usize];
     for request in &connection.requests {
@@ -142,6 +144,8 @@ fn reported_point<'a>(
         .then_some((point, view))
 }
 
+/// Reports each run of `alerts` that lacked the lag alert, though the lag had been over 5 s for at
+/// least 2 s.
 fn check_alerts(disk: &DiskHistory, restores: &Restores, findings: &mut Findings) {
     let is_lagging = |view: &Seen<Disk>| {
         let standby = view.value.standby.as_ref();

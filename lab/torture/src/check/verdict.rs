@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use crate::history::Time;
 
+/// A kind of broken promise. `README.md` gives the promise behind each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Breach {
     /// Promises 1, 3 and 4: a read lacks a write that nothing was allowed to lose.
@@ -50,18 +51,26 @@ pub enum Breach {
     WronglyFenced,
     /// `disk delete` without `--force` succeeded while the disk was attached.
     DeletedWhileAttached,
+    /// A guest saw an error or lost its connection while there was no fault.
     GuestDisturbed,
+    /// Something did not work again in time after the last fault.
     NoRecovery,
+    /// A process ended by itself, or a command or a server did what the interface does not allow.
     Surprise,
 }
 
+/// All the breaches of one kind on one disk.
 #[derive(Clone, Debug)]
 pub struct Violation {
+    /// The kind of breach.
     pub breach: Breach,
+    /// The disk, or `None` if the breach concerns the cluster.
     pub disk: Option<String>,
-    /// Of the first such breach on this disk, which the evidence is about.
+    /// When the first such breach happened.
     pub at: Time,
+    /// A description of the first such breach.
     pub evidence: String,
+    /// The number of such breaches.
     pub occurrences: u64,
 }
 
@@ -82,7 +91,8 @@ impl fmt::Display for Violation {
     }
 }
 
-/// Keeps the earliest of each breach on each disk: the rest mostly follow from it.
+/// Collects breaches. It keeps only the earliest of each kind on each disk, because the rest mostly
+/// follow from that one.
 #[derive(Debug, Default)]
 pub(super) struct Findings {
     /// The disk that is being checked.

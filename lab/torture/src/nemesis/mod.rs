@@ -26,7 +26,10 @@ use crate::{
     history::{Fault, FaultKind, Time},
 };
 
-/// The maker of one cluster's faults.
+/// Makes one cluster's faults. The name is Jepsen's for this part of a test.
+///
+/// The run calls [`Nemesis::round`] repeatedly. Every fault of a round has ended and is in the
+/// history when that call returns.
 pub(crate) struct Nemesis<'a> {
     cluster: &'a Cluster,
     harness: &'a Harness<'a>,
@@ -37,8 +40,9 @@ pub(crate) struct Nemesis<'a> {
     victims: Mutex<HashSet<&'a str>>,
     /// Healing ends every partition, so a storm has one at a time.
     network: Mutex<()>,
-    /// Each was taken while its agent was down. Its disks have had a new epoch before any later
-    /// write, so the registry is a witness that going back to it is a rollback.
+    /// Copies of agents' directories, each taken while its agent was down. Its disks get a new
+    /// epoch before any later write, so the registry can tell that going back to the copy is a
+    /// rollback.
     snapshots: Mutex<HashMap<&'a str, Snapshot>>,
 }
 

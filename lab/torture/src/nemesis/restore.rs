@@ -1,8 +1,8 @@
 //! Loses the registry, or restores it from a backup, while hosts are down.
 //!
-//! One host goes down, and its disks may be promoted elsewhere. Then the registry forgets that.
-//! The host that was down returns first, and one that knows better returns some seconds later.
-//! No host loses its storage in this round, so the hosts are witnesses of all that happened.
+//! One host goes down, and its disks may be promoted elsewhere. Then the registry forgets that. The
+//! host that was down returns first, and one that knows of the promotion returns some seconds
+//! later. No host loses its storage in this round, so together the hosts know all that happened.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use crate::{
 };
 
 impl<'a> Nemesis<'a> {
-    /// `kind` says whether there is a backup.
+    /// Runs one such round. `kind` says whether the new registry is filled from a backup.
     pub(super) fn replace_registry(&self, kind: FaultKind, random: &mut Rng) -> Result<Aftermath> {
         let calm_began = self
             .harness
@@ -69,7 +69,7 @@ impl<'a> Nemesis<'a> {
         let start = self.harness.now();
         self.cluster.replace_registry(backup.as_deref())?;
         let replaced = self.harness.now();
-        // The registry was the witness of these.
+        // Only the lost registry could have told that these snapshots are old.
         self.snapshots.lock().clear();
         self.end_outage(first_outage)?;
         sleep_ms(random.u64(2000..6000));

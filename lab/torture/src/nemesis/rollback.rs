@@ -1,9 +1,11 @@
 //! Boots a host from a snapshot of its device that was taken while it ran.
 //!
-//! The checker excuses no flushed write for this, so every write that the snapshot lacks must have
-//! a witness. If the controllers stay up, they are the witnesses. If they are killed together with
-//! the host, a disk's witnesses are its standby and its move's destination, and these return late.
-//! A disk that has neither is flushed before the snapshot, and kept idle until the host is back.
+//! The checker excuses the loss of no flushed write for this. Every write that the snapshot lacks
+//! must therefore have a witness, which is a controller or a replica that saw the disk at a later
+//! position. If the controllers stay up, they are the witnesses. If they are killed together with
+//! the host, the witnesses are the disk's standby and its move's destination, and those return
+//! late. A disk that has neither is flushed before the snapshot, and kept idle until the host is
+//! back.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

@@ -49,7 +49,7 @@ impl<'a> Nemesis<'a> {
         node.break_device(fault)?;
         if kind == FaultKind::FailingDevice {
             sleep_ms(hold_ms);
-            // The file system has probably shut itself down, and only a reboot mends that.
+            // The file system has probably shut itself down, and only a reboot repairs that.
             node.cut_power(any_power_loss(random))?;
             let off_since = self.harness.now();
             node.start()?;

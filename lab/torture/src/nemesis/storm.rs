@@ -73,7 +73,7 @@ impl<'a> Nemesis<'a> {
                 .bool()
                 .then(|| self.harness.await_aim(Duration::from_secs(1)))
                 .flatten();
-            // Some outlast the timeouts and the lag alert.
+            // Some faults last long enough for the timeouts to expire and the lag alert to fire.
             let is_long = random.u8(..8) == 0;
             let mut hold_ms = random.u64(if is_long { 5000..10_000 } else { 0..2000 });
             let node = match &aim {
@@ -219,8 +219,9 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    /// One storm in three has one. A snapshot is chosen before the storm can take a newer one,
-    /// so the controllers have had a whole calm in which to hear of what came after it.
+    /// Plans the loss of an agent's directory, which one storm in three has. A snapshot is chosen
+    /// before the storm can take a newer one, so the controllers have had a whole calm in which to
+    /// learn what came after it.
     fn choose_destruction(&self, random: &mut Rng) -> Option<Destruction<'a>> {
         if random.u8(..3) > 0 {
             return None;

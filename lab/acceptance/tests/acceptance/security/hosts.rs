@@ -257,7 +257,8 @@ fn a_forged_verdict_costs_the_source_neither_its_copy_nor_its_ear_for_the_regist
     })
 }
 
-/// Acknowledges one stream, and answers "go" with a record that has the source delete its copy.
+/// Acknowledges one stream, and answers its cutover message with a false record that would have the
+/// source delete its copy.
 async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
     let mut stream = rogue
         .security

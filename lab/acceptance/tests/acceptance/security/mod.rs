@@ -23,7 +23,8 @@ fn under_tls(scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
     run_scenario(three_hosts()?.tls(true), scenario)
 }
 
-/// For a scenario that must change something before anything runs.
+/// Describes the cluster without starting it, for a test that must change something before any
+/// process runs.
 fn boot_and_play(cluster: &Cluster, scenario: impl FnOnce() -> Result<()>) -> Result<()> {
     cluster.nodes().iter().try_for_each(|node| node.start())?;
     let played = cluster.wait_until_up().and_then(|()| scenario());

@@ -18,7 +18,7 @@ pub(super) struct Rogue<'a> {
     pub api: Client,
 }
 
-/// Runs the part of a scenario that speaks protocols.
+/// Runs the asynchronous part of a test, which speaks the cluster's protocols itself.
 pub(super) fn speak<T>(part: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
@@ -106,7 +106,7 @@ impl<'a> Rogue<'a> {
         }
     }
 
-    /// What it learns when `client` connects to it.
+    /// Returns what the rogue learns when `client` connects to it.
     pub(super) async fn meet(&self, client: &Security) -> Result<ClientCertProof> {
         let (near, far) = UnixStream::pair()?;
         let (accepted, _) = tokio::try_join!(

@@ -1,4 +1,4 @@
-//! Histories that are told a step at a time.
+//! Builds small histories one event at a time, for the checker's tests.
 
 use serde_json::json;
 
@@ -25,7 +25,7 @@ impl Scenario {
             .push(serde_json::from_value(copy).unwrap());
     }
 
-    /// As another disk's operator would.
+    /// Records an evacuation that another disk's operator ordered.
     pub(super) fn evacuate(&mut self, host: &str) {
         let span = self.tick();
         let order = Order::Other(format!("evacuate {host}"));
@@ -112,7 +112,7 @@ impl Scenario {
         });
     }
 
-    /// The standby is on cedar.
+    /// Records an output of `disk show`, in which the disk has a current sync standby on cedar.
     pub(super) fn show(&mut self, epoch: u64, owner: &str, lag_seconds: f64) {
         let standby = json!({"host": "cedar", "mode": "sync", "state": "current", "lag_seconds": lag_seconds});
         let view = json!({"name": "db", "size_bytes": 0, "epoch": epoch, "owner": owner,
@@ -148,7 +148,8 @@ impl Scenario {
     }
 }
 
-/// Runs a scenario about a disk on ash, with a guest attached on connection 0.
+/// Builds a history of a disk on ash, with a guest on connection 0, and returns the breaches that
+/// the checker finds in it.
 pub(super) fn breaches(build: impl FnOnce(&mut Scenario)) -> Vec<Breach> {
     let mut scenario = Scenario::default();
     scenario.show(1, "ash", 0.0);
