@@ -34,7 +34,8 @@ pub fn have_root() -> bool {
         "{name} must run in CI, but {error:#}"
     );
     // Written directly, because the test harness hides what a passing test prints.
-    let _ = writeln!(stderr(), "\n*** SKIPPED, NOT PASSED: {name}: {error:#} ***");
+    writeln!(stderr(), "\n*** SKIPPED, NOT PASSED: {name}: {error:#} ***")
+        .expect("a skipped test must be able to say so");
     false
 }
 

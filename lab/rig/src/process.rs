@@ -2,6 +2,7 @@
 
 use std::{
     fs::File,
+    io,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
 };
@@ -121,11 +122,21 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
+        report_cleanup("kill a process", self.child.kill());
+        report_cleanup("wait for a process", self.child.wait());
         for path in &self.leftovers {
-            // A process that ended in good order has removed them itself.
-            let _ = std::fs::remove_file(path);
+            match std::fs::remove_file(path) {
+                // A process that ended in good order has removed the file itself.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                removed => report_cleanup("remove a process's file", removed),
+            }
         }
+    }
+}
+
+/// Prints the error of a step of cleaning up, which a destructor has no way to return.
+pub(crate) fn report_cleanup<T>(step: &str, result: io::Result<T>) {
+    if let Err(error) = result {
+        eprintln!("the rig could not {step}: {error}");
     }
 }

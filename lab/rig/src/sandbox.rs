@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 
-use crate::process::Process;
+use crate::process::{Process, report_cleanup};
 
 /// A script that cleans up after a sandbox. It waits for its stdin to close, which the kernel does
 /// even if the rig is killed. It keeps the logs unless the rig wrote `passed`. Namespaces and loop
@@ -130,11 +130,11 @@ impl Drop for Sandbox {
         if *self.keep_logs.get_mut() {
             eprintln!("logs are kept in {}", self.root.join("logs").display());
         } else if let Some(orders) = &mut self.janitor.stdin {
-            let _ = orders.write_all(b"passed\n");
+            report_cleanup("have its logs removed", orders.write_all(b"passed\n"));
         }
-        let _ = self.janitor.wait();
-        let _ = self.anchor.kill();
-        let _ = self.anchor.wait();
+        report_cleanup("wait for its janitor", self.janitor.wait());
+        report_cleanup("end its process group", self.anchor.kill());
+        report_cleanup("wait for its process group", self.anchor.wait());
     }
 }
 
