@@ -89,8 +89,8 @@ impl Gate {
 
     /// Takes in the disk's attachments from a record, however old. Any guest that they fence is
     /// refused from now on.
-    pub fn learn_attachments(&self, heard: &Attachments) {
-        if self.state.lock().fence.learn(heard) {
+    pub fn learn_attachments(&self, attachments: &Attachments) {
+        if self.state.lock().fence.learn(attachments) {
             self.changed.notify_waiters();
         }
     }

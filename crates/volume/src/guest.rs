@@ -38,7 +38,7 @@ impl Volume {
         request: Request,
         hung_up: impl Future<Output = ()>,
     ) -> Result<Reply, Error> {
-        let (pass, admission) = tokio::select! {
+        let (permit, queue_guard) = tokio::select! {
             biased;
             admitted = self.admit(requester, &request) => admitted?,
             () = hung_up => return Err(Error::MustDisconnect("the guest has gone".into())),
@@ -77,9 +77,9 @@ impl Volume {
                 .await?;
             }
             // It changes nothing, so a handoff need not wait for it. The new owner syncs for itself.
-            Request::Flush => drop(pass),
+            Request::Flush => drop(permit),
         }
-        drop(admission);
+        drop(queue_guard);
         let mut flushed_sequence = Sequence::ZERO;
         if durably {
             self.flushes.fetch_add(1, Ordering::Relaxed);
@@ -107,16 +107,16 @@ impl Volume {
         };
         // The brake is outside the gate, so that a handoff never waits for a guest that is held back.
         while request.is_write()
-            && let Some(place) = self
+            && let Some(queue_guard) = self
                 .backpressure
                 .admit(bytes, || self.request_apply())
                 .await
         {
             if let Some(entered) = self.gate().enter_now(requester, true) {
-                return Ok((entered?, Some(place)));
+                return Ok((entered?, Some(queue_guard)));
             }
             // A newcomer may have to wait for the registry, and the writer must go on meanwhile.
-            drop(place);
+            drop(queue_guard);
             drop(self.gate().enter(requester, true).await?);
         }
         Ok((
@@ -148,10 +148,10 @@ impl Volume {
     }
 
     /// Makes one edit, of at most a megabyte of data, with no regard for the gate. It blocks.
-    pub fn write_blocking(&self, edit: &WriteOp) -> io::Result<()> {
+    pub fn write_blocking(&self, write: &WriteOp) -> io::Result<()> {
         let mut has_lacked_space = false;
         loop {
-            match self.try_write(edit) {
+            match self.try_write(write) {
                 Ok(Staged::Yes) => return Ok(()),
                 Ok(Staged::Full) => {}
                 // What is staged may free space, or give this edit its blocks, so it is tried twice.
@@ -181,14 +181,14 @@ impl Volume {
     }
 
     /// Like [`Volume::write_blocking`], but gives up instead of waiting for a commit.
-    pub fn try_write(&self, edit: &WriteOp) -> io::Result<Staged> {
-        let _editing = self.editing.read();
+    pub fn try_write(&self, write: &WriteOp) -> io::Result<Staged> {
+        let _write_barrier = self.write_barrier.read();
         let staged = match self.tracker() {
-            Some(tracker) => tracker.stage(edit)?,
-            None => self.image().apply_if_room(edit).map(|()| Staged::Yes)?,
+            Some(tracker) => tracker.stage(write)?,
+            None => self.image().apply_if_room(write).map(|()| Staged::Yes)?,
         };
         if staged == Staged::Yes {
-            self.count_write(edit);
+            self.count_write(write);
         }
         Ok(staged)
     }
@@ -206,22 +206,22 @@ impl Volume {
         copy.freeze()
     }
 
-    async fn write(self: &Arc<Self>, edit: WriteOp) -> io::Result<()> {
-        match self.try_write(&edit) {
+    async fn write(self: &Arc<Self>, write: WriteOp) -> io::Result<()> {
+        match self.try_write(&write) {
             Ok(Staged::Yes) => Ok(()),
             Err(error) if !is_out_of_space(&error) => Err(error),
             Ok(Staged::Full) | Err(_) => {
-                self.run_blocking(move |volume| volume.write_blocking(&edit))
+                self.run_blocking(move |volume| volume.write_blocking(&write))
                     .await
             }
         }
     }
 
     async fn read(self: &Arc<Self>, bytes: ByteRange) -> io::Result<Vec<u8>> {
-        let overlaid = |mut buffer: Vec<u8>, edits: Vec<WriteOp>| {
-            edits
+        let overlaid = |mut buffer: Vec<u8>, writes: Vec<WriteOp>| {
+            writes
                 .iter()
-                .for_each(|edit| edit.overlay(&mut buffer, bytes.start));
+                .for_each(|write| write.overlay(&mut buffer, bytes.start));
             buffer
         };
         if let Some(tracker) = self.tracker() {
@@ -249,11 +249,15 @@ impl Volume {
     async fn read_image(
         self: &Arc<Self>,
         bytes: ByteRange,
-        is_steady: bool,
+        takes_read_lock: bool,
     ) -> io::Result<Vec<u8>> {
         let offset = bytes.start;
         let mut buffer = vec![0; in_memory(bytes.end - offset)];
-        let guarded = if is_steady { bytes } else { offset..offset };
+        let guarded = if takes_read_lock {
+            bytes
+        } else {
+            offset..offset
+        };
         if self.image().with_read_lock(guarded.clone(), |file| {
             file.read_cached(&mut buffer, offset)
         }) {
@@ -280,7 +284,7 @@ impl Volume {
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        let (volume, _wait) = (Arc::clone(self), self.waits.begin());
+        let (volume, _wait) = (Arc::clone(self), self.io_wait.begin());
         unblock(move || work(&volume)).await
     }
 }

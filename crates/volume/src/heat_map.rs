@@ -11,7 +11,7 @@ const HOT_FACTOR: u64 = 3;
 /// So few writes say nothing of a slice, unless it is so small that they cover it.
 const HOT_BLOCKS_MIN: u64 = 256;
 /// The counts are halved whenever they add up to this: a gigabyte.
-const MEMORY_BLOCKS: u64 = 1 << 18;
+const DECAY_BLOCKS: u64 = 1 << 18;
 
 #[derive(Debug, Default)]
 pub(crate) struct WriteHeatMap {
@@ -22,13 +22,13 @@ pub(crate) struct WriteHeatMap {
 
 /// `disk` is always the disk's size in blocks.
 impl WriteHeatMap {
-    pub(crate) fn note(&self, written: BlockRange, disk: u64) {
+    pub(crate) fn record_write(&self, written: BlockRange, disk_blocks: u64) {
         let counts = self
             .counts
             .get_or_init(|| (0..SLICES).map(|_| 0.into()).collect());
         let blocks = written.len();
-        count_of(counts, written.start, disk).fetch_add(blocks, Relaxed);
-        if self.total.fetch_add(blocks, Relaxed) >= MEMORY_BLOCKS {
+        count_of(counts, written.start, disk_blocks).fetch_add(blocks, Relaxed);
+        if self.total.fetch_add(blocks, Relaxed) >= DECAY_BLOCKS {
             counts
                 .iter()
                 .chain([&self.total])
@@ -37,20 +37,21 @@ impl WriteHeatMap {
     }
 
     /// If `block` is in a hot slice, where that ends.
-    pub(crate) fn hot_until(&self, block: u64, disk: u64) -> Option<u64> {
-        let count = count_of(self.counts.get()?, block, disk).load(Relaxed);
-        let mean = self.total.load(Relaxed) / disk.div_ceil(slice_blocks(disk));
-        let is_hot = count >= (HOT_FACTOR * (mean + 1)).max(HOT_BLOCKS_MIN.min(slice_blocks(disk)));
-        is_hot.then(|| (block + 1).next_multiple_of(slice_blocks(disk)))
+    pub(crate) fn hot_until(&self, block: u64, disk_blocks: u64) -> Option<u64> {
+        let count = count_of(self.counts.get()?, block, disk_blocks).load(Relaxed);
+        let mean = self.total.load(Relaxed) / disk_blocks.div_ceil(slice_blocks(disk_blocks));
+        let is_hot =
+            count >= (HOT_FACTOR * (mean + 1)).max(HOT_BLOCKS_MIN.min(slice_blocks(disk_blocks)));
+        is_hot.then(|| (block + 1).next_multiple_of(slice_blocks(disk_blocks)))
     }
 }
 
-fn slice_blocks(disk: u64) -> u64 {
-    disk.div_ceil(SLICES).max(1)
+fn slice_blocks(disk_blocks: u64) -> u64 {
+    disk_blocks.div_ceil(SLICES).max(1)
 }
 
-fn count_of(counts: &[AtomicU64], block: u64, disk: u64) -> &AtomicU64 {
-    let slice = (block / slice_blocks(disk)).min(SLICES - 1);
+fn count_of(counts: &[AtomicU64], block: u64, disk_blocks: u64) -> &AtomicU64 {
+    let slice = (block / slice_blocks(disk_blocks)).min(SLICES - 1);
     &counts[usize::try_from(slice).expect("there are few slices")]
 }
 
@@ -60,26 +61,26 @@ mod tests {
 
     const DISK: u64 = 1 << 29;
 
-    fn write(heat: &WriteHeatMap, within: BlockRange) {
+    fn write(heat_map: &WriteHeatMap, within: BlockRange) {
         let mut random = fastrand::Rng::with_seed(1);
         let blocks = std::iter::repeat_with(|| random.u64(within.numbers()));
         blocks
             .take(1_000_000)
-            .for_each(|block| heat.note(BlockRange::single(block), DISK));
+            .for_each(|block| heat_map.record_write(BlockRange::single(block), DISK));
     }
 
-    fn hot_slices(heat: &WriteHeatMap) -> Vec<u64> {
+    fn hot_slices(heat_map: &WriteHeatMap) -> Vec<u64> {
         (0..SLICES)
-            .filter(|slice| heat.hot_until(DISK / SLICES * slice, DISK).is_some())
+            .filter(|slice| heat_map.hot_until(DISK / SLICES * slice, DISK).is_some())
             .collect()
     }
 
     #[test]
     fn a_busy_region_is_hot_until_the_guest_writes_all_over() {
-        let heat = WriteHeatMap::default();
-        write(&heat, BlockRange::new(0, DISK / 128));
-        assert_eq!(hot_slices(&heat), [0, 1, 2, 3]);
-        write(&heat, BlockRange::new(0, DISK));
-        assert_eq!(hot_slices(&heat), []);
+        let heat_map = WriteHeatMap::default();
+        write(&heat_map, BlockRange::new(0, DISK / 128));
+        assert_eq!(hot_slices(&heat_map), [0, 1, 2, 3]);
+        write(&heat_map, BlockRange::new(0, DISK));
+        assert_eq!(hot_slices(&heat_map), []);
     }
 }

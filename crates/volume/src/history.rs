@@ -85,7 +85,7 @@ impl HistoryFile {
 
     /// Call before storing that the copy has won `epoch`. In a handoff there is nothing to write,
     /// since the destination stored all of this when it took the stream.
-    pub(crate) fn note_win(&self, epoch: Epoch) -> io::Result<()> {
+    pub(crate) fn record_win(&self, epoch: Epoch) -> io::Result<()> {
         let mut restarts = self.restarts();
         if let Some((from, grounds)) = *self.starting.lock() {
             restarts.record(Restart {

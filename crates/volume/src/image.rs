@@ -19,7 +19,7 @@ const SLICE_BYTES_MIN: u64 = 2 << 20;
 /// How much is written back at once, where the kernel tells what is dirty.
 const SLICE_DIRTY_BYTES: u64 = 512 << 10;
 /// Into how many slices an image is cut where it does not.
-const BLIND_SLICES: u64 = 1024;
+const FALLBACK_SLICES: u64 = 1024;
 
 #[derive(Debug)]
 pub struct Image {
@@ -27,14 +27,14 @@ pub struct Image {
     /// Only rises.
     size_bytes: AtomicU64,
     /// Counts finished edits. It starts at one, for whatever an earlier process left unsynced.
-    edits: AtomicU64,
+    write_count: AtomicU64,
     /// How many edits are durable. Held during a sync, since the kernel reports a failure to only
     /// one of the syncs that it concerns.
     synced: Mutex<u64>,
     /// A failed sync may have dropped any unsynced write, and the next would succeed regardless.
     failure: OnceLock<String>,
-    exclusion: RangeLock,
-    heat: WriteHeatMap,
+    range_lock: RangeLock,
+    heat_map: WriteHeatMap,
     /// The state of the copy whose image this is. A failure of either is one of both.
     state: Option<Arc<StateFile>>,
     /// The reserve of the file system that the image is on.
@@ -46,11 +46,11 @@ impl Image {
         Self {
             file,
             size_bytes: size_bytes.into(),
-            edits: 1.into(),
+            write_count: 1.into(),
             synced: 0.into(),
             failure: OnceLock::new(),
-            exclusion: RangeLock::default(),
-            heat: WriteHeatMap::default(),
+            range_lock: RangeLock::default(),
+            heat_map: WriteHeatMap::default(),
             state,
             reserve: Arc::default(),
         }
@@ -70,7 +70,7 @@ impl Image {
         if self.file.length()? < size_bytes {
             self.file.set_length(size_bytes)?;
         }
-        self.edits.fetch_add(1, Ordering::Release);
+        self.write_count.fetch_add(1, Ordering::Release);
         self.sync()
     }
 
@@ -106,7 +106,7 @@ impl Image {
             .map(|()| buffer.freeze())
     }
 
-    pub(crate) fn read_edit(&self, bytes: ByteRange) -> io::Result<WriteOp> {
+    pub(crate) fn read_as_write(&self, bytes: ByteRange) -> io::Result<WriteOp> {
         Ok(WriteOp::Data {
             offset: bytes.start,
             data: Bytes::from(self.read(bytes)?),
@@ -126,12 +126,14 @@ impl Image {
 
     /// Call for each write of a guest.
     pub(crate) fn record_write(&self, blocks: BlockRange) {
-        self.heat.note(blocks, block_count(self.size_bytes()));
+        self.heat_map
+            .record_write(blocks, block_count(self.size_bytes()));
     }
 
     /// If the guest writes around `block` far more than elsewhere, the block at which that ends.
     pub(crate) fn hot_until(&self, block: u64) -> Option<u64> {
-        self.heat.hot_until(block, block_count(self.size_bytes()))
+        self.heat_map
+            .hot_until(block, block_count(self.size_bytes()))
     }
 
     pub(crate) fn file(&self) -> &dyn File {
@@ -144,48 +146,49 @@ impl Image {
         bytes: ByteRange,
         read: impl FnOnce(&dyn File) -> T,
     ) -> T {
-        self.exclusion
+        self.range_lock
             .with(bytes, Access::Read, || read(&*self.file))
     }
 
-    pub(crate) fn edits(&self) -> u64 {
-        self.edits.load(Ordering::Acquire)
+    pub(crate) fn write_count(&self) -> u64 {
+        self.write_count.load(Ordering::Acquire)
     }
 
-    pub(crate) fn apply(&self, edit: &WriteOp) -> io::Result<()> {
+    pub(crate) fn apply(&self, write: &WriteOp) -> io::Result<()> {
         self.check()?;
         let result = self
-            .exclusion
-            .with(edit.bytes(), Access::Write, || match edit {
+            .range_lock
+            .with(write.bytes(), Access::Write, || match write {
                 WriteOp::Data { offset, data } => self.overwrite(data, *offset),
-                WriteOp::Zero { .. } => self.zero(edit.bytes()),
+                WriteOp::Zero { .. } => self.zero(write.bytes()),
             });
-        self.edits.fetch_add(1, Ordering::Release);
+        self.write_count.fetch_add(1, Ordering::Release);
         result
     }
 
     /// Applies an edit that must not fail for lack of space: one that has been acknowledged, or a
     /// trim, which on XFS needs a few free blocks itself.
-    pub(crate) fn apply_from_reserve(&self, edit: &WriteOp) -> io::Result<()> {
+    pub(crate) fn apply_from_reserve(&self, write: &WriteOp) -> io::Result<()> {
         self.reserve
-            .spend(edit.payload().len() as u64, || self.apply(edit))
+            .spend(write.payload().len() as u64, || self.apply(write))
     }
 
     /// Applies a guest's edit that has not been acknowledged yet. It fails if it needs new blocks
     /// while the file system is full, or while the reserve needs them.
-    pub(crate) fn apply_if_room(&self, edit: &WriteOp) -> io::Result<()> {
-        if matches!(edit, WriteOp::Zero { .. }) {
-            return self.apply_from_reserve(edit);
+    pub(crate) fn apply_if_room(&self, write: &WriteOp) -> io::Result<()> {
+        if matches!(write, WriteOp::Zero { .. }) {
+            return self.apply_from_reserve(write);
         }
         if !self.reserve.is_whole() {
-            self.allocate(edit.bytes())?;
+            self.allocate(write.bytes())?;
         }
-        self.apply(edit)
+        self.apply(write)
     }
 
     /// Claims enough of the reserve for a later write to `bytes`, if that much can be spared.
-    pub(crate) fn pledge(&self, bytes: ByteRange) -> Option<Reservation> {
-        self.reserve.pledge(BlockRange::covering(bytes).len_bytes())
+    pub(crate) fn reserve_for(&self, bytes: ByteRange) -> Option<Reservation> {
+        self.reserve
+            .try_reserve(BlockRange::covering(bytes).len_bytes())
     }
 
     /// Makes sure that `bytes` have their blocks, so that a later write to them needs no free space.
@@ -249,17 +252,17 @@ impl Image {
         self.check()?;
         let parts: Vec<_> = parts.iter().map(|part| &part[..]).collect();
         let result = self.file.write_once(&parts, offset);
-        self.edits.fetch_add(1, Ordering::Release);
+        self.write_count.fetch_add(1, Ordering::Release);
         result
     }
 
     /// Makes every finished edit durable. Callers that arrive together share one sync.
     pub fn sync(&self) -> io::Result<()> {
-        let wanted = self.edits();
+        let wanted = self.write_count();
         let mut synced = self.synced.lock();
         self.check()?;
         if *synced < wanted {
-            let covered = self.edits();
+            let covered = self.write_count();
             self.file.sync().inspect_err(|error| self.fail(error))?;
             *synced = covered;
         }
@@ -268,15 +271,15 @@ impl Image {
 
     /// Does most of a sync's writing, a slice at a time. A sync queues all of it at once, and every
     /// other guest's flush on the device then waits behind that.
-    pub(crate) fn write_back_gently(&self) -> io::Result<()> {
-        let (whole, mut before, mut setbacks) = (0..self.size_bytes(), u64::MAX, 0);
+    pub(crate) fn write_back_in_slices(&self) -> io::Result<()> {
+        let (whole, mut before, mut slow_rounds) = (0..self.size_bytes(), u64::MAX, 0);
         // Each round has what was written during the last.
         loop {
             let Some(dirty) = self.file.dirty_bytes(whole.clone()) else {
-                return self.write_back_in(BLIND_SLICES, whole);
+                return self.write_back_in(FALLBACK_SLICES, whole);
             };
-            setbacks += u32::from(dirty > std::mem::replace(&mut before, dirty) / 4 * 3);
-            if dirty <= SLICE_DIRTY_BYTES || setbacks == 2 {
+            slow_rounds += u32::from(dirty > std::mem::replace(&mut before, dirty) / 4 * 3);
+            if dirty <= SLICE_DIRTY_BYTES || slow_rounds == 2 {
                 return Ok(());
             }
             self.write_back_in(dirty.div_ceil(SLICE_DIRTY_BYTES), whole.clone())?;
@@ -340,9 +343,9 @@ mod tests {
 
     /// Notes what is done to it, and fails the tenth such call.
     #[derive(Debug, Default)]
-    struct Witness(Mutex<Vec<(&'static str, ByteRange)>>);
+    struct RecordingFile(Mutex<Vec<(&'static str, ByteRange)>>);
 
-    impl Witness {
+    impl RecordingFile {
         fn note(&self, call: &'static str, bytes: ByteRange) -> io::Result<()> {
             let calls = &mut *self.0.lock();
             calls.push((call, bytes));
@@ -354,7 +357,7 @@ mod tests {
         }
     }
 
-    impl File for Witness {
+    impl File for RecordingFile {
         fn await_write_back(&self, bytes: ByteRange) -> io::Result<()> {
             self.note("await", bytes)
         }
@@ -402,7 +405,7 @@ mod tests {
 
     #[test]
     fn the_ragged_ends_of_a_trim_are_kept_from_write_back_as_data_is() {
-        let file = Arc::new(Witness::default());
+        let file = Arc::new(RecordingFile::default());
         Image::new(file.clone(), 16384, None)
             .apply(&WriteOp::zero(512..8704))
             .unwrap();
@@ -417,7 +420,7 @@ mod tests {
 
     #[test]
     fn a_failure_of_write_back_that_a_write_hears_of_fails_every_later_sync() {
-        let image = Image::new(Arc::new(Witness::default()), 4096, None);
+        let image = Image::new(Arc::new(RecordingFile::default()), 4096, None);
         let write = || {
             image.apply(&WriteOp::Data {
                 offset: 512,

@@ -9,12 +9,12 @@ use crate::units::{ByteRange, overlap};
 /// Users of the same bytes go in the order in which they came. Others never wait.
 #[derive(Debug, Default)]
 pub(crate) struct RangeLock {
-    users: Mutex<Users>,
+    users: Mutex<LockTable>,
     left: Condvar,
 }
 
 #[derive(Debug, Default)]
-struct Users {
+struct LockTable {
     tickets: u64,
     inside: Vec<(u64, ByteRange, Access)>,
 }
@@ -32,11 +32,11 @@ impl RangeLock {
         let ticket = users.tickets;
         users.inside.push((ticket, bytes.clone(), access));
         // The file system already keeps writes apart.
-        let is_in_the_way = |(other, theirs, kind): &(u64, ByteRange, Access)| {
+        let conflicts = |(other, theirs, kind): &(u64, ByteRange, Access)| {
             *other < ticket && *kind != access && overlap(theirs, &bytes).is_some()
         };
         self.left
-            .wait_while(&mut users, |users| users.inside.iter().any(is_in_the_way));
+            .wait_while(&mut users, |users| users.inside.iter().any(conflicts));
         drop(users);
 
         let result = work();

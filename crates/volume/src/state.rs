@@ -88,7 +88,7 @@ pub(crate) enum Staging {
     Spill {
         salt: u64,
         index_bytes: u64,
-        committed: bool,
+        is_sealed: bool,
     },
 }
 

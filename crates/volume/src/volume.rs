@@ -44,7 +44,7 @@ pub struct Volume {
     /// The lock is never held over I/O, because the agent's deciding thread takes it.
     tracker: RwLock<Option<Arc<Tracker>>>,
     /// Each edit holds this for reading, so that tracking cannot start or stop in the middle of one.
-    pub(crate) editing: RwLock<()>,
+    pub(crate) write_barrier: RwLock<()>,
     /// Held while tracking starts or stops, and while the sequence advances without it.
     switching: Mutex<()>,
     open_id: u64,
@@ -57,7 +57,7 @@ pub struct Volume {
     written_bytes: AtomicU64,
     pub(crate) flushes: AtomicU64,
     pub(crate) requests: AtomicU64,
-    pub(crate) waits: IoWaitTime,
+    pub(crate) io_wait: IoWaitTime,
 }
 
 /// What guests have asked of a copy since it was opened.
@@ -161,7 +161,7 @@ impl Volume {
             notes: NotesFile::open(&directory)?,
             lost_writes: state.get().cache == Cache::Lost,
             tracker: RwLock::new(tracker),
-            editing: RwLock::new(()),
+            write_barrier: RwLock::new(()),
             identity,
             directory,
             state,
@@ -180,7 +180,7 @@ impl Volume {
             written_bytes: 0.into(),
             flushes: 0.into(),
             requests: 0.into(),
-            waits: IoWaitTime::default(),
+            io_wait: IoWaitTime::default(),
         }))
     }
 
@@ -247,7 +247,7 @@ impl Volume {
             written_bytes,
             flushes,
             requests,
-            waited: self.waits.total() + self.backpressure.held(),
+            waited: self.io_wait.total() + self.backpressure.held(),
         }
     }
 
@@ -307,16 +307,16 @@ impl Volume {
     }
 
     /// Stores `memory`. Winning an epoch also ends the last one's doubts about the cache.
-    pub fn persist_epochs(&self, memory: DurableEpochs) -> io::Result<()> {
-        memory.assert_follows(&self.epochs());
-        if memory.won > self.epochs().won {
-            self.history.note_win(memory.won)?;
+    pub fn persist_epochs(&self, epochs: DurableEpochs) -> io::Result<()> {
+        epochs.assert_follows(&self.epochs());
+        if epochs.won > self.epochs().won {
+            self.history.record_win(epochs.won)?;
         }
         self.state.update(|state| {
-            if memory.won > state.epochs.won {
+            if epochs.won > state.epochs.won {
                 state.cache = self.cache();
             }
-            state.epochs = memory;
+            state.epochs = epochs;
         })
     }
 
@@ -411,15 +411,15 @@ impl Volume {
         tracker: &Tracker,
         after: impl Iterator<Item = Sequence>,
     ) -> io::Result<bool> {
-        for committed in after {
+        for applied in after {
             // A handoff relies on the sequence standing still once the gate has drained. So a
             // batch is added from inside the gate, as a write's would be.
-            let Some(pass) = self.gate.try_enter() else {
+            let Some(permit) = self.gate.try_enter() else {
                 return Ok(false);
             };
-            let editing = self.editing.read();
-            tracker.require_batch_after(committed);
-            drop((editing, pass));
+            let write_barrier = self.write_barrier.read();
+            tracker.require_batch_after(applied);
+            drop((write_barrier, permit));
             tracker.apply_staged()?;
         }
         Ok(true)
@@ -439,7 +439,7 @@ impl Volume {
                     &self.image,
                     &self.backpressure,
                 )?;
-                let _no_edits = self.editing.write();
+                let _no_writes = self.write_barrier.write();
                 self.tracker.write().insert(tracker).clone()
             }
         };
@@ -454,10 +454,10 @@ impl Volume {
         };
         if tracker.retain_peer_trackers(kept)? == 0 {
             tracker.apply_staged()?;
-            let no_edits = self.editing.write();
+            let no_writes = self.write_barrier.write();
             tracker.stop()?;
             *self.tracker.write() = None;
-            drop(no_edits);
+            drop(no_writes);
             tracker.remove_files();
         }
         Ok(())
@@ -474,12 +474,12 @@ impl Volume {
         self.image.lengthen(size_bytes)?;
         self.replica.grow(size_bytes, || {
             self.state.update(|state| state.size_bytes = size_bytes)?;
-            for view in self
+            for peer_tracker in self
                 .tracker()
                 .iter()
                 .flat_map(|tracker| tracker.peer_trackers())
             {
-                view.backlog().grow(block_count(size_bytes));
+                peer_tracker.backlog().grow(block_count(size_bytes));
             }
             self.image.grow(size_bytes);
             Ok(())
@@ -508,7 +508,7 @@ impl Volume {
     }
 
     fn flush_and_record_losses(&self) -> io::Result<()> {
-        self.replica.sever_readers();
+        self.replica.disconnect_readers();
         let flushed = self
             .replica
             .reset_to_last_point()
@@ -536,14 +536,14 @@ impl Volume {
         }
     }
 
-    pub(crate) fn count_write(&self, edit: &WriteOp) {
+    pub(crate) fn count_write(&self, write: &WriteOp) {
         self.written_since_bump.store(true, Ordering::Relaxed);
-        if !edit.payload().is_empty() {
-            self.image.record_write(edit.blocks());
+        if !write.payload().is_empty() {
+            self.image.record_write(write.blocks());
         }
         self.writes.fetch_add(1, Ordering::Relaxed);
         self.written_bytes
-            .fetch_add(edit.payload().len() as u64, Ordering::Relaxed);
+            .fetch_add(write.payload().len() as u64, Ordering::Relaxed);
     }
 }
 
@@ -561,9 +561,9 @@ fn open_seed(directory: &dyn Directory, replica: &Replica) -> io::Result<()> {
 
 fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache {
     let image = directory.cache_identity(&identity.image);
-    let stage = directory.cache_identity(Path::new(IDENTITY_FILE));
-    image.zip(stage).map_or(Cache::Lost, |(image, stage)| {
-        Cache::Held(image ^ stage.rotate_left(1))
+    let staging = directory.cache_identity(Path::new(IDENTITY_FILE));
+    image.zip(staging).map_or(Cache::Lost, |(image, staging)| {
+        Cache::Held(image ^ staging.rotate_left(1))
     })
 }
 

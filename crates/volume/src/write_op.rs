@@ -112,15 +112,15 @@ impl WriteOp {
 }
 
 /// What `edits` come to, as edits that don't overlap.
-pub(crate) fn net_effect(edits: &[WriteOp]) -> Vec<WriteOp> {
+pub(crate) fn net_effect(writes: &[WriteOp]) -> Vec<WriteOp> {
     let (mut covered, mut net) = (RangeSet::new(), Vec::new());
-    for edit in edits.iter().rev() {
-        let mut visible = RangeSet::from_iter([edit.bytes()]);
+    for write in writes.iter().rev() {
+        let mut visible = RangeSet::from_iter([write.bytes()]);
         covered
-            .overlapping(edit.bytes())
+            .overlapping(write.bytes())
             .for_each(|hidden| visible.remove(hidden));
-        covered.insert(edit.bytes());
-        net.extend(visible.iter().map(|part| match edit {
+        covered.insert(write.bytes());
+        net.extend(visible.iter().map(|part| match write {
             WriteOp::Data { offset, data } => WriteOp::Data {
                 offset: part.start,
                 data: data.slice(within(&part, *offset)),

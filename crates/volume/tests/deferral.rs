@@ -37,28 +37,28 @@ fn deferred_blocks_outlast_a_checkpoint_and_a_crash() {
     for block in HOT.numbers().cycle().take(100) {
         write(&volume, BlockRange::single(block));
     }
-    let view = volume
+    let peer_tracker = volume
         .track(|it| it.reset_peer_tracker(ResumeState::new(PEER, 1, false), Runs::new()))
         .unwrap();
 
-    let claim = view
-        .take_copy_batch(&mut view.backlog(), BLOCKS * BLOCK_BYTES)
+    let copy_batch = peer_tracker
+        .take_copy_batch(&mut peer_tracker.backlog(), BLOCKS * BLOCK_BYTES)
         .unwrap();
-    assert_eq!(claim.deferred_bytes, HOT.len_bytes());
-    view.backlog().close_copy_batch();
-    view.backlog().begin_checkpoint(1);
+    assert_eq!(copy_batch.deferred_bytes, HOT.len_bytes());
+    peer_tracker.backlog().close_copy_batch();
+    peer_tracker.backlog().begin_checkpoint(1);
     // Without this, a crash starts the first pass over.
     volume.tracker().unwrap().sync_image().unwrap();
     volume
         .tracker()
         .unwrap()
-        .complete_checkpoint(&view, 1)
+        .complete_checkpoint(&peer_tracker, 1)
         .unwrap();
-    drop((view, volume));
+    drop((peer_tracker, volume));
 
     let volume = Volume::open(directory).unwrap().unwrap();
-    let view = volume.tracker().unwrap().peer_tracker(PEER).unwrap();
-    let backlog = view.backlog();
+    let peer_tracker = volume.tracker().unwrap().peer_tracker(PEER).unwrap();
+    let backlog = peer_tracker.backlog();
     assert!(backlog.unscanned().is_empty());
     assert_eq!(backlog.next_dirty(BlockRange::new(0, BLOCKS)), Some(HOT));
 }

@@ -32,25 +32,25 @@ fn a_checkpoint_that_leaves_millions_of_blocks_owed_is_stored_and_recovered() {
     let volume = create(folder.path(), BLOCKS);
     let tracker = volume.track(|tracker| Ok(Arc::clone(tracker))).unwrap();
     tracker.sync_image().unwrap();
-    let view = tracker
+    let peer_tracker = tracker
         .reset_peer_tracker(ResumeState::new(PEER, 1, false), Runs::new())
         .unwrap();
 
     // The first pass takes the whole empty disk as one hole, and the guest then writes behind it.
-    let mut backlog = view.backlog();
-    view.take_copy_batch(&mut backlog, 1 << 20).unwrap();
+    let mut backlog = peer_tracker.backlog();
+    peer_tracker.take_copy_batch(&mut backlog, 1 << 20).unwrap();
     backlog.begin_checkpoint(1);
     for run in 1..=SCATTERED_RUNS {
         backlog.mark(BlockRange::single(BLOCKS - 2 * run));
     }
     drop(backlog);
-    tracker.complete_checkpoint(&view, 1).unwrap();
+    tracker.complete_checkpoint(&peer_tracker, 1).unwrap();
 
     let reopened = Volume::open(Arc::new(LocalDirectory(folder.path().into())))
         .unwrap()
         .unwrap();
-    let view = reopened.tracker().unwrap().peer_tracker(PEER).unwrap();
-    let backlog = view.backlog();
+    let peer_tracker = reopened.tracker().unwrap().peer_tracker(PEER).unwrap();
+    let backlog = peer_tracker.backlog();
     assert_eq!(
         (
             backlog.resume_state().durable_checkpoint,
@@ -67,14 +67,14 @@ async fn a_mirror_that_queues_part_of_a_large_write_does_not_keep_all_of_it_in_m
     let volume = create(folder.path(), (32 << 20) / BLOCK_BYTES);
     volume.gate().open();
     // The first pass has covered one megabyte, so only that much of the write is queued.
-    let ledger = ResumeState {
+    let resume_state = ResumeState {
         durable_cursor: (1 << 20) / BLOCK_BYTES,
         ..ResumeState::new(PEER, 1, false)
     };
-    let view = volume
-        .track(|tracker| tracker.reset_peer_tracker(ledger, Runs::new()))
+    let peer_tracker = volume
+        .track(|tracker| tracker.reset_peer_tracker(resume_state, Runs::new()))
         .unwrap();
-    view.backlog().start_mirroring();
+    peer_tracker.backlog().start_mirroring();
 
     let data = Bytes::from(vec![1; 32 << 20]);
     let write = Request::Write {
@@ -87,7 +87,7 @@ async fn a_mirror_that_queues_part_of_a_large_write_does_not_keep_all_of_it_in_m
         .await
         .unwrap();
 
-    assert!((1 << 20..2 << 20).contains(&view.backlog().queued_write_bytes()));
+    assert!((1 << 20..2 << 20).contains(&peer_tracker.backlog().queued_write_bytes()));
     assert!(
         data.is_unique(),
         "the queue counts one megabyte, and holds on to 32"

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::snapshot::CopyOnWriteImage;
 use crate::crash;
 use crate::state::RecoveryPoint;
-use crate::storage::{Directory, File, Reader, Writer, corrupt, match_device};
+use crate::storage::{Directory, File, Reader, Writer, corrupt, sync_and_evict};
 use crate::units::ByteRange;
 use crate::write_op::WriteOp;
 
@@ -34,13 +34,13 @@ pub(super) struct Journal {
     segment: u64,
     writer: Writer,
     /// Edits that are not in the image yet, oldest first.
-    edits: Vec<WriteOp>,
+    writes: Vec<WriteOp>,
     cost_bytes: u64,
     /// The newest point that is not in the image yet, and how many of `edits` it is made of.
-    committed: Option<(RecoveryPoint, usize)>,
+    sealed: Option<(RecoveryPoint, usize)>,
 }
 
-fn half(segment: u64) -> usize {
+fn file_index(segment: u64) -> usize {
     usize::from(segment % 2 == 1)
 }
 
@@ -55,9 +55,9 @@ impl Journal {
             salt,
             segment: 0,
             writer,
-            edits: Vec::new(),
+            writes: Vec::new(),
             cost_bytes: 0,
-            committed: None,
+            sealed: None,
         })
     }
 
@@ -70,29 +70,29 @@ impl Journal {
     ) -> io::Result<Option<RecoveryPoint>> {
         let mut last = None;
         for segment in [first, first.saturating_add(1)] {
-            let file = directory.open(Path::new(JOURNAL_FILES[half(segment)]))?;
+            let file = directory.open(Path::new(JOURNAL_FILES[file_index(segment)]))?;
             let file = file.ok_or_else(|| corrupt("a standby's journal is missing"))?;
             // Nothing is folded unless it could be folded again after a power cut.
-            match_device(&*file)?;
+            sync_and_evict(&*file)?;
             let salt = salt.wrapping_add(segment);
             Reader::new(Arc::clone(&file), salt).seal::<Entry>()?;
             let mut reader = Reader::new(file, salt);
-            let (mut edits, mut cost_bytes) = (Vec::new(), 0);
+            let (mut writes, mut cost_bytes) = (Vec::new(), 0);
             while let Some((entry, payload)) = reader.read()? {
                 match entry {
                     Entry::Write(bytes) => {
                         let impossible = || corrupt("a standby's journal has an impossible edit");
-                        let edit = edits
+                        let write = writes
                             .push_mut(WriteOp::from_record(bytes, payload).ok_or_else(impossible)?);
-                        cost_bytes += edit.cost_bytes();
-                        if edit.bytes().end > image.image.size_bytes()
+                        cost_bytes += write.cost_bytes();
+                        if write.bytes().end > image.image.size_bytes()
                             || cost_bytes > POINT_BYTES_MAX
                         {
                             return Err(impossible());
                         }
                     }
                     Entry::Point(point) => {
-                        edits.drain(..).try_for_each(|edit| image.apply(&edit))?;
+                        writes.drain(..).try_for_each(|write| image.apply(&write))?;
                         (last, cost_bytes) = (Some(point), 0);
                     }
                 }
@@ -118,27 +118,27 @@ impl Journal {
         self.cost_bytes
     }
 
-    pub(super) fn has_uncommitted(&self) -> bool {
-        self.edits.len() > self.committed.map_or(0, |(_, count)| count)
+    pub(super) fn has_unsealed_writes(&self) -> bool {
+        self.writes.len() > self.sealed.map_or(0, |(_, count)| count)
     }
 
-    pub(super) fn push(&mut self, edit: WriteOp) -> io::Result<()> {
-        if self.cost_bytes + edit.cost_bytes() > POINT_BYTES_MAX {
+    pub(super) fn push(&mut self, write: WriteOp) -> io::Result<()> {
+        if self.cost_bytes + write.cost_bytes() > POINT_BYTES_MAX {
             return Err(io::Error::other(
                 "the sender made a point too large to stage",
             ));
         }
         self.writer
-            .append(&Entry::Write(edit.bytes()), edit.payload())?;
-        self.cost_bytes += edit.cost_bytes();
-        self.edits.push(edit);
+            .append(&Entry::Write(write.bytes()), write.payload())?;
+        self.cost_bytes += write.cost_bytes();
+        self.writes.push(write);
         Ok(())
     }
 
     /// From here on, the point survives a crash of the agent.
     pub(super) fn seal_point(&mut self, point: RecoveryPoint) -> io::Result<()> {
         self.writer.append(&Entry::Point(point), &[])?;
-        self.committed = Some((point, self.edits.len()));
+        self.sealed = Some((point, self.writes.len()));
         Ok(())
     }
 
@@ -147,29 +147,29 @@ impl Journal {
         &mut self,
         image: &mut CopyOnWriteImage,
     ) -> io::Result<Option<RecoveryPoint>> {
-        let Some((point, count)) = self.committed else {
+        let Some((point, count)) = self.sealed else {
             return Ok(None);
         };
         crash::point("point-before-sync");
         self.writer.sync()?;
-        for edit in &self.edits[..count] {
-            image.apply(edit)?;
+        for write in &self.writes[..count] {
+            image.apply(write)?;
             crash::point("point-while-folding");
         }
         self.cost_bytes -= self
-            .edits
+            .writes
             .drain(..count)
-            .map(|edit| edit.cost_bytes())
+            .map(|write| write.cost_bytes())
             .sum::<u64>();
-        self.committed = None;
+        self.sealed = None;
         Ok(Some(point))
     }
 
     /// Goes on in the other file, which must have been retired. All edits must have been folded.
     pub(super) fn rotate(&mut self) {
-        assert!(self.edits.is_empty(), "a point would span two segments");
+        assert!(self.writes.is_empty(), "a point would span two segments");
         self.segment += 1;
-        let file = Arc::clone(&self.files[half(self.segment)]);
+        let file = Arc::clone(&self.files[file_index(self.segment)]);
         self.writer = Writer::new(file, self.salt.wrapping_add(self.segment));
     }
 }

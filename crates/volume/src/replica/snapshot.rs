@@ -24,7 +24,7 @@ pub struct SnapshotReader {
     file: Arc<dyn File>,
     saved: BlockBitmap,
     room_bytes: AtomicU64,
-    severed: AtomicBool,
+    is_disconnected: AtomicBool,
 }
 
 /// The image, and the readers that must be spared when it changes.
@@ -59,7 +59,7 @@ impl CopyOnWriteImage {
             file,
             saved: BlockBitmap::new(block_count(self.image.size_bytes())),
             room_bytes: pinned_bytes_max.into(),
-            severed: false.into(),
+            is_disconnected: false.into(),
         });
         self.readers.retain(|reader| reader.strong_count() > 0);
         self.readers.push(Arc::downgrade(&reader));
@@ -67,24 +67,24 @@ impl CopyOnWriteImage {
     }
 
     /// A reader that can't be spared is cut off. The standby never waits or fails for one.
-    pub(super) fn apply(&mut self, edit: &WriteOp) -> io::Result<()> {
+    pub(super) fn apply(&mut self, write: &WriteOp) -> io::Result<()> {
         self.readers.retain(|reader| {
             let Some(reader) = reader.upgrade() else {
                 return false;
             };
             reader
-                .save(edit.blocks())
-                .inspect_err(|_| reader.sever())
+                .save(write.blocks())
+                .inspect_err(|_| reader.disconnect())
                 .is_ok()
         });
-        self.image.apply(edit)
+        self.image.apply(write)
     }
 
-    pub(super) fn sever_all(&mut self) {
+    pub(super) fn disconnect_all(&mut self) {
         self.readers
             .drain(..)
             .filter_map(|reader| reader.upgrade())
-            .for_each(|it| it.sever());
+            .for_each(|it| it.disconnect());
     }
 }
 
@@ -174,14 +174,14 @@ impl SnapshotReader {
             .write_at(&[&self.image.read(bytes.clone())?], bytes.start)
     }
 
-    fn sever(&self) {
-        self.severed.store(true, Ordering::SeqCst);
+    fn disconnect(&self) {
+        self.is_disconnected.store(true, Ordering::SeqCst);
         // Only to free the space early.
         let _ = self.file.set_length(0);
     }
 
     fn check(&self) -> Result<(), Error> {
-        if self.severed.load(Ordering::SeqCst) || self.image.failure().is_some() {
+        if self.is_disconnected.load(Ordering::SeqCst) || self.image.failure().is_some() {
             return Err(Error::MustDisconnect(
                 "the standby can no longer keep this reader's point".into(),
             ));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use super::snapshot::CopyOnWriteImage;
 use crate::crash;
 use crate::image::Image;
-use crate::storage::{Directory, Reader, Writer, corrupt, match_device};
+use crate::storage::{Directory, Reader, Writer, corrupt, sync_and_evict};
 use crate::units::{
     BlockBitmap, BlockRange, BlockSet, ByteRange, Runs, block_count, overlap, pieces, within,
 };
@@ -66,7 +66,7 @@ impl Spill {
             return Err(corrupt("a standby's spill has been cut short"));
         }
         data.set_length(size_bytes)?;
-        match_device(&*data)?;
+        sync_and_evict(&*data)?;
         let present = BlockBitmap::new(block_count(size_bytes));
         let mut reader = Reader::new(Arc::clone(&index), salt);
         while reader.offset() < index_bytes {
@@ -99,24 +99,24 @@ impl Spill {
         self.salt
     }
 
-    pub(super) fn push(&mut self, edit: &WriteOp, image: &Image) -> io::Result<()> {
-        let blocks = edit.blocks();
+    pub(super) fn push(&mut self, write: &WriteOp, image: &Image) -> io::Result<()> {
+        let blocks = write.blocks();
         for edge in [blocks.start, blocks.end - 1] {
             let bytes = self.bytes(BlockRange::single(edge));
-            let is_covered = overlap(&bytes, &edit.bytes()).as_ref() == Some(&bytes);
+            let is_covered = overlap(&bytes, &write.bytes()).as_ref() == Some(&bytes);
             if !is_covered && !self.present.contains(edge) && !image.is_hole(&bytes)? {
-                self.data.apply(&image.read_edit(bytes)?)?;
+                self.data.apply(&image.read_as_write(bytes)?)?;
                 self.add(BlockRange::single(edge));
             } else if !is_covered && !self.present.contains(edge) {
                 self.data.apply(&WriteOp::zero(bytes))?;
             }
         }
-        self.data.apply(edit)?;
-        match edit {
+        self.data.apply(write)?;
+        match write {
             WriteOp::Data { .. } => self.add(blocks),
             // Where the image has a hole too, there is nothing to remember.
             WriteOp::Zero { .. } => {
-                for data in image.data_in(edit.bytes()) {
+                for data in image.data_in(write.bytes()) {
                     self.add(BlockRange::covering(data?));
                 }
             }
@@ -164,7 +164,8 @@ impl Spill {
                     image.apply(&WriteOp::zero(piece))?;
                 } else {
                     let data = self.data.read(piece.clone())?.into();
-                    WriteOp::sparse(piece.start, &data).try_for_each(|edit| image.apply(&edit))?;
+                    WriteOp::sparse(piece.start, &data)
+                        .try_for_each(|write| image.apply(&write))?;
                 }
                 crash::point("spill-while-folding");
             }

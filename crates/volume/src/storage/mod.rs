@@ -177,7 +177,7 @@ pub trait Directory: Debug + Send + Sync {
 
 /// Call before relying on what an earlier writer left in `file`. What it never synced is synced
 /// now. What a failed sync dropped looks clean in the cache, so it is evicted.
-pub(crate) fn match_device(file: &dyn File) -> io::Result<()> {
+pub(crate) fn sync_and_evict(file: &dyn File) -> io::Result<()> {
     file.sync()?;
     file.evict(0..file.length()?.next_multiple_of(1 << 20));
     Ok(())

@@ -25,7 +25,7 @@ const BODY_BYTES_MAX: usize = 64 << 20;
 /// A file grows out of the reserve in steps of this size. On ext4 each step waits for the file
 /// system's journal, so it should hold many small writes. But with steps of a megabyte, a process
 /// that was filling a tmpfs took the freed space faster than it could be used.
-const DRAW_BYTES: u64 = 128 << 10;
+const RESERVE_STEP_BYTES: u64 = 128 << 10;
 
 #[derive(Debug)]
 pub struct Writer {
@@ -134,10 +134,10 @@ impl Writer {
         match (self.file.write_at(parts, offset), &self.reserve) {
             (Err(error), Some(reserve)) if is_out_of_space(&error) && reserve.held_bytes() > 0 => {
                 let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
-                let start = offset - offset % DRAW_BYTES;
-                let end = (offset + length).next_multiple_of(DRAW_BYTES);
-                for piece in pieces(start..end, DRAW_BYTES) {
-                    reserve.spend(DRAW_BYTES, || self.file.allocate(piece.clone()))?;
+                let start = offset - offset % RESERVE_STEP_BYTES;
+                let end = (offset + length).next_multiple_of(RESERVE_STEP_BYTES);
+                for piece in pieces(start..end, RESERVE_STEP_BYTES) {
+                    reserve.spend(RESERVE_STEP_BYTES, || self.file.allocate(piece.clone()))?;
                 }
                 self.file.write_at(parts, offset)
             }

@@ -41,7 +41,7 @@ pub struct Reserve {
     wanted_bytes: AtomicU64,
     held_bytes: AtomicU64,
     /// The sum of all live [`Reservation`]s.
-    pledged_bytes: AtomicU64,
+    reserved_bytes: AtomicU64,
 }
 
 /// A claim on part of a [`Reserve`], for a write that is acknowledged before it reaches the image.
@@ -55,7 +55,7 @@ pub(crate) struct Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.reserve
-            .pledged_bytes
+            .reserved_bytes
             .fetch_sub(self.bytes, Ordering::Relaxed);
     }
 }
@@ -139,13 +139,13 @@ impl Reserve {
 
     /// Claims `bytes` for a write that is about to be acknowledged, if the reserve is whole. Claims
     /// may add up to half of it, which leaves the other half for the logs.
-    pub(crate) fn pledge(self: &Arc<Self>, bytes: u64) -> Option<Reservation> {
-        let pledged_bytes = self.pledged_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
-        let pledge = Reservation {
+    pub(crate) fn try_reserve(self: &Arc<Self>, bytes: u64) -> Option<Reservation> {
+        let reserved_bytes = self.reserved_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
+        let reservation = Reservation {
             reserve: Arc::clone(self),
             bytes,
         };
-        (self.is_whole() && pledged_bytes <= self.held_bytes() / 2).then_some(pledge)
+        (self.is_whole() && reserved_bytes <= self.held_bytes() / 2).then_some(reservation)
     }
 
     /// Makes the reserve whole. If there is too little room, it takes what there is and fails.

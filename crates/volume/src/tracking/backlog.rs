@@ -19,7 +19,7 @@ use crate::units::{BlockBitmap, BlockRange, BlockSet, Runs};
 use crate::write_op::WriteOp;
 
 /// A guest that writes nothing during this many claims is taken to be idle.
-const QUIET_CLAIMS: u32 = 32;
+const QUIET_COPY_BATCHES: u32 = 32;
 
 /// The part of a backlog that is kept on disk, apart from its blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,12 +91,12 @@ pub struct Backlog {
     dirty: BlockBitmap,
     /// Taken or fed since the last cut.
     sent: BlockSet,
-    cuts: VecDeque<PendingCheckpoint>,
+    pending_checkpoints: VecDeque<PendingCheckpoint>,
     /// The number of the newest checkpoint that has been cut, on any stream since this was made.
     last_checkpoint_number: u64,
     /// An empty batch has moved the position on since the last cut. Only a checkpoint tells a move's
     /// destination of that.
-    has_uncut_position: bool,
+    has_new_position: bool,
     /// Present while writes are mirrored instead of marked.
     mirror_queue: Option<MirrorQueue>,
     mirror_queue_bytes_max: u64,
@@ -117,23 +117,23 @@ pub struct Backlog {
 
 impl Backlog {
     pub(crate) fn new(
-        ledger: ResumeState,
+        resume_state: ResumeState,
         dirty: BlockBitmap,
         applied: AppliedBatch,
         limits: Limits,
     ) -> Self {
         let blocks = dirty.whole_disk().end;
-        dirty.clear(BlockRange::new(ledger.durable_cursor, blocks));
+        dirty.clear(BlockRange::new(resume_state.durable_cursor, blocks));
         Self {
-            resume_state: ledger,
+            resume_state,
             blocks,
-            scan_cursor: ledger.durable_cursor,
+            scan_cursor: resume_state.durable_cursor,
             cursor: 0,
             dirty,
             sent: BlockSet::default(),
-            cuts: VecDeque::new(),
+            pending_checkpoints: VecDeque::new(),
             last_checkpoint_number: 0,
-            has_uncut_position: false,
+            has_new_position: false,
             mirror_queue: None,
             mirror_queue_bytes_max: limits.mirror_queue_bytes,
             slice_blocks: limits.slice_blocks,
@@ -182,7 +182,7 @@ impl Backlog {
     }
 
     pub(crate) fn is_quiet(&self) -> bool {
-        self.quiet_copy_batches >= QUIET_CLAIMS
+        self.quiet_copy_batches >= QUIET_COPY_BATCHES
     }
 
     pub fn is_mirroring(&self) -> bool {
@@ -200,7 +200,7 @@ impl Backlog {
 
     /// Whether there is anything for a new checkpoint to cover.
     pub fn needs_checkpoint(&self) -> bool {
-        !self.sent.is_empty() || self.has_uncut_position
+        !self.sent.is_empty() || self.has_new_position
     }
 
     pub fn sequence(&self) -> Sequence {
@@ -249,13 +249,13 @@ impl Backlog {
 
     /// Goes back to marking writes. Those that were fed and not taken become dirty.
     pub fn stop_mirroring(&mut self) {
-        for edit in self
+        for write in self
             .mirror_queue
             .take()
             .iter_mut()
             .flat_map(MirrorQueue::take)
         {
-            self.mark(edit.blocks());
+            self.mark(write.blocks());
         }
     }
 
@@ -267,8 +267,8 @@ impl Backlog {
     }
 
     pub fn mark(&mut self, blocks: BlockRange) {
-        if let Some(swept) = blocks.before(self.scan_cursor) {
-            self.dirty.set(swept);
+        if let Some(scanned) = blocks.before(self.scan_cursor) {
+            self.dirty.set(scanned);
         }
     }
 
@@ -280,7 +280,7 @@ impl Backlog {
             blocks.start <= self.scan_cursor,
             "the first pass would skip blocks"
         );
-        self.expect_feed_taken();
+        self.assert_queue_is_empty();
         self.scan_cursor = self.scan_cursor.max(blocks.end);
         self.dirty.clear(blocks);
         self.sent.insert(blocks);
@@ -288,7 +288,7 @@ impl Backlog {
 
     /// Takes the next dirty run of a later pass.
     pub(crate) fn take_dirty(&mut self, blocks_max: u64) -> Option<BlockRange> {
-        self.expect_feed_taken();
+        self.assert_queue_is_empty();
         let mut run = self
             .dirty
             .take_run(BlockRange::new(self.cursor, self.blocks), blocks_max);
@@ -331,11 +331,11 @@ impl Backlog {
 
     /// Closes the interval since the last checkpoint, as checkpoint `number`.
     pub fn begin_checkpoint(&mut self, number: u64) {
-        self.expect_feed_taken();
+        self.assert_queue_is_empty();
         self.last_checkpoint_number = number;
-        self.has_uncut_position = false;
+        self.has_new_position = false;
         let blocks = std::mem::take(&mut self.sent);
-        self.cuts.push_back(PendingCheckpoint {
+        self.pending_checkpoints.push_back(PendingCheckpoint {
             number,
             blocks,
             scan_cursor: self.scan_cursor,
@@ -349,10 +349,10 @@ impl Backlog {
         self.scan_cursor = self.resume_state.durable_cursor;
         self.dirty
             .clear(BlockRange::new(self.scan_cursor, self.blocks));
-        let cuts = std::mem::take(&mut self.cuts)
+        let pending_checkpoints = std::mem::take(&mut self.pending_checkpoints)
             .into_iter()
-            .map(|cut| cut.blocks);
-        for blocks in cuts.chain([std::mem::take(&mut self.sent)]) {
+            .map(|checkpoint| checkpoint.blocks);
+        for blocks in pending_checkpoints.chain([std::mem::take(&mut self.sent)]) {
             blocks.iter().for_each(|run| self.mark(run));
         }
     }
@@ -366,17 +366,17 @@ impl Backlog {
         self.blocks = blocks;
     }
 
-    pub(crate) fn begin(&mut self, sequence: Sequence) {
+    pub(crate) fn begin_batch(&mut self, sequence: Sequence) {
         self.begun = sequence;
     }
 
     /// Call once the batch is in the image.
-    pub(crate) fn record(&mut self, edits: &[WriteOp], applied: AppliedBatch) {
+    pub(crate) fn record_batch(&mut self, writes: &[WriteOp], applied: AppliedBatch) {
         (self.applied, self.quiet_copy_batches) = (applied, 0);
-        self.has_uncut_position |= edits.is_empty();
-        for edit in edits {
-            let Some(blocks) = edit.blocks().before(self.scan_cursor) else {
-                self.written_ahead_bytes += edit.payload().len() as u64;
+        self.has_new_position |= writes.is_empty();
+        for write in writes {
+            let Some(blocks) = write.blocks().before(self.scan_cursor) else {
+                self.written_ahead_bytes += write.payload().len() as u64;
                 continue;
             };
             if self.scan_cursor < self.blocks {
@@ -386,13 +386,13 @@ impl Backlog {
                 }
                 self.rewrites.note(blocks.start, blocks.len());
             }
-            let Some(feed) = &mut self.mirror_queue else {
+            let Some(queue) = &mut self.mirror_queue else {
                 self.dirty.set(blocks);
                 continue;
             };
-            feed.push(edit.clone());
+            queue.push(write.clone());
             // A block that is only partly covered stays dirty, if it was.
-            if let Some(covered) = BlockRange::inside(edit.bytes()).overlap(blocks) {
+            if let Some(covered) = BlockRange::inside(write.bytes()).overlap(blocks) {
                 self.dirty.clear(covered);
             }
             self.sent.insert(blocks);
@@ -409,12 +409,15 @@ impl Backlog {
     /// in the order of their blocks. A power cut may keep only the first few parts. Each part
     /// therefore moves the horizon only over the blocks that it and those before it account for.
     pub(crate) fn complete_checkpoint(&mut self, number: u64) -> Vec<CheckpointDelta> {
-        let old_horizon = self.resume_state.durable_cursor;
+        let old_cursor = self.resume_state.durable_cursor;
         let mut forget = BlockSet::default();
-        while let Some(cut) = self.cuts.pop_front_if(|cut| cut.number <= number) {
-            cut.blocks.iter().for_each(|run| forget.insert(run));
-            self.resume_state.durable_checkpoint = cut.number;
-            self.resume_state.durable_cursor = cut.scan_cursor;
+        while let Some(checkpoint) = self
+            .pending_checkpoints
+            .pop_front_if(|checkpoint| checkpoint.number <= number)
+        {
+            checkpoint.blocks.iter().for_each(|run| forget.insert(run));
+            self.resume_state.durable_checkpoint = checkpoint.number;
+            self.resume_state.durable_cursor = checkpoint.scan_cursor;
         }
         if self.resume_state.durable_checkpoint != number {
             return Vec::new();
@@ -430,7 +433,7 @@ impl Backlog {
             if (part.forget.len() + part.keep.len()) as u64 > self.slice_blocks / 8 {
                 part.resume_state.durable_cursor = slice
                     .start
-                    .max(old_horizon)
+                    .max(old_cursor)
                     .min(self.resume_state.durable_cursor);
                 parts.push(std::mem::replace(&mut part, new_part()));
             }
@@ -447,12 +450,16 @@ impl Backlog {
     /// The runs in `blocks` that the peer may lack, apart from those past the frontier.
     /// They come in no order, and may overlap.
     pub fn unreplicated_in(&self, blocks: BlockRange) -> impl Iterator<Item = BlockRange> {
-        let unsettled = self.cuts.iter().map(|cut| &cut.blocks).chain([&self.sent]);
+        let in_flight = self
+            .pending_checkpoints
+            .iter()
+            .map(|checkpoint| &checkpoint.blocks)
+            .chain([&self.sent]);
         let dirty = self.dirty.runs(blocks);
-        dirty.chain(unsettled.flat_map(move |set| set.overlapping(blocks)))
+        dirty.chain(in_flight.flat_map(move |set| set.overlapping(blocks)))
     }
 
-    fn expect_feed_taken(&self) {
+    fn assert_queue_is_empty(&self) {
         assert_eq!(
             self.queued_write_bytes(),
             0,

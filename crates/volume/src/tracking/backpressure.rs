@@ -39,8 +39,8 @@ impl Backpressure {
     }
 
     /// Lets writes in only while less than `ceiling` has been written.
-    pub fn set_limit(&self, ceiling: u64) {
-        if self.limit.swap(ceiling, Ordering::SeqCst) < ceiling {
+    pub fn set_limit(&self, limit: u64) {
+        if self.limit.swap(limit, Ordering::SeqCst) < limit {
             self.raised.notify_waiters();
         }
     }

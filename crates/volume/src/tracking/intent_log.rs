@@ -21,7 +21,7 @@ use crate::units::{BlockRange, Runs};
 pub(crate) enum Entry {
     /// Always the first. Batches up to `sequence` have been applied.
     Begin {
-        stage_salt: u64,
+        staging_salt: u64,
         sequence: Sequence,
     },
     /// About to be applied. It has one run for each edit.
@@ -58,7 +58,7 @@ pub(crate) fn file_name(salt: u64) -> PathBuf {
 pub(crate) struct IntentLog {
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
-    stage_salt: u64,
+    staging_salt: u64,
     /// `None` after an error: what a failed sync leaves behind can't be added to.
     current: Option<Writer>,
     snapshot_bytes: u64,
@@ -81,13 +81,13 @@ impl IntentLog {
     pub(crate) fn new(
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
-        stage_salt: u64,
+        staging_salt: u64,
     ) -> Self {
         let (directory, state) = (Arc::clone(directory), Arc::clone(state));
         Self {
             directory,
             state,
-            stage_salt,
+            staging_salt,
             current: None,
             snapshot_bytes: 0,
             successor: None,
@@ -121,12 +121,12 @@ impl IntentLog {
     /// Replaces the log in one go. Call between batches. If `synced`, the image is durable.
     pub(crate) fn rewrite(
         &mut self,
-        views: &[Arc<PeerTracker>],
+        peer_trackers: &[Arc<PeerTracker>],
         sequence: Sequence,
         synced: bool,
     ) -> io::Result<()> {
         self.successor = None;
-        let mut successor = self.begin(views, sequence)?;
+        let mut successor = self.begin(peer_trackers, sequence)?;
         while !successor.left.is_empty() {
             successor.copy_slice(self.directory.limits().slice_blocks)?;
         }
@@ -136,7 +136,7 @@ impl IntentLog {
     /// Does a little towards a shorter log, if one is due. Call between batches.
     pub(crate) fn compact(
         &mut self,
-        views: &[Arc<PeerTracker>],
+        peer_trackers: &[Arc<PeerTracker>],
         sequence: Sequence,
         synced: Option<Sequence>,
     ) -> io::Result<()> {
@@ -144,13 +144,15 @@ impl IntentLog {
         let mut successor = match self.successor.take() {
             Some(successor) => successor,
             None if length > 2 * self.snapshot_bytes + self.slack_bytes() => {
-                self.begin(views, sequence)?
+                self.begin(peer_trackers, sequence)?
             }
             None => return Ok(()),
         };
-        successor
-            .left
-            .retain(|(view, _)| views.iter().any(|live| Arc::ptr_eq(live, view)));
+        successor.left.retain(|(peer_tracker, _)| {
+            peer_trackers
+                .iter()
+                .any(|live| Arc::ptr_eq(live, peer_tracker))
+        });
         successor.copy_slice(self.directory.limits().slice_blocks)?;
         if successor.left.is_empty() && synced >= Some(successor.sequence) {
             return self.switch_to(successor, synced);
@@ -178,7 +180,11 @@ impl IntentLog {
         }
     }
 
-    fn begin(&self, views: &[Arc<PeerTracker>], sequence: Sequence) -> io::Result<Successor> {
+    fn begin(
+        &self,
+        peer_trackers: &[Arc<PeerTracker>],
+        sequence: Sequence,
+    ) -> io::Result<Successor> {
         let odd = self.state.get().intents.is_some_and(|salt| salt % 2 == 0);
         let salt = self.directory.salt()? << 1 | u64::from(odd);
         let mut writer = Writer::new(reuse_or_create(&*self.directory, &file_name(salt))?, salt);
@@ -186,21 +192,24 @@ impl IntentLog {
         append(
             &mut writer,
             &[Entry::Begin {
-                stage_salt: self.stage_salt,
+                staging_salt: self.staging_salt,
                 sequence,
             }],
         )?;
-        for view in views {
-            let ledger = view.backlog().resume_state();
+        for peer_tracker in peer_trackers {
+            let resume_state = peer_tracker.backlog().resume_state();
             append(
                 &mut writer,
                 &[Entry::PeerTracker {
-                    resume_state: ledger,
+                    resume_state,
                     unreplicated: Runs::new(),
                 }],
             )?;
         }
-        let left = views.iter().map(|view| (Arc::clone(view), 0)).collect();
+        let left = peer_trackers
+            .iter()
+            .map(|peer_tracker| (Arc::clone(peer_tracker), 0))
+            .collect();
         Ok(Successor {
             writer,
             salt,
@@ -237,10 +246,10 @@ impl IntentLog {
 
 impl Successor {
     fn copy_slice(&mut self, slice_blocks: u64) -> io::Result<()> {
-        let Some((view, from)) = self.left.last_mut() else {
+        let Some((peer_tracker, from)) = self.left.last_mut() else {
             return Ok(());
         };
-        let backlog = view.backlog();
+        let backlog = peer_tracker.backlog();
         let end = backlog.unscanned().start;
         let mut runs = Runs::new();
         while *from < end && runs.len() as u64 <= slice_blocks / 8 {
@@ -248,7 +257,7 @@ impl Successor {
             *from = slice.end;
             runs.extend(backlog.unreplicated_in(slice));
         }
-        let (peer, done) = (view.peer(), *from >= end);
+        let (peer, done) = (peer_tracker.peer(), *from >= end);
         drop(backlog);
         if done {
             self.left.pop();

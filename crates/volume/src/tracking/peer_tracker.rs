@@ -119,7 +119,7 @@ impl PeerTracker {
     /// Takes about `bytes_max` of the backlog, whose feed must have been taken under this lock.
     pub fn take_copy_batch(&self, backlog: &mut Backlog, bytes_max: u64) -> io::Result<CopyBatch> {
         let first_pass = !backlog.unscanned().is_empty();
-        let mut claim = CopyBatch {
+        let mut copy_batch = CopyBatch {
             compare: first_pass && backlog.resume_state().compare,
             is_quiet: backlog.is_quiet(),
             ..CopyBatch::default()
@@ -137,15 +137,15 @@ impl PeerTracker {
             };
             match next {
                 None => break,
-                Some(Next::Deferred(run)) => claim.deferred_bytes += run.len_bytes(),
-                Some(Next::Hole(run)) => claim.holes.push(run),
+                Some(Next::Deferred(run)) => copy_batch.deferred_bytes += run.len_bytes(),
+                Some(Next::Hole(run)) => copy_batch.holes.push(run),
                 Some(Next::Data(run)) => {
                     blocks_left -= run.len();
-                    claim.data.push(run);
+                    copy_batch.data.push(run);
                 }
             }
         }
-        Ok(claim)
+        Ok(copy_batch)
     }
 
     fn take_unscanned(&self, backlog: &mut Backlog, blocks_max: u64) -> io::Result<Option<Next>> {
@@ -199,23 +199,23 @@ impl PeerTracker {
     }
 
     /// Reads a claim. The caller closes it, with [`Backlog::close_copy_batch`].
-    pub fn read(&self, claim: &CopyBatch) -> io::Result<Vec<WriteOp>> {
-        let mut edits = Vec::with_capacity(claim.holes.len() + claim.data.len());
-        for &hole in &claim.holes {
+    pub fn read(&self, copy_batch: &CopyBatch) -> io::Result<Vec<WriteOp>> {
+        let mut writes = Vec::with_capacity(copy_batch.holes.len() + copy_batch.data.len());
+        for &hole in &copy_batch.holes {
             // A write that landed here just before the claim left no mark, so look again.
             for data in self.image.data_in(self.bytes(hole)) {
                 self.backlog().mark(BlockRange::covering(data?));
             }
-            edits.push(WriteOp::zero(self.bytes(hole)));
+            writes.push(WriteOp::zero(self.bytes(hole)));
         }
-        edits.extend(self.read_data(claim)?);
+        writes.extend(self.read_data(copy_batch)?);
         // After a failed write-back, what was read may be older than what was written.
-        self.image.check_with_device().map(|()| edits)
+        self.image.check_with_device().map(|()| writes)
     }
 
-    fn read_data(&self, claim: &CopyBatch) -> io::Result<Vec<WriteOp>> {
+    fn read_data(&self, copy_batch: &CopyBatch) -> io::Result<Vec<WriteOp>> {
         let file = self.image.file();
-        let mut buffer = Buffer::new(in_memory(claim.data_bytes()));
+        let mut buffer = Buffer::new(in_memory(copy_batch.data_bytes()));
         let mut used = 0;
         let mut place = |run: BlockRange| {
             let bytes = self.bytes(run);
@@ -223,12 +223,12 @@ impl PeerTracker {
             used += in_memory(bytes.end - bytes.start);
             (bytes, start..used)
         };
-        let places: Vec<_> = claim.data.iter().copied().map(&mut place).collect();
+        let places: Vec<_> = copy_batch.data.iter().copied().map(&mut place).collect();
         // Scattered blocks are mostly in the cache. The device gets the rest all at once.
         let mut missed = Vec::new();
         for (bytes, place) in &places {
             if bytes.end - bytes.start >= SCATTERED_BYTES_MAX {
-                file.read_once(&mut buffer[place.clone()], bytes.start, claim.is_quiet)?;
+                file.read_once(&mut buffer[place.clone()], bytes.start, copy_batch.is_quiet)?;
             } else if !file.read_cached(&mut buffer[place.clone()], bytes.start) {
                 file.prefetch(bytes.clone());
                 missed.push((bytes, place));
@@ -238,11 +238,11 @@ impl PeerTracker {
             file.read_at(&mut buffer[place.clone()], bytes.start)?;
         }
         let data = buffer.freeze();
-        let edit = |(bytes, place): (ByteRange, _)| WriteOp::Data {
+        let write = |(bytes, place): (ByteRange, _)| WriteOp::Data {
             offset: bytes.start,
             data: data.slice(place),
         };
-        Ok(places.into_iter().map(edit).collect())
+        Ok(places.into_iter().map(write).collect())
     }
 
     fn bytes(&self, blocks: BlockRange) -> ByteRange {

@@ -10,7 +10,7 @@ use super::intent_log::{Entry, file_name};
 use super::staging_log::Batch;
 use crate::image::Image;
 use crate::state::COUNT_MAX;
-use crate::storage::{Directory, Reader, corrupt, match_device};
+use crate::storage::{Directory, Reader, corrupt, sync_and_evict};
 use crate::units::{BlockBitmap, BlockRange, Runs, block_count};
 use crate::write_op::{WriteOp, net_effect};
 
@@ -44,11 +44,11 @@ pub(crate) fn recover(
         .open(&file_name(salt))?
         .ok_or_else(|| corrupt("no intent log"))?;
     // Its last entry may be only in the cache, and is about to be acted on.
-    match_device(&*file)?;
+    sync_and_evict(&*file)?;
     let mut reader = Reader::new(file, salt);
     let Some((
         Entry::Begin {
-            stage_salt,
+            staging_salt,
             sequence,
         },
         _,
@@ -70,11 +70,11 @@ pub(crate) fn recover(
 
     let last = replay.sequence;
     for sequence in last.through(last.plus(2)) {
-        let mut batch = Batch::recover(directory, stage_salt, sequence)?;
+        let mut batch = Batch::recover(directory, staging_salt, sequence)?;
         if batch
             .writes
             .iter()
-            .any(|edit| edit.bytes().end > image.size_bytes())
+            .any(|write| write.bytes().end > image.size_bytes())
         {
             return Err(corrupt("a staged write lies outside the disk"));
         }
@@ -97,7 +97,7 @@ pub(crate) fn recover(
         // over a later one, even for a moment.
         net_effect(&batch.writes)
             .iter()
-            .try_for_each(|edit| image.apply_from_reserve(edit))?;
+            .try_for_each(|write| image.apply_from_reserve(write))?;
     }
     image.sync()?;
     Ok(replay.finish())
@@ -105,12 +105,12 @@ pub(crate) fn recover(
 
 impl Replay {
     fn new(blocks: u64, sequence: Sequence) -> Self {
-        let (views, unsynced) = Default::default();
+        let (peer_trackers, unsynced) = Default::default();
         Self {
             blocks,
             sequence,
             last_batch: None,
-            peer_trackers: views,
+            peer_trackers,
             unsynced,
             ever_synced: false,
         }
@@ -123,7 +123,7 @@ impl Replay {
             Entry::Batch { sequence, runs } => {
                 self.peer_trackers
                     .values()
-                    .for_each(|view| owe(view, &runs));
+                    .for_each(|peer_tracker| mark_unreplicated(peer_tracker, &runs));
                 self.sequence = sequence;
                 self.last_batch = Some(runs.clone());
                 self.unsynced.push_back((sequence, runs));
@@ -133,42 +133,45 @@ impl Replay {
                 self.ever_synced = true;
             }
             Entry::PeerTracker {
-                resume_state: mut ledger,
+                resume_state: mut resume_state,
                 unreplicated,
             } => {
-                ledger.durable_cursor = ledger.durable_cursor.min(self.blocks);
-                let view = (ledger, BlockBitmap::new(self.blocks));
-                owe(&view, &unreplicated);
-                self.peer_trackers.insert(ledger.peer, view);
+                resume_state.durable_cursor = resume_state.durable_cursor.min(self.blocks);
+                let peer_tracker = (resume_state, BlockBitmap::new(self.blocks));
+                mark_unreplicated(&peer_tracker, &unreplicated);
+                self.peer_trackers.insert(resume_state.peer, peer_tracker);
             }
             Entry::Unreplicated { peer, runs } => self
                 .peer_trackers
                 .get(&peer)
                 .into_iter()
-                .for_each(|view| owe(view, &runs)),
-            Entry::CheckpointCompleted(settlement) => {
-                let Some(view) = self.peer_trackers.get_mut(&settlement.resume_state.peer) else {
+                .for_each(|peer_tracker| mark_unreplicated(peer_tracker, &runs)),
+            Entry::CheckpointCompleted(delta) => {
+                let Some(peer_tracker) = self.peer_trackers.get_mut(&delta.resume_state.peer)
+                else {
                     return;
                 };
-                view.0 = settlement.resume_state;
-                view.0.durable_cursor = view.0.durable_cursor.min(self.blocks);
-                clip(&settlement.forget, self.blocks).for_each(|run| view.1.clear(run));
-                owe(view, &settlement.keep);
+                peer_tracker.0 = delta.resume_state;
+                peer_tracker.0.durable_cursor = peer_tracker.0.durable_cursor.min(self.blocks);
+                clip(&delta.forget, self.blocks).for_each(|run| peer_tracker.1.clear(run));
+                mark_unreplicated(peer_tracker, &delta.keep);
             }
             Entry::Dropped { peer } => drop(self.peer_trackers.remove(&peer)),
         }
     }
 
     fn finish(mut self) -> Recovered {
-        for view in self.peer_trackers.values_mut() {
-            self.unsynced.iter().for_each(|(_, runs)| owe(view, runs));
+        for peer_tracker in self.peer_trackers.values_mut() {
+            self.unsynced
+                .iter()
+                .for_each(|(_, runs)| mark_unreplicated(peer_tracker, runs));
 
             if !self.ever_synced {
                 // Writes from before tracking began may have been sent and then lost, unrecorded.
-                view.0 = ResumeState {
+                peer_tracker.0 = ResumeState {
                     durable_checkpoint: 0,
                     durable_cursor: 0,
-                    ..view.0
+                    ..peer_tracker.0
                 };
             }
         }
@@ -180,8 +183,8 @@ impl Replay {
 }
 
 /// Blocks past the horizon are owed anyway. The checkpoint that passes them lists those to keep.
-fn owe((ledger, unreplicated): &(ResumeState, BlockBitmap), runs: &Runs) {
-    clip(runs, ledger.durable_cursor).for_each(|run| unreplicated.set(run));
+fn mark_unreplicated((resume_state, unreplicated): &(ResumeState, BlockBitmap), runs: &Runs) {
+    clip(runs, resume_state.durable_cursor).for_each(|run| unreplicated.set(run));
 }
 
 fn clip(runs: &Runs, end: u64) -> impl Iterator<Item = BlockRange> {

@@ -6,7 +6,7 @@ use std::collections::HashSet;
 const SAMPLE: u64 = 16;
 const WATCHED_MAX: usize = 1 << 16;
 /// The estimate follows about this many of the latest samples.
-const MEMORY: f64 = 256.0;
+const WINDOW_SAMPLES: f64 = 256.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct Rewrites {
@@ -25,8 +25,8 @@ impl Rewrites {
             self.written.clear();
         }
         let is_rewrite = !self.written.insert(first_block);
-        let cost_bytes = (blocks / SAMPLE).clamp(1, 16) as f64 / MEMORY;
-        self.share += (f64::from(is_rewrite) - self.share) * cost_bytes;
+        let weight = (blocks / SAMPLE).clamp(1, 16) as f64 / WINDOW_SAMPLES;
+        self.share += (f64::from(is_rewrite) - self.share) * weight;
     }
 
     /// From 0 to 1.

@@ -18,7 +18,7 @@ use crate::write_op::WriteOp;
 
 use tidewater_ownership::Sequence;
 
-pub(crate) const STAGE_FILES: [&str; 2] = ["stage.0", "stage.1"];
+pub(crate) const STAGING_FILES: [&str; 2] = ["stage.0", "stage.1"];
 
 /// Longer writes are staged in pieces.
 pub(crate) const PIECE_BYTES_MAX: u64 = 1 << 20;
@@ -50,7 +50,7 @@ pub(crate) struct Batch {
     /// The bytes that its trims cover.
     trims: Vec<ByteRange>,
     /// The claims on the reserve for those of its writes whose blocks may not be allocated.
-    pledges: Vec<Reservation>,
+    reservations: Vec<Reservation>,
     /// It must be committed even if it gets no edit, so that the sequence rises.
     is_required: bool,
 }
@@ -91,7 +91,7 @@ impl Batch {
             since: Instant::now(),
             cost_bytes: 0,
             trims: Vec::new(),
-            pledges: Vec::new(),
+            reservations: Vec::new(),
             is_required: false,
         }
     }
@@ -108,13 +108,13 @@ impl Batch {
         sequence: Sequence,
     ) -> io::Result<Self> {
         let mut batch = Self::new(sequence);
-        if let Some(file) = directory.open(Path::new(STAGE_FILES[half(sequence)]))? {
+        if let Some(file) = directory.open(Path::new(STAGING_FILES[file_index(sequence)]))? {
             let mut reader = Reader::new(file, salt.wrapping_add(sequence.0));
             while let Some((bytes, payload)) = reader.read()? {
-                let edit = WriteOp::from_record(bytes, payload);
-                let edit = edit
-                    .filter(|edit| batch.cost_bytes + edit.cost_bytes() <= BATCH_COST_BYTES_MAX);
-                batch.push(edit.ok_or_else(|| corrupt("the stage has an impossible edit"))?);
+                let write = WriteOp::from_record(bytes, payload);
+                let write = write
+                    .filter(|write| batch.cost_bytes + write.cost_bytes() <= BATCH_COST_BYTES_MAX);
+                batch.push(write.ok_or_else(|| corrupt("the stage has an impossible edit"))?);
             }
         }
         Ok(batch)
@@ -124,26 +124,26 @@ impl Batch {
         self.cost_bytes
     }
 
-    fn push(&mut self, edit: WriteOp) {
+    fn push(&mut self, write: WriteOp) {
         if self.writes.is_empty() {
             self.since = Instant::now();
         }
-        self.cost_bytes += edit.cost_bytes();
-        HELD_BYTES.fetch_add(edit.cost_bytes(), Ordering::Relaxed);
-        if matches!(edit, WriteOp::Zero { .. }) {
-            self.trims.push(edit.bytes());
+        self.cost_bytes += write.cost_bytes();
+        HELD_BYTES.fetch_add(write.cost_bytes(), Ordering::Relaxed);
+        if matches!(write, WriteOp::Zero { .. }) {
+            self.trims.push(write.bytes());
         }
-        self.writes.push(edit);
+        self.writes.push(write);
     }
 }
 
-fn half(sequence: Sequence) -> usize {
+fn file_index(sequence: Sequence) -> usize {
     usize::from(sequence.0 % 2 == 1)
 }
 
 fn writer(files: &[Arc<dyn File>; 2], salt: u64, sequence: Sequence) -> Writer {
     Writer::new(
-        Arc::clone(&files[half(sequence)]),
+        Arc::clone(&files[file_index(sequence)]),
         salt.wrapping_add(sequence.0),
     )
 }
@@ -156,7 +156,7 @@ impl StagingFiles {
         applied: Sequence,
     ) -> io::Result<Self> {
         let reserve = directory.reserve();
-        let [even, odd] = STAGE_FILES.map(|name| reuse_or_create(directory, Path::new(name)));
+        let [even, odd] = STAGING_FILES.map(|name| reuse_or_create(directory, Path::new(name)));
         let files = [even?, odd?];
         let sequence = applied.next();
         Ok(Self {
@@ -172,7 +172,11 @@ impl StagingFiles {
     ///
     /// On a full file system only a batch's first edit may draw on the reserve, which bounds what
     /// a disk takes from it. If a later edit does not fit, this returns `None`: it needs a new batch.
-    pub(crate) fn append(&mut self, sequence: Sequence, edit: &WriteOp) -> io::Result<Option<u64>> {
+    pub(crate) fn append(
+        &mut self,
+        sequence: Sequence,
+        write: &WriteOp,
+    ) -> io::Result<Option<u64>> {
         if sequence != self.sequence {
             self.writer = writer(&self.files, self.salt, sequence);
             self.sequence = sequence;
@@ -180,15 +184,16 @@ impl StagingFiles {
         let is_first = self.writer.length() == 0;
         if !is_first && !self.reserve.is_whole() {
             // Any free space is owed to the reserve, or has just been freed from it for another file.
-            let allocated_bytes = self.files[half(sequence)].allocated_bytes()?;
-            if self.writer.length() + edit.cost_bytes() + BLOCK_BYTES > allocated_bytes {
+            let allocated_bytes = self.files[file_index(sequence)].allocated_bytes()?;
+            if self.writer.length() + write.cost_bytes() + BLOCK_BYTES > allocated_bytes {
                 return Ok(None);
             }
         }
-        let may_draw = is_first && (edit.payload().is_empty() || !self.reserve.is_nearly_spent());
+        let may_use_reserve =
+            is_first && (write.payload().is_empty() || !self.reserve.is_nearly_spent());
         self.writer
-            .set_reserve(may_draw.then(|| Arc::clone(&self.reserve)));
-        match self.writer.append(&edit.bytes(), edit.payload()) {
+            .set_reserve(may_use_reserve.then(|| Arc::clone(&self.reserve)));
+        match self.writer.append(&write.bytes(), write.payload()) {
             Ok(()) => Ok(Some(self.writer.length())),
             Err(error) if is_out_of_space(&error) && !is_first => Ok(None),
             Err(error) => Err(error),
@@ -219,9 +224,14 @@ impl StagingLog {
     }
 
     /// Adds an edit to the open batch. `open_bytes` is what [`StagingFiles::append`] returned for it.
-    pub(crate) fn push(&mut self, edit: WriteOp, pledge: Option<Reservation>, open_bytes: u64) {
-        self.open.pledges.extend(pledge);
-        self.open.push(edit);
+    pub(crate) fn push(
+        &mut self,
+        write: WriteOp,
+        reservation: Option<Reservation>,
+        open_bytes: u64,
+    ) {
+        self.open.reservations.extend(reservation);
+        self.open.push(write);
         self.open_bytes = open_bytes;
     }
 
@@ -275,10 +285,10 @@ impl StagingLog {
     }
 
     /// The edits that touch `bytes`, oldest first.
-    pub(crate) fn edits_in(&self, bytes: &ByteRange) -> Vec<WriteOp> {
-        let edits = self.batches().flat_map(|batch| &batch.writes);
-        edits
-            .filter(|edit| overlap(&edit.bytes(), bytes).is_some())
+    pub(crate) fn writes_in(&self, bytes: &ByteRange) -> Vec<WriteOp> {
+        let writes = self.batches().flat_map(|batch| &batch.writes);
+        writes
+            .filter(|write| overlap(&write.bytes(), bytes).is_some())
             .cloned()
             .collect()
     }

@@ -46,11 +46,11 @@ struct Points {
 #[derive(Debug)]
 struct Inner {
     image: CopyOnWriteImage,
-    stage: StagingArea,
+    area: StagingArea,
     /// The point at which the journal's previous segment ended, until that is retired.
     retiring: Option<RecoveryPoint>,
     /// The image has passed to a guest or to another copy, so it has no point to offer.
-    is_resigned: bool,
+    is_given_up: bool,
     /// How much more data may be written before the free space is looked up again.
     unchecked_bytes_left: u64,
 }
@@ -77,9 +77,9 @@ impl Replica {
             image: Arc::clone(image),
             inner: Mutex::new(Inner {
                 image: CopyOnWriteImage::new(image),
-                stage: StagingArea::Unknown,
+                area: StagingArea::Unknown,
                 retiring: None,
-                is_resigned: false,
+                is_given_up: false,
                 unchecked_bytes_left: 0,
             }),
             points: Mutex::default(),
@@ -112,7 +112,7 @@ impl Replica {
     pub fn reset_to_last_point(&self) -> io::Result<()> {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
-        if matches!(inner.stage, StagingArea::Journal(_) | StagingArea::Unknown) {
+        if matches!(inner.area, StagingArea::Journal(_) | StagingArea::Unknown) {
             self.reload(inner)?;
         }
         Ok(())
@@ -125,8 +125,8 @@ impl Replica {
         enlarge: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
         self.reset_to_last_point()?;
-        self.with(|inner| {
-            let StagingArea::Spill(spill) = &inner.stage else {
+        self.run_step(|inner| {
+            let StagingArea::Spill(spill) = &inner.area else {
                 return enlarge();
             };
             spill.lengthen(size_bytes)?;
@@ -157,8 +157,8 @@ impl Replica {
 
     /// What follows, until the next point, may be of any length.
     pub fn begin_catch_up(&self) -> io::Result<()> {
-        self.with(|inner| {
-            if self.point().is_none() || matches!(inner.stage, StagingArea::Spill(_)) {
+        self.run_step(|inner| {
+            if self.point().is_none() || matches!(inner.area, StagingArea::Spill(_)) {
                 return Ok(());
             }
             self.reload(inner)?;
@@ -166,21 +166,21 @@ impl Replica {
             let staging = Staging::Spill {
                 salt: spill.salt(),
                 index_bytes: 0,
-                committed: false,
+                is_sealed: false,
             };
             self.state.update(|state| state.staging = staging)?;
-            inner.stage = StagingArea::Spill(spill);
+            inner.area = StagingArea::Spill(spill);
             Ok(())
         })
     }
 
-    pub fn apply(&self, edit: WriteOp) -> io::Result<()> {
-        self.with(|inner| {
-            self.take_room(inner, edit.cost_bytes())?;
-            match &mut inner.stage {
-                StagingArea::Spill(spill) => spill.push(&edit, &self.image),
-                _ if self.point().is_none() => self.image.apply(&edit),
-                _ => self.journal(inner)?.push(edit),
+    pub fn apply(&self, write: WriteOp) -> io::Result<()> {
+        self.run_step(|inner| {
+            self.take_room(inner, write.cost_bytes())?;
+            match &mut inner.area {
+                StagingArea::Spill(spill) => spill.push(&write, &self.image),
+                _ if self.point().is_none() => self.image.apply(&write),
+                _ => self.journal(inner)?.push(write),
             }
         })
     }
@@ -188,15 +188,15 @@ impl Replica {
     /// Applies `parts`, one after the other from `offset` on.
     pub fn fill(&self, mut offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
         if self.point().is_none() {
-            return self.with(|inner| {
+            return self.run_step(|inner| {
                 self.take_room(inner, parts.iter().map(|part| part.len() as u64).sum())?;
                 self.image.fill(offset, &parts)
             });
         }
         parts.into_iter().try_for_each(|data| {
-            let edit = WriteOp::Data { offset, data };
-            offset = edit.bytes().end;
-            self.apply(edit)
+            let write = WriteOp::Data { offset, data };
+            offset = write.bytes().end;
+            self.apply(write)
         })
     }
 
@@ -209,10 +209,10 @@ impl Replica {
                 .check()
                 .and_then(|()| self.image.read_once(bytes));
         }
-        self.with(|inner| {
+        self.run_step(|inner| {
             self.apply_to_image(inner)?;
             let mut buffer = self.image.read(bytes.clone())?;
-            if let StagingArea::Spill(spill) = &inner.stage {
+            if let StagingArea::Spill(spill) = &inner.area {
                 spill.overlay(&mut buffer, bytes.start)?;
             }
             Ok(buffer.into())
@@ -239,10 +239,10 @@ impl Replica {
     /// The stream so far equals the disk at `point`. Unless `durably`, a power cut may take the
     /// standby back to an earlier point.
     pub fn seal_point(&self, point: RecoveryPoint, durably: bool) -> io::Result<()> {
-        self.with(|inner| {
+        self.run_step(|inner| {
             let newest = self.point();
-            let is_news = newest.is_none_or(|newest| newest.position != point.position);
-            match &mut inner.stage {
+            let is_new_point = newest.is_none_or(|newest| newest.position != point.position);
+            match &mut inner.area {
                 StagingArea::Spill(spill) => {
                     self.expect_room(spill.apply_bytes_max(&self.image))?;
                     let (salt, index_bytes) = (spill.salt(), spill.sync()?);
@@ -251,7 +251,7 @@ impl Replica {
                         Staging::Spill {
                             salt,
                             index_bytes,
-                            committed: true,
+                            is_sealed: true,
                         },
                     )?;
                     self.reload(inner)?;
@@ -260,17 +260,19 @@ impl Replica {
                     self.image.sync()?;
                     self.store_point(point, Staging::Nothing)?;
                 }
-                StagingArea::Journal(journal) if is_news || journal.has_uncommitted() => {
+                StagingArea::Journal(journal) if is_new_point || journal.has_unsealed_writes() => {
                     self.seal_point_in(journal, point)?;
                 }
-                StagingArea::Empty if is_news => self.seal_point_in(self.journal(inner)?, point)?,
+                StagingArea::Empty if is_new_point => {
+                    self.seal_point_in(self.journal(inner)?, point)?
+                }
                 _ => {}
             }
             self.points.lock().newest = Some(point);
             let bytes_max = self.directory.limits().unapplied_bytes;
-            let is_heavy =
-                matches!(&inner.stage, StagingArea::Journal(it) if it.unapplied_bytes() > bytes_max);
-            if durably || is_heavy {
+            let is_over_limit =
+                matches!(&inner.area, StagingArea::Journal(it) if it.unapplied_bytes() > bytes_max);
+            if durably || is_over_limit {
                 self.apply_to_image(inner)
             } else {
                 Ok(())
@@ -288,7 +290,7 @@ impl Replica {
             crash::point("checkpoint-after-sync");
             return self.state.update(store);
         }
-        self.with(|inner| match &mut inner.stage {
+        self.run_step(|inner| match &mut inner.area {
             StagingArea::Spill(spill) => {
                 let (salt, index_bytes) = (spill.salt(), spill.sync()?);
                 crash::point("checkpoint-after-sync");
@@ -296,14 +298,14 @@ impl Replica {
                     state.staging = Staging::Spill {
                         salt,
                         index_bytes,
-                        committed: false,
+                        is_sealed: false,
                     };
                     store(state);
                 })
             }
-            StagingArea::Journal(journal) if journal.has_uncommitted() => Err(io::Error::other(
-                "the sender cut a checkpoint in the middle of a point",
-            )),
+            StagingArea::Journal(journal) if journal.has_unsealed_writes() => Err(
+                io::Error::other("the sender cut a checkpoint in the middle of a point"),
+            ),
             _ => self
                 .apply_to_image(inner)
                 .and_then(|()| self.state.update(store)),
@@ -322,7 +324,7 @@ impl Replica {
             return Ok(());
         };
         self.image.sync()?;
-        self.with(|inner| {
+        self.run_step(|inner| {
             let is_same = self.state.get().staging == before && inner.retiring == Some(point);
             if is_same {
                 self.finish_retiring(inner)
@@ -336,14 +338,14 @@ impl Replica {
     pub fn open_snapshot(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<SnapshotReader>>> {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
-        if matches!(inner.stage, StagingArea::Unknown) {
+        if matches!(inner.area, StagingArea::Unknown) {
             self.reload(inner)?;
             // A stream that was under way has lost its place.
-            inner.stage = StagingArea::Unknown;
+            inner.area = StagingArea::Unknown;
         }
         self.apply_to_image(inner)
-            .inspect_err(|_| inner.stage = StagingArea::Unknown)?;
-        let Some(point) = self.point().filter(|_| !inner.is_resigned) else {
+            .inspect_err(|_| inner.area = StagingArea::Unknown)?;
+        let Some(point) = self.point().filter(|_| !inner.is_given_up) else {
             return Ok(None);
         };
         inner
@@ -352,22 +354,22 @@ impl Replica {
             .map(Some)
     }
 
-    pub(crate) fn sever_readers(&self) {
+    pub(crate) fn disconnect_readers(&self) {
         *self.seed.lock() = None;
         let inner = &mut *self.inner.lock();
-        inner.image.sever_all();
-        inner.is_resigned = true;
+        inner.image.disconnect_all();
+        inner.is_given_up = true;
     }
 
     /// The image is about to be written by a guest. Cuts off its frozen
     /// readers, and drops an unfinished catch-up.
     pub fn become_owner(&self) -> io::Result<()> {
-        self.sever_readers();
+        self.disconnect_readers();
         let inner = &mut *self.inner.lock();
-        if matches!(inner.stage, StagingArea::Spill(_)) {
+        if matches!(inner.area, StagingArea::Spill(_)) {
             self.state
                 .update(|state| (state.checkpoint, state.staging) = (None, Staging::Nothing))?;
-            inner.stage = StagingArea::Empty;
+            inner.area = StagingArea::Empty;
             SPILL_FILES
                 .iter()
                 .try_for_each(|name| self.directory.remove(Path::new(name)))?;
@@ -383,28 +385,28 @@ impl Replica {
     }
 
     /// Runs a step of the stream. After an error, nothing more is taken until `settle`.
-    fn with<T>(&self, step: impl FnOnce(&mut Inner) -> io::Result<T>) -> io::Result<T> {
+    fn run_step<T>(&self, step: impl FnOnce(&mut Inner) -> io::Result<T>) -> io::Result<T> {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
-        if matches!(inner.stage, StagingArea::Unknown) {
+        if matches!(inner.area, StagingArea::Unknown) {
             return Err(io::Error::other(
                 "the copy is recovering from an earlier error",
             ));
         }
-        step(inner).inspect_err(|_| inner.stage = StagingArea::Unknown)
+        step(inner).inspect_err(|_| inner.area = StagingArea::Unknown)
     }
 
     fn journal<'a>(&self, inner: &'a mut Inner) -> io::Result<&'a mut Journal> {
-        if matches!(inner.stage, StagingArea::Empty) {
+        if matches!(inner.area, StagingArea::Empty) {
             let journal = Journal::create(&*self.directory, self.directory.salt()?)?;
             let staging = Staging::Journal {
                 salt: journal.salt(),
                 first: 0,
             };
             self.state.update(|state| state.staging = staging)?;
-            inner.stage = StagingArea::Journal(journal);
+            inner.area = StagingArea::Journal(journal);
         }
-        let StagingArea::Journal(journal) = &mut inner.stage else {
+        let StagingArea::Journal(journal) = &mut inner.area else {
             unreachable!("a catch-up has no journal")
         };
         Ok(journal)
@@ -416,14 +418,14 @@ impl Replica {
     }
 
     fn apply_to_image(&self, inner: &mut Inner) -> io::Result<()> {
-        let StagingArea::Journal(journal) = &mut inner.stage else {
+        let StagingArea::Journal(journal) = &mut inner.area else {
             return Ok(());
         };
         let Some(point) = journal.apply_to_image(&mut inner.image)? else {
             return Ok(());
         };
         self.points.lock().durable = Some(point);
-        let (bytes, is_at_point) = (journal.segment_bytes(), !journal.has_uncommitted());
+        let (bytes, is_at_point) = (journal.segment_bytes(), !journal.has_unsealed_writes());
         let segment_bytes = self.directory.limits().segment_bytes;
         if bytes >= 16 * segment_bytes {
             self.image.sync()?;
@@ -437,7 +439,7 @@ impl Replica {
     }
 
     fn finish_retiring(&self, inner: &mut Inner) -> io::Result<()> {
-        let (Some(point), StagingArea::Journal(journal)) = (inner.retiring.take(), &inner.stage)
+        let (Some(point), StagingArea::Journal(journal)) = (inner.retiring.take(), &inner.area)
         else {
             return Ok(());
         };

@@ -16,27 +16,27 @@ impl Replica {
     pub(super) fn reload(&self, inner: &mut Inner) -> io::Result<()> {
         inner.retiring = None;
         let State { staging, point, .. } = self.state.get();
-        let folded = match std::mem::replace(&mut inner.stage, StagingArea::Unknown) {
+        let applied = match std::mem::replace(&mut inner.area, StagingArea::Unknown) {
             StagingArea::Journal(mut journal) => {
-                let folded = journal.apply_to_image(&mut inner.image)?;
-                Ok((folded.or(self.points.lock().durable), StagingArea::Empty))
+                let applied = journal.apply_to_image(&mut inner.image)?;
+                Ok((applied.or(self.points.lock().durable), StagingArea::Empty))
             }
             _ => self.apply_files_to_image(staging, &mut inner.image),
         };
-        let (point, stage) = match folded {
-            Ok((folded, stage)) => (folded.or(point), stage),
+        let (point, area) = match applied {
+            Ok((applied, area)) => (applied.or(point), area),
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "a standby's staging is damaged; it will be compared by hash");
                 let is_untouched = matches!(
                     staging,
                     Staging::Spill {
-                        committed: false,
+                        is_sealed: false,
                         ..
                     }
                 );
                 let point = point.filter(|_| is_untouched);
                 if point.is_none() {
-                    inner.image.sever_all();
+                    inner.image.disconnect_all();
                 }
                 self.state.update(|state| {
                     (state.checkpoint, state.point, state.cache) = (None, point, Cache::Lost);
@@ -45,7 +45,7 @@ impl Replica {
             }
             Err(error) => return Err(error),
         };
-        if staging != Staging::Nothing && matches!(stage, StagingArea::Empty) {
+        if staging != Staging::Nothing && matches!(area, StagingArea::Empty) {
             self.image.sync()?;
             self.state
                 .update(|state| (state.point, state.staging) = (point, Staging::Nothing))?;
@@ -66,7 +66,7 @@ impl Replica {
             newest: same.or(point),
             durable: point,
         };
-        inner.stage = stage;
+        inner.area = area;
         Ok(())
     }
 
@@ -84,11 +84,11 @@ impl Replica {
             Staging::Spill {
                 salt,
                 index_bytes,
-                committed,
+                is_sealed,
             } => {
                 let spill =
                     Spill::open(&*self.directory, self.image.size_bytes(), salt, index_bytes)?;
-                if !committed {
+                if !is_sealed {
                     return Ok((None, StagingArea::Spill(spill)));
                 }
                 spill

@@ -17,7 +17,7 @@ use crate::units::{ByteRange, pieces, within};
 
 /// `RWF_DONTCACHE`: drop the pages that this read brings in, and no others. Linux 6.14 has it.
 const UNCACHED: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
-const VAST_BYTES_MIN: u64 = 64 << 30;
+const HUGE_IMAGE_BYTES_MIN: u64 = 64 << 30;
 /// A write this close after other data is taken to continue it.
 const NEARBY_BYTES: u64 = 64 << 10;
 
@@ -26,7 +26,7 @@ pub(super) struct LocalFile {
     open: Descriptors,
     /// Where the last read from the cache ended.
     read_until: AtomicU64,
-    is_vast_on_ext4: OnceLock<bool>,
+    is_huge_on_ext4: OnceLock<bool>,
 }
 
 fn write_all(file: &fs::File, parts: &[&[u8]], mut offset: u64) -> io::Result<()> {
@@ -48,7 +48,7 @@ impl LocalFile {
         Self {
             open: Descriptors::new(file),
             read_until: 0.into(),
-            is_vast_on_ext4: OnceLock::new(),
+            is_huge_on_ext4: OnceLock::new(),
         }
     }
 
@@ -56,10 +56,12 @@ impl LocalFile {
     /// writes to vast images soon set all of it aside, and then syncs crawl, or fail for lack of
     /// space. What is allocated on request is not rounded up.
     fn allocate_if_isolated(&self, bytes: ByteRange) {
-        let is_at_risk = self.is_vast_on_ext4.get_or_init(|| {
+        let is_at_risk = self.is_huge_on_ext4.get_or_init(|| {
             let system = rustix::fs::fstatfs(&self.open.plain);
             system.is_ok_and(|system| system.f_type == libc::EXT4_SUPER_MAGIC)
-                && self.length().is_ok_and(|bytes| bytes >= VAST_BYTES_MIN)
+                && self
+                    .length()
+                    .is_ok_and(|bytes| bytes >= HUGE_IMAGE_BYTES_MIN)
         });
         let is_isolated = || {
             let next_data = self.seek_data(bytes.start.saturating_sub(NEARBY_BYTES));
@@ -118,16 +120,16 @@ impl File for LocalFile {
             })
         };
         let direct = self.open.direct(&[buffer], offset).filter(|_| is_cold());
-        let plainly = |file, buffer: &mut [u8], flags| {
+        let read_with_flags = |file, buffer: &mut [u8], flags| {
             rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, flags).ok()
         };
         let read = match direct {
-            Some(direct) if is_quiet => plainly(direct, buffer, ReadWriteFlags::empty()),
+            Some(direct) if is_quiet => read_with_flags(direct, buffer, ReadWriteFlags::empty()),
             Some(direct) => ring::try_read(direct, buffer, offset),
             None => None,
         };
         let read = read
-            .or_else(|| plainly(self.open.exact()?, buffer, UNCACHED))
+            .or_else(|| read_with_flags(self.open.exact()?, buffer, UNCACHED))
             .unwrap_or(0);
         // Whatever stopped those, this reads the rest, or finds the real error.
         self.read_at(&mut buffer[read..], offset + read as u64)

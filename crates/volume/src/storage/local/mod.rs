@@ -118,9 +118,9 @@ impl Directory for LocalDirectory {
             rustix::fs::statx(rustix::fs::CWD, self.0.join(name), AtFlags::empty(), wanted).ok()?;
         (file.stx_mask & UNIQUE_MOUNT_ID.bits() != 0).then_some(())?;
         let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
-        let birth = (file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
+        let created = (file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
         let mut hasher = DefaultHasher::new();
-        (boot, file.stx_mnt_id, file.stx_ino, birth).hash(&mut hasher);
+        (boot, file.stx_mnt_id, file.stx_ino, created).hash(&mut hasher);
         Some(hasher.finish())
     }
 }

@@ -30,44 +30,46 @@ impl Admission {
 
 impl Tracker {
     /// Stages `edit`. A write that needs new blocks on a full file system is refused.
-    pub(crate) fn stage(&self, edit: &WriteOp) -> io::Result<Staged> {
+    pub(crate) fn stage(&self, write: &WriteOp) -> io::Result<Staged> {
         self.image.check()?;
         let mut admission = self.admission.lock();
-        let front = self.front.lock();
-        if let Some((kind, message)) = &front.fault {
+        let shared = self.shared.lock();
+        if let Some((kind, message)) = &shared.fault {
             return Err(io::Error::new(*kind, message.clone()));
         }
-        if front.stage.is_full() {
+        if shared.staging_log.is_full() {
             return Ok(Staged::Full);
         }
-        let sequence = front.stage.open_sequence();
-        drop(front);
+        let sequence = shared.staging_log.open_sequence();
+        drop(shared);
 
-        let mut pledge = None;
-        if matches!(edit, WriteOp::Data { .. }) {
+        let mut reservation = None;
+        if matches!(write, WriteOp::Data { .. }) {
             if self.has_plenty_of_space(&mut admission, sequence)? {
-                pledge = self.image.pledge(edit.bytes());
+                reservation = self.image.reserve_for(write.bytes());
             }
-            if pledge.is_none() {
+            if reservation.is_none() {
                 // A staged trim would free the blocks again before this write reaches them.
-                if self.front.lock().stage.has_trim_in(&edit.bytes()) {
+                if self.shared.lock().staging_log.has_trim_in(&write.bytes()) {
                     return Ok(Staged::Full);
                 }
-                self.image.allocate(edit.bytes())?;
+                self.image.allocate(write.bytes())?;
             }
         }
-        let appended = admission.files.append(sequence, edit);
+        let appended = admission.files.append(sequence, write);
         let Ok(Some(open_bytes)) = appended else {
             admission.last_refused = sequence;
             return appended.map(|_| Staged::Full);
         };
 
-        let mut front = self.front.lock();
-        let was_idle = front.stage.waiting_since().is_none();
-        front.stage.push(edit.clone(), pledge, open_bytes);
-        self.backpressure.count(edit.cost_bytes());
-        if was_idle || front.stage.is_filling() {
-            self.commit_due.notify_one();
+        let mut shared = self.shared.lock();
+        let was_idle = shared.staging_log.waiting_since().is_none();
+        shared
+            .staging_log
+            .push(write.clone(), reservation, open_bytes);
+        self.backpressure.count(write.cost_bytes());
+        if was_idle || shared.staging_log.is_filling() {
+            self.apply_due.notify_one();
         }
         Ok(Staged::Yes)
     }

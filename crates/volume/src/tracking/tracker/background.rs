@@ -4,26 +4,26 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use super::{Front, Tracker};
+use super::{Shared, Tracker};
 use crate::tracking::peer_tracker::PeerTracker;
 
 /// How long a write that nobody waits for stays in the stage, gathering company for its sync.
-const LINGER: Duration = Duration::from_millis(5);
+const BATCH_DELAY: Duration = Duration::from_millis(5);
 /// How long the image may hold unsynced writes. After a crash, those are sent again.
 const SYNC_INTERVAL: Duration = Duration::from_millis(2200);
 /// The intent log can't be shortened past the last sync, so even the first is not put off for long.
 const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
-const LITTLE_BYTES: u64 = 32 << 20;
+const BARELY_STARTED_BYTES: u64 = 32 << 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Tracker {
     /// Starts the threads that commit and sync unasked. A simulation does that itself instead.
     pub fn run_in_background(self: &Arc<Self>) -> io::Result<()> {
         if self.this.set(Arc::downgrade(self)).is_ok() {
-            let committer = Arc::clone(self);
+            let applier = Arc::clone(self);
             std::thread::Builder::new()
                 .name("commit".into())
-                .spawn(move || committer.keep_applying_staged())?;
+                .spawn(move || applier.keep_applying_staged())?;
             self.sync_soon();
         }
         Ok(())
@@ -34,19 +34,19 @@ impl Tracker {
         let Some(syncer) = self.this.get().and_then(Weak::upgrade) else {
             return;
         };
-        if !std::mem::replace(&mut self.front.lock().has_syncer, true)
+        if !std::mem::replace(&mut self.shared.lock().has_syncer, true)
             && let Err(error) = std::thread::Builder::new()
                 .name("sync".into())
                 .spawn(move || syncer.keep_syncing())
         {
             tracing::warn!(%error, "cannot sync the image until the next write");
-            self.front.lock().has_syncer = false;
+            self.shared.lock().has_syncer = false;
         }
     }
 
     /// Whether the guest is running ahead of the device, in the cache.
     pub(crate) fn is_sync_overdue(&self) -> bool {
-        self.front
+        self.shared
             .lock()
             .syncing_since
             .is_some_and(|since| since.elapsed() > 2 * SYNC_INTERVAL)
@@ -54,20 +54,22 @@ impl Tracker {
 
     fn keep_applying_staged(&self) {
         loop {
-            let mut front = self.front.lock();
-            while !front.halted {
-                let is_urgent = front.hurried || front.stage.is_filling();
-                match front.stage.waiting_since() {
-                    None => self.commit_due.wait(&mut front),
-                    Some(since) if is_urgent || since.elapsed() >= LINGER => break,
-                    Some(since) => drop(self.commit_due.wait_until(&mut front, since + LINGER)),
+            let mut shared = self.shared.lock();
+            while !shared.halted {
+                let is_urgent = shared.is_apply_requested || shared.staging_log.is_filling();
+                match shared.staging_log.waiting_since() {
+                    None => self.apply_due.wait(&mut shared),
+                    Some(since) if is_urgent || since.elapsed() >= BATCH_DELAY => break,
+                    Some(since) => {
+                        drop(self.apply_due.wait_until(&mut shared, since + BATCH_DELAY))
+                    }
                 }
             }
-            if front.halted {
+            if shared.halted {
                 return;
             }
-            front.hurried = false;
-            drop(front);
+            shared.is_apply_requested = false;
+            drop(shared);
             if let Err(error) = self.apply_staged() {
                 tracing::error!(%error, "cannot commit the guest's writes; will try again");
                 std::thread::sleep(RETRY_INTERVAL);
@@ -77,41 +79,41 @@ impl Tracker {
 
     /// Until the first sync, a crash starts every copy over. That costs nothing while they wait
     /// their turn on the link, and the copy whose turn it is has a better use for the device.
-    fn has_little_at_stake(&self) -> bool {
-        let is_waiting = |view: &Arc<PeerTracker>| {
-            let backlog = view.backlog();
-            backlog.has_blocks_to_copy() && backlog.resume_state().bytes_sent < LITTLE_BYTES
+    fn may_delay_first_sync(&self) -> bool {
+        let is_waiting = |peer_tracker: &Arc<PeerTracker>| {
+            let backlog = peer_tracker.backlog();
+            backlog.has_blocks_to_copy() && backlog.resume_state().bytes_sent < BARELY_STARTED_BYTES
         };
-        let Front { synced, halted, .. } = *self.front.lock();
+        let Shared { synced, halted, .. } = *self.shared.lock();
         synced.is_none() && !halted && self.peer_trackers().iter().all(is_waiting)
     }
 
     /// The first sync waits its interval too. It may have a lot to write, and a small disk is gone
     /// before it is needed.
     fn keep_syncing(&self) {
-        let patient_until = Instant::now() + FIRST_SYNC_TIMEOUT;
-        while self.has_little_at_stake() && Instant::now() < patient_until {
+        let first_sync_deadline = Instant::now() + FIRST_SYNC_TIMEOUT;
+        while self.may_delay_first_sync() && Instant::now() < first_sync_deadline {
             std::thread::sleep(RETRY_INTERVAL);
         }
         let mut due = Instant::now() + SYNC_INTERVAL;
         loop {
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
-            if self.front.lock().halted {
+            if self.shared.lock().halted {
                 return;
             }
             due = Instant::now() + SYNC_INTERVAL;
-            self.front.lock().syncing_since = Some(Instant::now());
-            let gently = self.image.write_back_gently();
-            if let Err(error) = gently
+            self.shared.lock().syncing_since = Some(Instant::now());
+            let written_back = self.image.write_back_in_slices();
+            if let Err(error) = written_back
                 .and_then(|()| self.sync_image())
                 .and_then(|()| self.record_sync())
             {
                 tracing::warn!(%error, "cannot sync the image");
             }
-            let mut front = self.front.lock();
-            front.syncing_since = None;
-            if front.synced == Some(front.applied) {
-                front.has_syncer = false;
+            let mut shared = self.shared.lock();
+            shared.syncing_since = None;
+            if shared.synced == Some(shared.applied) {
+                shared.has_syncer = false;
                 return;
             }
         }

@@ -17,7 +17,7 @@ use super::backpressure::Backpressure;
 use super::intent_log::{Entry, IntentLog, file_name};
 use super::peer_tracker::PeerTracker;
 use super::recovery::{Recovered, recover};
-use super::staging_log::{Batch, STAGE_FILES, StagingFiles, StagingLog};
+use super::staging_log::{Batch, STAGING_FILES, StagingFiles, StagingLog};
 use crate::crash;
 use crate::image::Image;
 use crate::state::{Cache, StateFile};
@@ -26,7 +26,7 @@ use crate::units::{BlockBitmap, ByteRange, Runs, block_count};
 use crate::write_op::WriteOp;
 
 /// With its log damaged, a copy can't know its sequence. It goes on from well past any it reached.
-const SEQUENCE_LEAP: u64 = 1 << 32;
+const SEQUENCE_JUMP: u64 = 1 << 32;
 
 /// Locks are taken in the order `log`, a backlog, `admission`, the reserve's, `front`.
 #[derive(Debug)]
@@ -38,24 +38,24 @@ pub struct Tracker {
     /// Held while an edit is staged, and while a batch is sealed, so that the two never overlap.
     admission: Mutex<Admission>,
     /// Never held over I/O, because guests' reads and the agent's deciding thread take it.
-    front: Mutex<Front>,
+    shared: Mutex<Shared>,
     /// Held from sealing a batch until it is applied. Whoever has it sees the image between batches.
     log: Mutex<Log>,
-    commit_due: Condvar,
+    apply_due: Condvar,
     /// Set once it runs in the background.
     this: OnceLock<Weak<Self>>,
 }
 
 #[derive(Debug)]
-struct Front {
-    stage: StagingLog,
+struct Shared {
+    staging_log: StagingLog,
     peer_trackers: Vec<Arc<PeerTracker>>,
     applied: Sequence,
     /// The last batch that the image has durably. `None` until the first sync.
     synced: Option<Sequence>,
     /// Why the last commit failed. New writes are refused until one succeeds.
     fault: Option<(io::ErrorKind, String)>,
-    hurried: bool,
+    is_apply_requested: bool,
     has_syncer: bool,
     /// When the background sync that is running began.
     syncing_since: Option<Instant>,
@@ -116,14 +116,14 @@ impl Tracker {
                 tracing::error!(%error, "change tracking is lost; peers will be compared by hash");
                 // Files that were copied while in use may not fit together. They may also be old,
                 // which a leap would hide from every witness.
-                let leap = if files == FileEvidence::Replaced {
+                let jump = if files == FileEvidence::Replaced {
                     0
                 } else {
-                    SEQUENCE_LEAP
+                    SEQUENCE_JUMP
                 };
                 state.update(|state| {
                     state.intents = None;
-                    state.sequence = state.sequence.plus(leap);
+                    state.sequence = state.sequence.plus(jump);
                     state.cache = Cache::Lost;
                 })?;
                 Ok(None)
@@ -139,15 +139,15 @@ impl Tracker {
         backpressure: &Arc<Backpressure>,
         Recovered {
             sequence,
-            peer_trackers: views,
+            peer_trackers,
         }: Recovered,
         is_synced: bool,
     ) -> io::Result<Arc<Self>> {
         let cost_bytes = backpressure.written();
-        let views: Vec<_> = (views.into_values())
-            .map(|(ledger, unreplicated)| {
+        let peer_trackers: Vec<_> = (peer_trackers.into_values())
+            .map(|(resume_state, unreplicated)| {
                 Backlog::new(
-                    ledger,
+                    resume_state,
                     unreplicated,
                     AppliedBatch {
                         sequence,
@@ -158,18 +158,18 @@ impl Tracker {
             })
             .map(|backlog| PeerTracker::new(backlog, image))
             .collect();
-        let stage_salt = directory.salt()?;
-        let stage_files = StagingFiles::create(&**directory, stage_salt, sequence)?;
-        let mut intents = IntentLog::new(directory, state, stage_salt);
-        intents.rewrite(&views, sequence, is_synced)?;
+        let staging_salt = directory.salt()?;
+        let staging_files = StagingFiles::create(&**directory, staging_salt, sequence)?;
+        let mut intents = IntentLog::new(directory, state, staging_salt);
+        intents.rewrite(&peer_trackers, sequence, is_synced)?;
         let synced = is_synced.then_some(sequence);
-        let front = Front {
-            stage: StagingLog::new(sequence, directory.limits().batch_bytes),
-            peer_trackers: views,
+        let shared = Shared {
+            staging_log: StagingLog::new(sequence, directory.limits().batch_bytes),
+            peer_trackers,
             applied: sequence,
             synced,
             fault: None,
-            hurried: false,
+            is_apply_requested: false,
             has_syncer: false,
             syncing_since: None,
             halted: false,
@@ -179,36 +179,36 @@ impl Tracker {
             state: Arc::clone(state),
             image: Arc::clone(image),
             backpressure: Arc::clone(backpressure),
-            admission: Admission::new(stage_files).into(),
-            front: front.into(),
+            admission: Admission::new(staging_files).into(),
+            shared: shared.into(),
             log: Mutex::new(Log {
                 intents,
                 logged: sequence,
                 synced,
                 cost_bytes,
             }),
-            commit_due: Condvar::new(),
+            apply_due: Condvar::new(),
             this: OnceLock::new(),
         }))
     }
 
     pub fn peer_trackers(&self) -> Vec<Arc<PeerTracker>> {
-        self.front.lock().peer_trackers.clone()
+        self.shared.lock().peer_trackers.clone()
     }
 
     pub fn peer_tracker(&self, peer: CopyId) -> Option<Arc<PeerTracker>> {
-        self.front
+        self.shared
             .lock()
             .peer_trackers
             .iter()
-            .find(|view| view.peer() == peer)
+            .find(|peer_tracker| peer_tracker.peer() == peer)
             .cloned()
     }
 
     /// Starts the view of `ledger.peer` over. It is owed `unreplicated`, and all past the horizon.
     pub fn reset_peer_tracker(
         &self,
-        ledger: ResumeState,
+        resume_state: ResumeState,
         unreplicated: Runs,
     ) -> io::Result<Arc<PeerTracker>> {
         let dirty = BlockBitmap::new(block_count(self.image.size_bytes()));
@@ -218,12 +218,12 @@ impl Tracker {
         self.record(
             &mut log,
             Entry::PeerTracker {
-                resume_state: ledger,
+                resume_state,
                 unreplicated,
             },
         )?;
         let backlog = Backlog::new(
-            ledger,
+            resume_state,
             dirty,
             AppliedBatch {
                 sequence: log.logged,
@@ -231,11 +231,11 @@ impl Tracker {
             },
             self.directory.limits(),
         );
-        let view = PeerTracker::new(backlog, &self.image);
-        let views = &mut self.front.lock().peer_trackers;
-        views.retain(|old| old.peer() != ledger.peer);
-        views.push(Arc::clone(&view));
-        Ok(view)
+        let peer_tracker = PeerTracker::new(backlog, &self.image);
+        let peer_trackers = &mut self.shared.lock().peer_trackers;
+        peer_trackers.retain(|old| old.peer() != resume_state.peer);
+        peer_trackers.push(Arc::clone(&peer_tracker));
+        Ok(peer_tracker)
     }
 
     /// Drops all views but those of `kept`, and says how many are left.
@@ -243,36 +243,37 @@ impl Tracker {
         for peer in self
             .peer_trackers()
             .iter()
-            .map(|view| view.peer())
+            .map(|peer_tracker| peer_tracker.peer())
             .filter(|peer| !kept.contains(peer))
         {
             let mut log = self.log.lock();
             self.record(&mut log, Entry::Dropped { peer })?;
-            self.front
+            self.shared
                 .lock()
                 .peer_trackers
-                .retain(|view| view.peer() != peer);
+                .retain(|peer_tracker| peer_tracker.peer() != peer);
         }
-        Ok(self.front.lock().peer_trackers.len())
+        Ok(self.shared.lock().peer_trackers.len())
     }
 
     /// The peer has made checkpoint `number` durable, so what it covers can be forgotten.
-    pub fn complete_checkpoint(&self, view: &Arc<PeerTracker>, number: u64) -> io::Result<()> {
+    pub fn complete_checkpoint(
+        &self,
+        peer_tracker: &Arc<PeerTracker>,
+        number: u64,
+    ) -> io::Result<()> {
         let mut log = self.log.lock();
         // A batch that is logged but not in the backlog would be forgotten with the rest.
         self.finish_batch(&mut log)?;
         let is_live = self
-            .peer_tracker(view.peer())
-            .is_some_and(|live| Arc::ptr_eq(&live, view));
-        let settlements = view.backlog().complete_checkpoint(number);
-        if settlements.is_empty() || !is_live {
+            .peer_tracker(peer_tracker.peer())
+            .is_some_and(|live| Arc::ptr_eq(&live, peer_tracker));
+        let deltas = peer_tracker.backlog().complete_checkpoint(number);
+        if deltas.is_empty() || !is_live {
             return Ok(());
         }
         crash::point("checkpoint-before-settle");
-        self.record_all(
-            &mut log,
-            settlements.into_iter().map(Entry::CheckpointCompleted),
-        )?;
+        self.record_all(&mut log, deltas.into_iter().map(Entry::CheckpointCompleted))?;
         crash::point("checkpoint-after-settle");
         Ok(())
     }
@@ -286,53 +287,53 @@ impl Tracker {
     }
 
     pub fn applied_sequence(&self) -> Sequence {
-        self.front.lock().applied
+        self.shared.lock().applied
     }
 
     /// The sequence that holds the newest write, or will.
     pub fn newest_sequence(&self) -> Sequence {
-        self.front.lock().stage.newest_sequence()
+        self.shared.lock().staging_log.newest_sequence()
     }
 
     /// Every write that was acknowledged before this instant is in the backlogs.
     pub fn applied_until(&self) -> Instant {
         let now = Instant::now();
-        self.front
+        self.shared
             .lock()
-            .stage
+            .staging_log
             .waiting_since()
             .map_or(now, |since| since.min(now))
     }
 
     pub fn fault(&self) -> Option<String> {
-        self.front.lock().fault.clone().map(|(_, message)| message)
+        self.shared.lock().fault.clone().map(|(_, message)| message)
     }
 
     /// The last batch applied, unless tracking has ended, and the edits since that touch `bytes`.
     pub(crate) fn staged_in(&self, bytes: &ByteRange) -> (Option<Sequence>, Vec<WriteOp>) {
-        let front = self.front.lock();
+        let shared = self.shared.lock();
         (
-            (!front.halted).then_some(front.applied),
-            front.stage.edits_in(bytes),
+            (!shared.halted).then_some(shared.applied),
+            shared.staging_log.writes_in(bytes),
         )
     }
 
     /// Makes sure that there will be a batch after `sequence`, which must have been committed. If the
     /// guest has not written since, that batch is empty, and only moves the disk's position on.
     pub(crate) fn require_batch_after(&self, sequence: Sequence) {
-        let mut front = self.front.lock();
-        if !front.halted && front.stage.newest_sequence() <= sequence {
-            front.stage.require_open_batch();
-            self.commit_due.notify_one();
+        let mut shared = self.shared.lock();
+        if !shared.halted && shared.staging_log.newest_sequence() <= sequence {
+            shared.staging_log.require_open_batch();
+            self.apply_due.notify_one();
         }
     }
 
     /// Somebody is waiting for what is staged.
     pub(crate) fn request_apply(&self) {
-        let mut front = self.front.lock();
-        if front.stage.waiting_since().is_some() {
-            front.hurried = true;
-            self.commit_due.notify_one();
+        let mut shared = self.shared.lock();
+        if shared.staging_log.waiting_since().is_some() {
+            shared.is_apply_requested = true;
+            self.apply_due.notify_one();
         }
     }
 
@@ -353,7 +354,7 @@ impl Tracker {
     pub fn sync_image(&self) -> io::Result<()> {
         let applied = self.applied_sequence();
         self.image.sync()?;
-        let synced = &mut self.front.lock().synced;
+        let synced = &mut self.shared.lock().synced;
         *synced = Some(applied).max(*synced);
         Ok(())
     }
@@ -361,7 +362,7 @@ impl Tracker {
     /// Tells the log how much of the image is durable, if no other entry has.
     pub fn record_sync(&self) -> io::Result<()> {
         let mut log = self.log.lock();
-        let synced = self.front.lock().synced;
+        let synced = self.shared.lock().synced;
         match synced.filter(|_| synced > log.synced) {
             Some(sequence) => self.record(&mut log, Entry::Synced { sequence }),
             None => Ok(()),
@@ -380,50 +381,52 @@ impl Tracker {
             return None;
         }
         let _no_append = self.admission.lock();
-        self.front.lock().stage.seal()
+        self.shared.lock().staging_log.seal()
     }
 
     fn apply_staged_batch(&self, log: &mut Log, batch: &Batch) -> io::Result<()> {
         let result = self.log_and_apply(log, batch);
-        self.front.lock().fault = result.as_ref().err().map(|it| (it.kind(), it.to_string()));
+        self.shared.lock().fault = result.as_ref().err().map(|it| (it.kind(), it.to_string()));
         result
     }
 
     fn log_and_apply(&self, log: &mut Log, batch: &Batch) -> io::Result<()> {
         let Batch {
             sequence,
-            writes: ref edits,
+            ref writes,
             ..
         } = *batch;
         if log.logged < sequence {
             crash::point("batch-before-intent");
-            let runs = edits.iter().map(WriteOp::blocks).collect();
+            let runs = writes.iter().map(WriteOp::blocks).collect();
             self.record(log, Entry::Batch { sequence, runs })?;
             log.logged = sequence;
             crash::point("batch-after-intent");
         }
-        let views = self.peer_trackers();
-        views.iter().for_each(|view| view.backlog().begin(sequence));
-        edits
+        let peer_trackers = self.peer_trackers();
+        peer_trackers
             .iter()
-            .try_for_each(|edit| self.image.apply_from_reserve(edit))?;
+            .for_each(|peer_tracker| peer_tracker.backlog().begin_batch(sequence));
+        writes
+            .iter()
+            .try_for_each(|write| self.image.apply_from_reserve(write))?;
         log.cost_bytes += batch.cost_bytes();
-        for view in &views {
-            view.backlog().record(
-                edits,
+        for peer_tracker in &peer_trackers {
+            peer_tracker.backlog().record_batch(
+                writes,
                 AppliedBatch {
                     sequence,
                     cost_bytes: log.cost_bytes,
                 },
             );
-            view.notify();
+            peer_tracker.notify();
         }
-        let mut front = self.front.lock();
-        front.stage.applied();
-        front.applied = sequence;
-        drop(front);
+        let mut shared = self.shared.lock();
+        shared.staging_log.applied();
+        shared.applied = sequence;
+        drop(shared);
         self.sync_soon();
-        if let Err(error) = self.compact(log, &views, sequence) {
+        if let Err(error) = self.compact(log, &peer_trackers, sequence) {
             tracing::warn!(%error, "cannot shorten the intent log");
         }
         Ok(())
@@ -433,14 +436,14 @@ impl Tracker {
     fn compact(
         &self,
         log: &mut Log,
-        views: &[Arc<PeerTracker>],
+        peer_trackers: &[Arc<PeerTracker>],
         applied: Sequence,
     ) -> io::Result<()> {
-        let synced = || self.front.lock().synced;
+        let synced = || self.shared.lock().synced;
         if log.intents.is_sync_urgent(synced()) {
             self.sync_image()?;
         }
-        log.intents.compact(views, applied, synced())
+        log.intents.compact(peer_trackers, applied, synced())
     }
 
     fn record(&self, log: &mut Log, entry: Entry) -> io::Result<()> {
@@ -453,12 +456,12 @@ impl Tracker {
         log: &mut Log,
         entries: impl IntoIterator<Item = Entry>,
     ) -> io::Result<()> {
-        let Front {
+        let Shared {
             applied,
             synced,
             halted,
             ..
-        } = *self.front.lock();
+        } = *self.shared.lock();
         if halted {
             return Err(io::Error::other("change tracking has stopped"));
         }
@@ -471,10 +474,10 @@ impl Tracker {
             self.image.sync()?;
             log.intents.rewrite(&self.peer_trackers(), applied, true)?;
         }
-        let news = synced
+        let newly_synced = synced
             .filter(|_| synced > log.synced)
             .map(|sequence| Entry::Synced { sequence });
-        let entries: Vec<_> = news.into_iter().chain(entries).collect();
+        let entries: Vec<_> = newly_synced.into_iter().chain(entries).collect();
         log.intents.record(&entries)?;
         log.synced = synced;
         Ok(())
@@ -489,7 +492,7 @@ impl Tracker {
             state.intents = None;
             state.sequence = log.logged;
         })?;
-        self.front.lock().halted = true;
+        self.shared.lock().halted = true;
         drop(log);
         self.halt();
         Ok(())
@@ -498,8 +501,8 @@ impl Tracker {
     /// Ends the threads. Once this returns, the tracker writes nothing more.
     pub(crate) fn halt(&self) {
         let _log = self.log.lock();
-        self.front.lock().halted = true;
-        self.commit_due.notify_all();
+        self.shared.lock().halted = true;
+        self.apply_due.notify_all();
     }
 
     pub(crate) fn remove_files(&self) {
@@ -508,7 +511,7 @@ impl Tracker {
 }
 
 fn remove_files(directory: &dyn Directory) {
-    for name in STAGE_FILES
+    for name in STAGING_FILES
         .map(Into::into)
         .into_iter()
         .chain([0, 1].map(file_name))
