@@ -48,8 +48,9 @@ impl Piece {
         // What aligning it leaves over is never touched, and so takes no memory.
         let slab = MmapMut::map_anon(bytes + HUGE_PAGE_BYTES).expect("out of memory");
         let first = slab.as_ptr().align_offset(HUGE_PAGE_BYTES);
-        // Only a hint.
-        let _ = slab.advise_range(Advice::HugePage, first, bytes);
+        if let Err(error) = slab.advise_range(Advice::HugePage, first, bytes) {
+            tracing::debug!(%error, "buffers will use small pages");
+        }
         let slab = Arc::new(MmapRaw::from(slab));
         let piece = move |start| Self {
             slab: Arc::clone(&slab),

@@ -284,7 +284,8 @@ impl Volume {
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        let (volume, _wait) = (Arc::clone(self), self.io_wait.begin());
+        let volume = Arc::clone(self);
+        let _wait = self.io_wait.begin();
         unblock(move || work(&volume)).await
     }
 }

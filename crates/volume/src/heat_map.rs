@@ -32,7 +32,7 @@ impl WriteHeatMap {
             counts
                 .iter()
                 .chain([&self.total])
-                .for_each(|it| it.store(it.load(Relaxed) / 2, Relaxed));
+                .for_each(|count| count.store(count.load(Relaxed) / 2, Relaxed));
         }
     }
 

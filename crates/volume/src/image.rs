@@ -272,7 +272,9 @@ impl Image {
     /// Does most of a sync's writing, a slice at a time. A sync queues all of it at once, and every
     /// other guest's flush on the device then waits behind that.
     pub(crate) fn write_back_in_slices(&self) -> io::Result<()> {
-        let (whole, mut before, mut slow_rounds) = (0..self.size_bytes(), u64::MAX, 0);
+        let whole = 0..self.size_bytes();
+        let mut before = u64::MAX;
+        let mut slow_rounds = 0;
         // Each round has what was written during the last.
         loop {
             let Some(dirty) = self.file.dirty_bytes(whole.clone()) else {
@@ -322,12 +324,13 @@ impl Image {
     }
 
     fn fail(&self, error: &io::Error) {
-        let _ = self
-            .failure
-            .set(format!("syncing the image failed: {error}"));
-        if let Some(state) = &self.state {
-            // The kernel has told of it once, and will not tell the next process.
-            let _ = state.update(|state| state.cache = Cache::Lost);
+        self.failure
+            .get_or_init(|| format!("syncing the image failed: {error}"));
+        // The kernel reports a failed sync only once, so the next process must read of it here.
+        if let Some(state) = &self.state
+            && let Err(error) = state.update(|state| state.cache = Cache::Lost)
+        {
+            tracing::error!(%error, "cannot store that unflushed writes may have been lost");
         }
     }
 
@@ -367,7 +370,7 @@ mod tests {
         }
 
         fn sync_if_raced(&self, data: &[u8], offset: u64) -> io::Result<()> {
-            self.note("mend", offset..offset + data.len() as u64)
+            self.note("sync_if_raced", offset..offset + data.len() as u64)
         }
 
         fn sync(&self) -> io::Result<()> {
@@ -409,7 +412,9 @@ mod tests {
         Image::new(file.clone(), 16384, None)
             .apply(&WriteOp::zero(512..8704))
             .unwrap();
-        let guarded = |bytes: ByteRange| ["await", "write", "mend"].map(|it| (it, bytes.clone()));
+        let guarded = |bytes: ByteRange| {
+            ["await", "write", "sync_if_raced"].map(|call| (call, bytes.clone()))
+        };
         let expected = [
             &guarded(512..4096)[..],
             &guarded(8192..8704),

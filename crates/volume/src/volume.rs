@@ -235,18 +235,11 @@ impl Volume {
     }
 
     pub fn activity(&self) -> Activity {
-        let [writes, written_bytes, flushes, requests] = [
-            &self.writes,
-            &self.written_bytes,
-            &self.flushes,
-            &self.requests,
-        ]
-        .map(|count| count.load(Ordering::Relaxed));
         Activity {
-            writes,
-            written_bytes,
-            flushes,
-            requests,
+            writes: self.writes.load(Ordering::Relaxed),
+            written_bytes: self.written_bytes.load(Ordering::Relaxed),
+            flushes: self.flushes.load(Ordering::Relaxed),
+            requests: self.requests.load(Ordering::Relaxed),
             waited: self.io_wait.total() + self.backpressure.held(),
         }
     }
@@ -419,7 +412,8 @@ impl Volume {
             };
             let write_barrier = self.write_barrier.read();
             tracker.require_batch_after(applied);
-            drop((write_barrier, permit));
+            drop(write_barrier);
+            drop(permit);
             tracker.apply_staged()?;
         }
         Ok(true)
@@ -514,8 +508,9 @@ impl Volume {
             .reset_to_last_point()
             .and_then(|()| self.flush());
         if let Some(tracker) = self.tracker() {
-            // Without this record, the next start merely sends or compares more.
-            let _ = tracker.record_sync();
+            if let Err(error) = tracker.record_sync() {
+                tracing::warn!(%error, "cannot log the last sync, so more blocks will be sent again");
+            }
             tracker.halt();
         }
         let unreported = self.lost_writes && self.state.get().cache == Cache::Lost;

@@ -113,7 +113,8 @@ impl WriteOp {
 
 /// What `edits` come to, as edits that don't overlap.
 pub(crate) fn net_effect(writes: &[WriteOp]) -> Vec<WriteOp> {
-    let (mut covered, mut net) = (RangeSet::new(), Vec::new());
+    let mut covered = RangeSet::new();
+    let mut net = Vec::new();
     for write in writes.iter().rev() {
         let mut visible = RangeSet::from_iter([write.bytes()]);
         covered

@@ -38,7 +38,7 @@ fn deferred_blocks_outlast_a_checkpoint_and_a_crash() {
         write(&volume, BlockRange::single(block));
     }
     let peer_tracker = volume
-        .track(|it| it.reset_peer_tracker(ResumeState::new(PEER, 1, false), Runs::new()))
+        .track(|tracker| tracker.reset_peer_tracker(ResumeState::new(PEER, 1, false), Runs::new()))
         .unwrap();
 
     let copy_batch = peer_tracker

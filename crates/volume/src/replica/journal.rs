@@ -77,11 +77,12 @@ impl Journal {
             let salt = salt.wrapping_add(segment);
             Reader::new(Arc::clone(&file), salt).seal::<Entry>()?;
             let mut reader = Reader::new(file, salt);
-            let (mut writes, mut cost_bytes) = (Vec::new(), 0);
+            let mut writes = Vec::new();
+            let mut cost_bytes = 0;
             while let Some((entry, payload)) = reader.read()? {
                 match entry {
                     Entry::Write(bytes) => {
-                        let impossible = || corrupt("a standby's journal has an impossible edit");
+                        let impossible = || corrupt("a standby's journal has an impossible write");
                         let write = writes
                             .push_mut(WriteOp::from_record(bytes, payload).ok_or_else(impossible)?);
                         cost_bytes += write.cost_bytes();
@@ -93,7 +94,8 @@ impl Journal {
                     }
                     Entry::Point(point) => {
                         writes.drain(..).try_for_each(|write| image.apply(&write))?;
-                        (last, cost_bytes) = (Some(point), 0);
+                        last = Some(point);
+                        cost_bytes = 0;
                     }
                 }
             }

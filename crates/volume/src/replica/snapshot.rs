@@ -74,7 +74,10 @@ impl CopyOnWriteImage {
             };
             reader
                 .save(write.blocks())
-                .inspect_err(|_| reader.disconnect())
+                .inspect_err(|error| {
+                    tracing::warn!(%error, "cannot keep a snapshot, so its reader is disconnected");
+                    reader.disconnect();
+                })
                 .is_ok()
         });
         self.image.apply(write)
@@ -84,7 +87,7 @@ impl CopyOnWriteImage {
         self.readers
             .drain(..)
             .filter_map(|reader| reader.upgrade())
-            .for_each(|it| it.disconnect());
+            .for_each(|reader| reader.disconnect());
     }
 }
 
@@ -176,8 +179,9 @@ impl SnapshotReader {
 
     fn disconnect(&self) {
         self.is_disconnected.store(true, Ordering::SeqCst);
-        // Only to free the space early.
-        let _ = self.file.set_length(0);
+        if let Err(error) = self.file.set_length(0) {
+            tracing::debug!(%error, "a snapshot's space stays in use until its reader has gone");
+        }
     }
 
     fn check(&self) -> Result<(), Error> {

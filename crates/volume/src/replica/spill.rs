@@ -31,14 +31,13 @@ pub(super) struct Spill {
 impl Spill {
     pub(super) fn create(directory: &dyn Directory, size_bytes: u64) -> io::Result<Self> {
         let [data, index] = SPILL_FILES.map(|name| directory.create(Path::new(name)));
-        let (data, salt) = (data?, directory.salt()?);
+        let data = data?;
+        let salt = directory.salt()?;
         data.set_length(size_bytes)?;
         directory.sync()?;
         let present = BlockBitmap::new(block_count(size_bytes));
-        let (data, index) = (
-            Image::new(data, size_bytes, None),
-            Writer::new(index?, salt),
-        );
+        let data = Image::new(data, size_bytes, None);
+        let index = Writer::new(index?, salt);
         Ok(Self {
             data,
             salt,
@@ -61,7 +60,8 @@ impl Spill {
                 .open(Path::new(name))?
                 .ok_or_else(|| corrupt(format_args!("no {name} file")))
         });
-        let (data, index) = (data?, index?);
+        let data = data?;
+        let index = index?;
         if index_bytes > 0 && data.length()? < size_bytes {
             return Err(corrupt("a standby's spill has been cut short"));
         }
@@ -81,7 +81,8 @@ impl Spill {
         // Whatever follows must not be taken for the continuation of what is written next.
         index.set_length(reader.offset())?;
         index.sync()?;
-        let (data, index) = (Image::new(data, size_bytes, None), reader.finish()?);
+        let data = Image::new(data, size_bytes, None);
+        let index = reader.finish()?;
         Ok(Self {
             data,
             salt,

@@ -157,8 +157,11 @@ impl<T: Serialize + DeserializeOwned> LazySlot<T> {
 /// The revision, the format and the value, if the copy is intact.
 fn parse(copy: &[u8]) -> Option<(u64, u32, &[u8])> {
     let mut rest = copy;
-    let (check, magic, version) = (rest.get_u32_le(), rest.get_u32_le(), rest.get_u32_le());
-    let (revision, length) = (rest.get_u64_le(), rest.get_u32_le() as usize);
+    let check = rest.get_u32_le();
+    let magic = rest.get_u32_le();
+    let version = rest.get_u32_le();
+    let revision = rest.get_u64_le();
+    let length = rest.get_u32_le() as usize;
     let value = rest.get(..length)?;
     let intact = magic == MAGIC && check == crc(&copy[4..HEADER_BYTES + length]);
     intact.then_some((revision, version, value))

@@ -41,15 +41,14 @@ pub struct ResumeState {
 impl ResumeState {
     /// For a peer of which nothing is known.
     pub fn new(peer: CopyId, lineage: u64, compare: bool) -> Self {
-        let (settled, durable_cursor, passes, bytes_sent) = (0, 0, 1, 0);
         Self {
             peer,
             lineage,
-            durable_checkpoint: settled,
-            durable_cursor,
+            durable_checkpoint: 0,
+            durable_cursor: 0,
             compare,
-            passes,
-            bytes_sent,
+            passes: 1,
+            bytes_sent: 0,
             unused: None,
         }
     }
@@ -372,7 +371,8 @@ impl Backlog {
 
     /// Call once the batch is in the image.
     pub(crate) fn record_batch(&mut self, writes: &[WriteOp], applied: AppliedBatch) {
-        (self.applied, self.quiet_copy_batches) = (applied, 0);
+        self.applied = applied;
+        self.quiet_copy_batches = 0;
         self.has_new_position |= writes.is_empty();
         for write in writes {
             let Some(blocks) = write.blocks().before(self.scan_cursor) else {

@@ -4,7 +4,7 @@
 //! one is written beside it, a slice at a time so that no guest waits, and then takes its place.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -83,7 +83,8 @@ impl IntentLog {
         state: &Arc<StateFile>,
         staging_salt: u64,
     ) -> Self {
-        let (directory, state) = (Arc::clone(directory), Arc::clone(state));
+        let directory = Arc::clone(directory);
+        let state = Arc::clone(state);
         Self {
             directory,
             state,
@@ -113,8 +114,11 @@ impl IntentLog {
         self.prepare(&mut writer)?;
         writer.sync()?;
         self.current = Some(writer);
-        self.successor
-            .take_if(|successor| append(&mut successor.writer, entries).is_err());
+        self.successor.take_if(|successor| {
+            append(&mut successor.writer, entries)
+                .inspect_err(|error| tracing::warn!(%error, "cannot shorten the intent log"))
+                .is_err()
+        });
         Ok(())
     }
 
@@ -236,9 +240,10 @@ impl IntentLog {
         self.snapshot_bytes = writer.length();
         self.current = Some(writer);
         // On a full file system the old log stays, so that the next one can have its blocks.
-        if self.directory.reserve().is_whole() {
-            // The switch has happened, whatever becomes of this. Left behind, the old log is ignored.
-            let _ = self.directory.remove(Path::new(&file_name(salt ^ 1)));
+        if self.directory.reserve().is_whole()
+            && let Err(error) = self.directory.remove(&file_name(salt ^ 1))
+        {
+            tracing::warn!(%error, "cannot remove the old intent log, which will be ignored");
         }
         Ok(())
     }
@@ -257,7 +262,8 @@ impl Successor {
             *from = slice.end;
             runs.extend(backlog.unreplicated_in(slice));
         }
-        let (peer, done) = (peer_tracker.peer(), *from >= end);
+        let peer = peer_tracker.peer();
+        let done = *from >= end;
         drop(backlog);
         if done {
             self.left.pop();

@@ -112,7 +112,7 @@ impl PeerTracker {
         }
         self.image
             .data_in(self.bytes(unscanned))
-            .map(|data| data.map(|it| it.end - it.start))
+            .map(|data| data.map(|bytes| bytes.end - bytes.start))
             .sum()
     }
 

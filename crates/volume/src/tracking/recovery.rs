@@ -18,7 +18,15 @@ use crate::write_op::{WriteOp, net_effect};
 #[derive(Debug)]
 pub(crate) struct Recovered {
     pub sequence: Sequence,
-    pub peer_trackers: BTreeMap<CopyId, (ResumeState, BlockBitmap)>,
+    pub peer_trackers: BTreeMap<CopyId, RecoveredPeer>,
+}
+
+/// What the intent log says about one peer.
+#[derive(Debug)]
+pub(crate) struct RecoveredPeer {
+    pub resume_state: ResumeState,
+    /// The blocks before the durable cursor that the peer may lack.
+    pub unreplicated: BlockBitmap,
 }
 
 #[derive(Debug)]
@@ -27,7 +35,7 @@ struct Replay {
     sequence: Sequence,
     /// The runs of batch `sequence`, unless it is known to have been applied.
     last_batch: Option<Runs>,
-    peer_trackers: BTreeMap<CopyId, (ResumeState, BlockBitmap)>,
+    peer_trackers: BTreeMap<CopyId, RecoveredPeer>,
     /// Batches that the image may have lost to a power cut, though a peer has them.
     unsynced: VecDeque<(Sequence, Runs)>,
     ever_synced: bool,
@@ -82,7 +90,7 @@ pub(crate) fn recover(
         if sequence == last {
             // Nothing newer has reached the image, so applying all of it again is harmless. Part
             // of it could undo the rest, and if any is missing it was applied, or never flushed.
-            let Some(logged) = replay.last_batch.take_if(|it| runs.starts_with(it)) else {
+            let Some(logged) = replay.last_batch.take_if(|logged| runs.starts_with(logged)) else {
                 continue;
             };
             // One more is a write that was refused, though enough of it reached the stage.
@@ -105,13 +113,12 @@ pub(crate) fn recover(
 
 impl Replay {
     fn new(blocks: u64, sequence: Sequence) -> Self {
-        let (peer_trackers, unsynced) = Default::default();
         Self {
             blocks,
             sequence,
             last_batch: None,
-            peer_trackers,
-            unsynced,
+            peer_trackers: BTreeMap::new(),
+            unsynced: VecDeque::new(),
             ever_synced: false,
         }
     }
@@ -123,7 +130,7 @@ impl Replay {
             Entry::Batch { sequence, runs } => {
                 self.peer_trackers
                     .values()
-                    .for_each(|peer_tracker| mark_unreplicated(peer_tracker, &runs));
+                    .for_each(|recovered| mark_unreplicated(recovered, &runs));
                 self.sequence = sequence;
                 self.last_batch = Some(runs.clone());
                 self.unsynced.push_back((sequence, runs));
@@ -133,45 +140,50 @@ impl Replay {
                 self.ever_synced = true;
             }
             Entry::PeerTracker {
-                resume_state: mut resume_state,
+                mut resume_state,
                 unreplicated,
             } => {
                 resume_state.durable_cursor = resume_state.durable_cursor.min(self.blocks);
-                let peer_tracker = (resume_state, BlockBitmap::new(self.blocks));
-                mark_unreplicated(&peer_tracker, &unreplicated);
-                self.peer_trackers.insert(resume_state.peer, peer_tracker);
+                let recovered = RecoveredPeer {
+                    resume_state,
+                    unreplicated: BlockBitmap::new(self.blocks),
+                };
+                mark_unreplicated(&recovered, &unreplicated);
+                self.peer_trackers.insert(resume_state.peer, recovered);
             }
             Entry::Unreplicated { peer, runs } => self
                 .peer_trackers
                 .get(&peer)
                 .into_iter()
-                .for_each(|peer_tracker| mark_unreplicated(peer_tracker, &runs)),
+                .for_each(|recovered| mark_unreplicated(recovered, &runs)),
             Entry::CheckpointCompleted(delta) => {
-                let Some(peer_tracker) = self.peer_trackers.get_mut(&delta.resume_state.peer)
-                else {
+                let Some(recovered) = self.peer_trackers.get_mut(&delta.resume_state.peer) else {
                     return;
                 };
-                peer_tracker.0 = delta.resume_state;
-                peer_tracker.0.durable_cursor = peer_tracker.0.durable_cursor.min(self.blocks);
-                clip(&delta.forget, self.blocks).for_each(|run| peer_tracker.1.clear(run));
-                mark_unreplicated(peer_tracker, &delta.keep);
+                recovered.resume_state = delta.resume_state;
+                recovered.resume_state.durable_cursor =
+                    recovered.resume_state.durable_cursor.min(self.blocks);
+                clip(&delta.forget, self.blocks).for_each(|run| recovered.unreplicated.clear(run));
+                mark_unreplicated(recovered, &delta.keep);
             }
-            Entry::Dropped { peer } => drop(self.peer_trackers.remove(&peer)),
+            Entry::Dropped { peer } => {
+                self.peer_trackers.remove(&peer);
+            }
         }
     }
 
     fn finish(mut self) -> Recovered {
-        for peer_tracker in self.peer_trackers.values_mut() {
+        for recovered in self.peer_trackers.values_mut() {
             self.unsynced
                 .iter()
-                .for_each(|(_, runs)| mark_unreplicated(peer_tracker, runs));
+                .for_each(|(_, runs)| mark_unreplicated(recovered, runs));
 
             if !self.ever_synced {
                 // Writes from before tracking began may have been sent and then lost, unrecorded.
-                peer_tracker.0 = ResumeState {
+                recovered.resume_state = ResumeState {
                     durable_checkpoint: 0,
                     durable_cursor: 0,
-                    ..peer_tracker.0
+                    ..recovered.resume_state
                 };
             }
         }
@@ -183,8 +195,8 @@ impl Replay {
 }
 
 /// Blocks past the horizon are owed anyway. The checkpoint that passes them lists those to keep.
-fn mark_unreplicated((resume_state, unreplicated): &(ResumeState, BlockBitmap), runs: &Runs) {
-    clip(runs, resume_state.durable_cursor).for_each(|run| unreplicated.set(run));
+fn mark_unreplicated(peer: &RecoveredPeer, runs: &Runs) {
+    clip(runs, peer.resume_state.durable_cursor).for_each(|run| peer.unreplicated.set(run));
 }
 
 fn clip(runs: &Runs, end: u64) -> impl Iterator<Item = BlockRange> {

@@ -40,7 +40,8 @@ mod tests {
     use super::*;
 
     fn share_over(blocks: u64) -> f64 {
-        let (mut rewrites, mut random) = (Rewrites::default(), fastrand::Rng::with_seed(1));
+        let mut rewrites = Rewrites::default();
+        let mut random = fastrand::Rng::with_seed(1);
         (0..100_000).for_each(|_| rewrites.note(random.u64(..blocks), 1));
         rewrites.share()
     }

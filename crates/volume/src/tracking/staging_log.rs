@@ -114,7 +114,8 @@ impl Batch {
                 let write = WriteOp::from_record(bytes, payload);
                 let write = write
                     .filter(|write| batch.cost_bytes + write.cost_bytes() <= BATCH_COST_BYTES_MAX);
-                batch.push(write.ok_or_else(|| corrupt("the stage has an impossible edit"))?);
+                batch
+                    .push(write.ok_or_else(|| corrupt("the staging log has an impossible write"))?);
             }
         }
         Ok(batch)

@@ -245,7 +245,8 @@ impl Replica {
             match &mut inner.area {
                 StagingArea::Spill(spill) => {
                     self.expect_room(spill.apply_bytes_max(&self.image))?;
-                    let (salt, index_bytes) = (spill.salt(), spill.sync()?);
+                    let salt = spill.salt();
+                    let index_bytes = spill.sync()?;
                     self.store_point(
                         point,
                         Staging::Spill {
@@ -270,8 +271,10 @@ impl Replica {
             }
             self.points.lock().newest = Some(point);
             let bytes_max = self.directory.limits().unapplied_bytes;
-            let is_over_limit =
-                matches!(&inner.area, StagingArea::Journal(it) if it.unapplied_bytes() > bytes_max);
+            let is_over_limit = match &inner.area {
+                StagingArea::Journal(journal) => journal.unapplied_bytes() > bytes_max,
+                _ => false,
+            };
             if durably || is_over_limit {
                 self.apply_to_image(inner)
             } else {
@@ -292,7 +295,8 @@ impl Replica {
         }
         self.run_step(|inner| match &mut inner.area {
             StagingArea::Spill(spill) => {
-                let (salt, index_bytes) = (spill.salt(), spill.sync()?);
+                let salt = spill.salt();
+                let index_bytes = spill.sync()?;
                 crash::point("checkpoint-after-sync");
                 self.state.update(|state| {
                     state.staging = Staging::Spill {
@@ -304,7 +308,7 @@ impl Replica {
                 })
             }
             StagingArea::Journal(journal) if journal.has_unsealed_writes() => Err(
-                io::Error::other("the sender cut a checkpoint in the middle of a point"),
+                io::Error::other("the sender began a checkpoint in the middle of a recovery point"),
             ),
             _ => self
                 .apply_to_image(inner)
@@ -367,8 +371,10 @@ impl Replica {
         self.disconnect_readers();
         let inner = &mut *self.inner.lock();
         if matches!(inner.area, StagingArea::Spill(_)) {
-            self.state
-                .update(|state| (state.checkpoint, state.staging) = (None, Staging::Nothing))?;
+            self.state.update(|state| {
+                state.checkpoint = None;
+                state.staging = Staging::Nothing;
+            })?;
             inner.area = StagingArea::Empty;
             SPILL_FILES
                 .iter()
@@ -425,7 +431,8 @@ impl Replica {
             return Ok(());
         };
         self.points.lock().durable = Some(point);
-        let (bytes, is_at_point) = (journal.segment_bytes(), !journal.has_unsealed_writes());
+        let bytes = journal.segment_bytes();
+        let is_at_point = !journal.has_unsealed_writes();
         let segment_bytes = self.directory.limits().segment_bytes;
         if bytes >= 16 * segment_bytes {
             self.image.sync()?;
@@ -447,13 +454,17 @@ impl Replica {
             salt: journal.salt(),
             first: journal.segment(),
         };
-        self.state
-            .update(|state| (state.point, state.staging) = (Some(point), staging))
+        self.state.update(|state| {
+            state.point = Some(point);
+            state.staging = staging;
+        })
     }
 
     fn store_point(&self, point: RecoveryPoint, staging: Staging) -> io::Result<()> {
-        self.state
-            .update(|state| (state.point, state.staging) = (Some(point), staging))?;
+        self.state.update(|state| {
+            state.point = Some(point);
+            state.staging = staging;
+        })?;
         *self.seed.lock() = None;
         *self.points.lock() = Points {
             newest: Some(point),

@@ -39,7 +39,9 @@ impl Replica {
                     inner.image.disconnect_all();
                 }
                 self.state.update(|state| {
-                    (state.checkpoint, state.point, state.cache) = (None, point, Cache::Lost);
+                    state.checkpoint = None;
+                    state.point = point;
+                    state.cache = Cache::Lost;
                 })?;
                 (point, StagingArea::Empty)
             }
@@ -47,13 +49,15 @@ impl Replica {
         };
         if staging != Staging::Nothing && matches!(area, StagingArea::Empty) {
             self.image.sync()?;
-            self.state
-                .update(|state| (state.point, state.staging) = (point, Staging::Nothing))?;
+            self.state.update(|state| {
+                state.point = point;
+                state.staging = Staging::Nothing;
+            })?;
             for name in JOURNAL_FILES.iter().chain(&SPILL_FILES) {
                 self.directory.remove(Path::new(name))?;
             }
         }
-        if self.point().map(|it| it.position) > point.map(|it| it.position) {
+        if self.point().map(|point| point.position) > point.map(|point| point.position) {
             // A failed sync took points that had been acknowledged.
             self.state.update(|state| state.cache = Cache::Lost)?;
         }
@@ -61,7 +65,7 @@ impl Replica {
         // An idle standby's point gets younger without being stored again.
         let same = points
             .newest
-            .filter(|it| Some(it.position) == point.map(|it| it.position));
+            .filter(|newest| Some(newest.position) == point.map(|point| point.position));
         *points = Points {
             newest: same.or(point),
             durable: point,

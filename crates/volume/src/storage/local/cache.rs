@@ -21,10 +21,12 @@ pub(super) struct Usage {
 
 /// `None` if the kernel does not tell. Linux 6.5 does. It costs a look at every cached page.
 pub(super) fn usage(file: &fs::File, bytes: ByteRange) -> Option<Usage> {
-    let (range, mut pages) = ([bytes.start, bytes.end - bytes.start], [0_u64; 5]);
+    let range = [bytes.start, bytes.end - bytes.start];
+    let mut pages = [0_u64; 5];
     // SAFETY: the call reads the two words of `range`, and writes the five of `pages`.
     let result = unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), &range, &mut pages, 0) };
-    let [cached, dirty, in_write_back, ..] = pages.map(|it| it * rustix::param::page_size() as u64);
+    let [cached, dirty, in_write_back, ..] =
+        pages.map(|count| count * rustix::param::page_size() as u64);
     (result == 0).then_some(Usage {
         cached,
         dirty,
@@ -34,7 +36,8 @@ pub(super) fn usage(file: &fs::File, bytes: ByteRange) -> Option<Usage> {
 
 pub(super) fn sync_range(file: &fs::File, bytes: ByteRange, flags: libc::c_uint) -> io::Result<()> {
     let signed = |value: u64| i64::try_from(value).map_err(io::Error::other);
-    let (offset, length) = (signed(bytes.start)?, signed(bytes.end - bytes.start)?);
+    let offset = signed(bytes.start)?;
+    let length = signed(bytes.end - bytes.start)?;
     // SAFETY: the call takes no pointers, and the descriptor is open while `file` is borrowed.
     match unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, flags) } {
         0 => Ok(()),
@@ -43,8 +46,9 @@ pub(super) fn sync_range(file: &fs::File, bytes: ByteRange, flags: libc::c_uint)
 }
 
 pub(super) fn advise(file: &fs::File, bytes: ByteRange, advice: Advice) {
-    if let Some(length) = NonZeroU64::new(bytes.end - bytes.start) {
-        // Only a hint.
-        let _ = rustix::fs::fadvise(file, bytes.start, Some(length), advice);
+    if let Some(length) = NonZeroU64::new(bytes.end - bytes.start)
+        && let Err(error) = rustix::fs::fadvise(file, bytes.start, Some(length), advice)
+    {
+        tracing::debug!(%error, "the kernel refused advice about the page cache");
     }
 }

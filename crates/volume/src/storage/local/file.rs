@@ -67,9 +67,12 @@ impl LocalFile {
             let next_data = self.seek_data(bytes.start.saturating_sub(NEARBY_BYTES));
             next_data.is_ok_and(|data| data.is_none_or(|data| data >= bytes.end))
         };
-        if *is_at_risk && is_isolated() {
-            // Only a hint: the write finds any real error.
-            let _ = self.allocate(bytes);
+        if *is_at_risk
+            && is_isolated()
+            && let Err(error) = self.allocate(bytes)
+        {
+            // The write that follows reports any error that matters.
+            tracing::debug!(%error, "cannot allocate blocks ahead of a write");
         }
     }
 
@@ -115,8 +118,8 @@ impl File for LocalFile {
     fn read_once(&self, buffer: &mut [u8], offset: u64, is_quiet: bool) -> io::Result<()> {
         let bytes = offset..offset + buffer.len() as u64;
         let is_cold = || {
-            cache::usage(&self.open.plain, bytes).map_or(is_quiet, |it| {
-                it.dirty + it.in_write_back == 0 && it.cached < buffer.len() as u64 / 2
+            cache::usage(&self.open.plain, bytes).map_or(is_quiet, |usage| {
+                usage.dirty + usage.in_write_back == 0 && usage.cached < buffer.len() as u64 / 2
             })
         };
         let direct = self.open.direct(&[buffer], offset).filter(|_| is_cold());

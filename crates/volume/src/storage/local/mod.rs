@@ -32,7 +32,8 @@ impl LocalDirectory {
     /// Whether the kernel keeps a page still while the device takes it. `None` if there is no telling.
     pub fn has_stable_writes(&self) -> Option<bool> {
         let device = rustix::fs::stat(&self.0).ok()?.st_dev;
-        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+        let major = rustix::fs::major(device);
+        let minor = rustix::fs::minor(device);
         // A partition has its disk's queue.
         let read = |up| {
             fs::read(format!(
@@ -116,7 +117,9 @@ impl Directory for LocalDirectory {
         let wanted = UNIQUE_MOUNT_ID | StatxFlags::INO | StatxFlags::BTIME;
         let file =
             rustix::fs::statx(rustix::fs::CWD, self.0.join(name), AtFlags::empty(), wanted).ok()?;
-        (file.stx_mask & UNIQUE_MOUNT_ID.bits() != 0).then_some(())?;
+        if file.stx_mask & UNIQUE_MOUNT_ID.bits() == 0 {
+            return None;
+        }
         let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
         let created = (file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
         let mut hasher = DefaultHasher::new();

@@ -61,7 +61,7 @@ impl Tracker {
                     None => self.apply_due.wait(&mut shared),
                     Some(since) if is_urgent || since.elapsed() >= BATCH_DELAY => break,
                     Some(since) => {
-                        drop(self.apply_due.wait_until(&mut shared, since + BATCH_DELAY))
+                        self.apply_due.wait_until(&mut shared, since + BATCH_DELAY);
                     }
                 }
             }
@@ -71,7 +71,7 @@ impl Tracker {
             shared.is_apply_requested = false;
             drop(shared);
             if let Err(error) = self.apply_staged() {
-                tracing::error!(%error, "cannot commit the guest's writes; will try again");
+                tracing::error!(%error, "cannot apply the guest's staged writes; will try again");
                 std::thread::sleep(RETRY_INTERVAL);
             }
         }

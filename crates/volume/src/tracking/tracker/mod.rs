@@ -145,10 +145,10 @@ impl Tracker {
     ) -> io::Result<Arc<Self>> {
         let cost_bytes = backpressure.written();
         let peer_trackers: Vec<_> = (peer_trackers.into_values())
-            .map(|(resume_state, unreplicated)| {
+            .map(|peer| {
                 Backlog::new(
-                    resume_state,
-                    unreplicated,
+                    peer.resume_state,
+                    peer.unreplicated,
                     AppliedBatch {
                         sequence,
                         cost_bytes,
@@ -386,7 +386,10 @@ impl Tracker {
 
     fn apply_staged_batch(&self, log: &mut Log, batch: &Batch) -> io::Result<()> {
         let result = self.log_and_apply(log, batch);
-        self.shared.lock().fault = result.as_ref().err().map(|it| (it.kind(), it.to_string()));
+        self.shared.lock().fault = result
+            .as_ref()
+            .err()
+            .map(|error| (error.kind(), error.to_string()));
         result
     }
 
@@ -516,7 +519,9 @@ fn remove_files(directory: &dyn Directory) {
         .into_iter()
         .chain([0, 1].map(file_name))
     {
-        // Left behind, it is ignored, and started over when tracking next starts.
-        let _ = directory.remove(Path::new(&name));
+        // A file that is left behind is ignored, and is started over when tracking next starts.
+        if let Err(error) = directory.remove(Path::new(&name)) {
+            tracing::warn!(%error, file = %name.display(), "cannot remove a log");
+        }
     }
 }
