@@ -10,7 +10,7 @@ use crate::storage::{Directory, LazySlot, Slot};
 
 const FILE: &str = "attachments";
 
-/// A copy of a disk that has never been attached has no such file.
+/// The stored attachments. A copy of a disk that has never been attached has no such file.
 #[derive(Debug)]
 pub(crate) struct AttachmentsFile(Mutex<LazySlot<Attachments>>);
 

@@ -1,8 +1,9 @@
-//! Large buffers for blocks in transit: cut from huge pages, and used again and again.
+//! Large buffers for blocks in transit, which are cut from huge pages and reused.
 //!
-//! Fresh memory costs a page fault and a page of zeroing for every 4 KiB, which is as much as
-//! copying the data into it. And a device takes a megabyte of one huge page as one piece, where
-//! small pages make it 256 pieces, each to be pinned, and often more than fit in one request.
+//! Fresh memory costs a page fault and a page of zeroing for every 4 KiB, which takes as long as
+//! copying the data into it. Also, a device takes 1 MiB of a huge page as one segment. With small
+//! pages that is 256 segments, each of which must be pinned, and often more than fit in one
+//! request.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -11,15 +12,19 @@ use bytes::Bytes;
 use memmap2::{Advice, MmapMut, MmapRaw};
 use parking_lot::Mutex;
 
-/// What direct I/O asks of addresses, offsets and lengths.
+/// The alignment that direct I/O requires of addresses, offsets and lengths.
 pub(crate) const ALIGNMENT: usize = 4096;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// The allocator serves smaller buffers well enough.
+/// Smaller buffers come from the allocator. It matches the smallest size for direct I/O.
 const POOLED_BYTES_MIN: usize = 64 << 10;
+/// The most memory that the pool keeps for buffers that are not in use. The value is a judgement,
+/// and was not measured.
 const SPARE_BYTES_MAX: usize = 64 << 20;
 
 static SPARE: Mutex<Vec<Piece>> = Mutex::new(Vec::new());
 
+/// A buffer of fixed length, which goes back to a pool when it is dropped.
+///
 /// It may start out with another disk's bytes, so whoever takes one must fill all of it.
 #[derive(Debug)]
 pub struct Buffer {
@@ -33,7 +38,7 @@ enum Allocation {
     Pooled(Piece),
 }
 
-/// Invariant: it lies within `slab`, and no other piece overlaps it.
+/// A part of a memory mapping. It always lies within `slab`, and no other piece overlaps it.
 #[derive(Debug)]
 struct Piece {
     slab: Arc<MmapRaw>,
@@ -42,10 +47,12 @@ struct Piece {
 }
 
 impl Piece {
-    /// As many pieces of `size`, a power of two, as fill a huge page, and at least one.
+    /// Maps new memory, and returns as many pieces of `size`, which is a power of two, as fill a
+    /// huge page. There is always at least one.
     fn cut(size: usize) -> impl Iterator<Item = Self> {
         let bytes = size.max(HUGE_PAGE_BYTES);
-        // What aligning it leaves over is never touched, and so takes no memory.
+        // The extra huge page allows for alignment. The unused part is never touched, so it takes
+        // no memory.
         let slab = MmapMut::map_anon(bytes + HUGE_PAGE_BYTES).expect("out of memory");
         let first = slab.as_ptr().align_offset(HUGE_PAGE_BYTES);
         if let Err(error) = slab.advise_range(Advice::HugePage, first, bytes) {
@@ -67,6 +74,7 @@ impl Piece {
 }
 
 impl Buffer {
+    /// Returns a buffer of `length` bytes, whose contents are arbitrary.
     pub fn new(length: usize) -> Self {
         if length < POOLED_BYTES_MIN {
             return Self {
@@ -89,11 +97,12 @@ impl Buffer {
         }
     }
 
+    /// Makes the buffer immutable and shareable, without copying it.
     pub fn freeze(self) -> Bytes {
         Bytes::from_owner(self)
     }
 
-    /// Frees the buffers that are not in use, so that an agent at rest stays small.
+    /// Frees the buffers that are not in use, so that an idle agent stays small.
     pub fn free_spare() {
         drop(std::mem::take(&mut *SPARE.lock()));
     }

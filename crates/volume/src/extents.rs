@@ -1,4 +1,4 @@
-//! Where a range has data, and where holes.
+//! Describes a range of a disk as alternating holes and data, for a guest's block status request.
 
 use std::io;
 
@@ -6,7 +6,7 @@ use tidewater_device::Extent;
 
 use crate::units::ByteRange;
 
-/// The most extents in one answer.
+/// Bounds the size of one reply. The client asks again for the rest of its range.
 const EXTENTS_MAX: usize = 2048;
 
 /// Describes `bytes`, or the start of it, given its parts that hold data.

@@ -1,14 +1,19 @@
-//! The write gate. Reads pass through it too, since a former owner's would be out of date.
+//! The gate, which lets guests' requests reach a copy only while that copy owns the disk.
 //!
-//! The gate checks two things under one lock: that this copy owns the disk, and that the guest
-//! has not been fenced. A request that waits is judged when it enters, and not when it arrived.
+//! Reads pass through the gate too, because a former owner would return out-of-date data. The gate
+//! checks two things under one lock: that this copy owns the disk, and that the guest has not been
+//! fenced. A request that waits is judged when it enters, and not when it arrived.
 
 use parking_lot::Mutex;
 use tidewater_device::Error;
 use tidewater_ownership::{Admission, AttachmentNumber, Attachments, GuestFence, Requester};
 use tokio::sync::Notify;
 
-/// What every guest's request passes to reach a copy.
+/// Admits, delays or refuses each request of a guest, and counts the requests that are in progress.
+///
+/// A gate starts out closed. The agent opens it when the copy wins an epoch. For a handoff the
+/// agent closes it and waits for [`Gate::drained`]. It then opens the gate again if the handoff
+/// failed, or makes it refuse requests for good if the disk has a new owner.
 #[derive(Debug)]
 pub struct Gate {
     state: Mutex<State>,
@@ -18,6 +23,7 @@ pub struct Gate {
 #[derive(Debug)]
 struct State {
     setting: Setting,
+    /// The number of live [`GatePermit`]s.
     inside: usize,
     fence: GuestFence,
 }
@@ -27,7 +33,7 @@ enum Setting {
     /// Who owns the disk is undecided, so requests wait.
     Closed,
     Open,
-    /// For good.
+    /// The copy will never serve again, so requests fail. No other setting can follow.
     Refusing,
 }
 
@@ -39,7 +45,7 @@ pub(crate) struct GatePermit<'a> {
 }
 
 impl Gate {
-    /// A closed gate, for a copy that last stored these attachments.
+    /// Returns a closed gate for a copy that last stored these attachments.
     pub(crate) fn new(stored: Attachments) -> Self {
         let state = State {
             setting: Setting::Closed,
@@ -52,11 +58,12 @@ impl Gate {
         }
     }
 
+    /// Lets requests in, unless the gate refuses them for good.
     pub fn open(&self) {
         self.set(Setting::Open);
     }
 
-    /// Lets no more requests in. [`Gate::drained`] waits for those that are.
+    /// Makes new requests wait. [`Gate::drained`] waits for those that have already entered.
     pub fn close(&self) {
         self.set(Setting::Closed);
     }
@@ -65,14 +72,17 @@ impl Gate {
         self.set(Setting::Refusing);
     }
 
+    /// Whether requests may enter.
     pub fn is_open(&self) -> bool {
         self.state.lock().setting == Setting::Open
     }
 
+    /// Whether the gate refuses requests for good.
     pub fn is_refusing(&self) -> bool {
         self.state.lock().setting == Setting::Refusing
     }
 
+    /// Waits until no request is in progress. The gate must not be open.
     pub async fn drained(&self) {
         self.until(|state| (state.inside == 0).then_some(())).await;
     }
@@ -87,8 +97,8 @@ impl Gate {
         .await
     }
 
-    /// Takes in the disk's attachments from a record, however old. Any guest that they fence is
-    /// refused from now on.
+    /// Merges in the attachments from a disk record, however old that is. Any guest that they fence
+    /// is refused from now on.
     pub fn learn_attachments(&self, attachments: &Attachments) {
         if self.state.lock().fence.learn(attachments) {
             self.changed.notify_waiters();
@@ -108,12 +118,13 @@ impl Gate {
         self.changed.notify_waiters();
     }
 
-    /// The attachments that are durable and in force.
+    /// Returns the attachments that are durable and in force.
     pub fn enforced_attachments(&self) -> Attachments {
         self.state.lock().fence.enforced().clone()
     }
 
-    /// Waits until a newcomer's write needs the registry to fence the older attachments.
+    /// Waits until a new attachment's first write needs the registry to fence the older
+    /// attachments, and returns the new attachment's number.
     pub async fn wanted_takeover(&self) -> AttachmentNumber {
         let is_refusing = |state: &State| state.setting == Setting::Refusing;
         self.until(|state| {
@@ -125,6 +136,7 @@ impl Gate {
         .await
     }
 
+    /// Waits until the request is admitted or refused.
     pub(crate) async fn enter(
         &self,
         requester: Requester,
@@ -143,6 +155,7 @@ impl Gate {
         self.admit(&mut self.state.lock(), requester, is_write)
     }
 
+    /// Admits or refuses a request, or returns `None` if it must wait.
     fn admit(
         &self,
         state: &mut State,
@@ -192,6 +205,7 @@ impl Gate {
         }
     }
 
+    /// Calls `ready` after each change of the state, until it returns a value.
     async fn until<T>(&self, mut ready: impl FnMut(&mut State) -> Option<T>) -> T {
         loop {
             let changed = self.changed.notified();

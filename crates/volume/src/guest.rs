@@ -1,4 +1,4 @@
-//! A guest's request, from the gate to its answer.
+//! The path of a guest's request, from backpressure and the gate to its reply.
 
 use std::io;
 use std::ops::Range;
@@ -19,7 +19,7 @@ use crate::units::{ByteRange, in_memory, pieces, within};
 use crate::volume::Volume;
 use crate::write_op::WriteOp;
 
-/// Runs work that waits for a device on another thread.
+/// Runs `work`, which may wait for a device, on a thread that is allowed to block.
 pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await {
         Ok(result) => result,
@@ -30,8 +30,17 @@ pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
 }
 
 impl Volume {
-    /// Serves a request that has been checked. It waits while ownership is undecided, unless
-    /// `hung_up` ends: a write that nobody waits for must not land long after, over newer data.
+    /// Serves one request, whose bounds the caller has checked. A request takes these steps:
+    ///
+    /// 1. A write waits for [`crate::Backpressure`], and then every request passes the
+    ///    [`crate::Gate`].
+    /// 2. A write goes into the staging log if writes are tracked, and otherwise into the image. A
+    ///    read sees the image with the staged writes laid over it.
+    /// 3. A flush, or a write with FUA, applies the staged writes and syncs the image.
+    /// 4. If there is a sync standby, the reply waits for its acknowledgement.
+    ///
+    /// The request waits at the gate while ownership is undecided, but gives up when `hung_up`
+    /// ends. A write that nobody waits for must not land much later, over newer data.
     pub async fn execute(
         self: &Arc<Self>,
         requester: Requester,
@@ -76,7 +85,8 @@ impl Volume {
                 })
                 .await?;
             }
-            // It changes nothing, so a handoff need not wait for it. The new owner syncs for itself.
+            // A flush changes no data, so a handoff need not wait for it. The new owner syncs its
+            // own image.
             Request::Flush => drop(permit),
         }
         drop(queue_guard);
@@ -88,14 +98,14 @@ impl Volume {
             flushed_sequence = flushed?;
             confirmed?;
         }
-        // After a flush too. The standby needs the position that follows the flush, and it may have
-        // been engaged while the flush ran.
+        // A flush waits a second time here. The standby needs the position that follows the flush,
+        // and synchronous replication may have begun while the flush ran.
         self.wait_for_standby_to_sync(|_| flushed_sequence).await?;
         Ok(reply)
     }
 
-    /// Takes a request past the brake and through the gate. A large write also gets its place at
-    /// the brake, which holds every other write back until it is dropped.
+    /// Waits for backpressure and then for the gate. A large write also gets the guard of the
+    /// backpressure queue, which makes every other write wait until it is dropped.
     async fn admit(
         &self,
         requester: Requester,
@@ -105,7 +115,8 @@ impl Volume {
             Request::Write { data, .. } => data.len() as u64,
             _ => 0,
         };
-        // The brake is outside the gate, so that a handoff never waits for a guest that is held back.
+        // Backpressure comes before the gate, so that a handoff's drain never waits for a delayed
+        // write.
         while request.is_write()
             && let Some(queue_guard) = self
                 .backpressure
@@ -115,7 +126,9 @@ impl Volume {
             if let Some(entered) = self.gate().enter_now(requester, true) {
                 return Ok((entered?, Some(queue_guard)));
             }
-            // A newcomer may have to wait for the registry, and the writer must go on meanwhile.
+            // A new attachment may have to wait for the registry, and the current writer must not
+            // be stuck behind it in the queue. So this write waits outside the queue, and then
+            // joins it again.
             drop(queue_guard);
             drop(self.gate().enter(requester, true).await?);
         }
@@ -125,14 +138,15 @@ impl Volume {
         ))
     }
 
-    /// Returns once the sync standby, if guests wait for one, has every write made so far.
+    /// Returns once the sync standby, if guests wait for one, has every write made so far. With
+    /// `durably`, the standby must also have synced those writes.
     pub async fn wait_for_standby(&self, durably: bool) -> Result<(), Error> {
         self.wait_for_standby_to_sync(|newest| if durably { newest } else { Sequence::ZERO })
             .await
     }
 
-    /// As [`Volume::wait_for_standby`]. Given the newest sequence, `durable` says up to which one
-    /// the standby must also have synced.
+    /// Like [`Volume::wait_for_standby`]. The function `durable` is given the newest sequence
+    /// number, and returns the one up to which the standby must also have synced.
     async fn wait_for_standby_to_sync(
         &self,
         durable: impl Fn(Sequence) -> Sequence,
@@ -147,14 +161,15 @@ impl Volume {
         self.sync_acks().wait(newest, durable(newest)).await
     }
 
-    /// Makes one edit, of at most a megabyte of data, with no regard for the gate. It blocks.
+    /// Makes one write of at most 1 MiB of data, without passing the gate. It blocks.
     pub fn write_blocking(&self, write: &WriteOp) -> io::Result<()> {
         let mut has_lacked_space = false;
         loop {
             match self.try_write(write) {
                 Ok(Staged::Yes) => return Ok(()),
                 Ok(Staged::Full) => {}
-                // What is staged may free space, or give this edit its blocks, so it is tried twice.
+                // Applying the staged writes may free space or allocate this write's blocks, so the
+                // write gets a second try.
                 Err(error) if is_out_of_space(&error) && !has_lacked_space => {
                     has_lacked_space = true;
                 }
@@ -164,13 +179,13 @@ impl Volume {
         }
     }
 
-    /// Puts every edit made so far into the image. It blocks.
+    /// Applies every write made so far to the image. It blocks.
     pub fn apply_staged(&self) -> io::Result<()> {
         self.tracker()
             .map_or(Ok(()), |tracker| tracker.apply_staged())
     }
 
-    /// Makes every edit made so far durable. It blocks.
+    /// Makes every write made so far durable. It blocks.
     pub fn flush(&self) -> io::Result<()> {
         match self.tracker() {
             Some(tracker) => tracker.apply_staged().and_then(|()| tracker.sync_image())?,
@@ -180,7 +195,8 @@ impl Volume {
         Ok(())
     }
 
-    /// Like [`Volume::write_blocking`], but gives up instead of waiting for a commit.
+    /// Like [`Volume::write_blocking`], but returns [`Staged::Full`] instead of waiting for earlier
+    /// writes to be applied.
     pub fn try_write(&self, write: &WriteOp) -> io::Result<Staged> {
         let _write_barrier = self.write_barrier.read();
         let staged = match self.tracker() {
@@ -193,9 +209,9 @@ impl Volume {
         Ok(staged)
     }
 
-    /// Returns the part of a guest's write that one edit carries.
+    /// Returns the part of a guest's request that one [`WriteOp`] carries.
     ///
-    /// A tracked edit may wait in a mirror's queue, which counts only the edit's own bytes against
+    /// A tracked write may wait in a mirror queue, which counts only the write's own bytes against
     /// its limit. A slice would keep the whole request in memory, so the part is copied.
     fn piece_of(&self, data: &Bytes, part: Range<usize>) -> Bytes {
         if part.len() == data.len() || self.tracker().is_none() {
@@ -206,6 +222,7 @@ impl Volume {
         copy.freeze()
     }
 
+    /// Makes `write` on this thread if that needs no sync, and otherwise on a blocking thread.
     async fn write(self: &Arc<Self>, write: WriteOp) -> io::Result<()> {
         match self.try_write(&write) {
             Ok(Staged::Yes) => Ok(()),
@@ -217,6 +234,7 @@ impl Volume {
         }
     }
 
+    /// Reads the image, and lays the staged writes over the result.
     async fn read(self: &Arc<Self>, bytes: ByteRange) -> io::Result<Vec<u8>> {
         let overlaid = |mut buffer: Vec<u8>, writes: Vec<WriteOp>| {
             writes
@@ -225,8 +243,9 @@ impl Volume {
             buffer
         };
         if let Some(tracker) = self.tracker() {
-            // Unless a batch ends meanwhile, any write that this races is still staged afterwards,
-            // and covers whatever was read of it. So the read need not wait for a commit.
+            // This first try takes no range lock, so it never waits for a batch to be applied.
+            // Unless a batch finishes meanwhile, any write that races with the read is still staged
+            // afterwards, and replaces whatever was read of it.
             let applied = tracker.applied_sequence();
             let buffer = self.read_image(bytes.clone(), false).await?;
             if let (Some(still), staged) = tracker.staged_in(&bytes)
@@ -235,7 +254,8 @@ impl Volume {
                 return Ok(overlaid(buffer, staged));
             }
         }
-        // Looked up first: an edit that has left the stage by the time of the read is in the image.
+        // The staged writes are looked up before the image is read, because a write that has left
+        // the staging log by then is in the image.
         let staged = self
             .tracker()
             .map(|tracker| tracker.staged_in(&bytes).1)
@@ -246,6 +266,7 @@ impl Volume {
         ))
     }
 
+    /// Reads from the page cache on this thread if possible, and otherwise on a blocking thread.
     async fn read_image(
         self: &Arc<Self>,
         bytes: ByteRange,
@@ -268,7 +289,7 @@ impl Volume {
             .await
     }
 
-    /// Which parts of `bytes` are holes. It blocks.
+    /// Returns which parts of `bytes` are data and which are holes. It blocks.
     pub fn extents(&self, bytes: ByteRange) -> io::Result<Vec<Extent>> {
         self.apply_staged()?;
         extents(self.image().data_in(bytes.clone()), bytes)
@@ -280,6 +301,7 @@ impl Volume {
         }
     }
 
+    /// Runs `work` on a blocking thread, and counts the time as a wait for the device.
     async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,

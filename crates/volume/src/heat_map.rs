@@ -1,26 +1,33 @@
-//! Which parts of a disk its guest has lately written most. Only a hint, so races don't matter.
+//! The write heat map, which says where a guest has lately written most.
+//!
+//! The first pass leaves such *hot* regions for last, since they would soon be dirty again. The map
+//! is only a hint, so races between its updates do no harm. `journal/convergence.md` measures the
+//! gain with the values of `SLICES` and `HOT_FACTOR` below.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::units::BlockRange;
 
+/// Into how many equal slices a disk is divided.
 const SLICES: u64 = 512;
-/// A slice is hot from this many times the mean, so at most a third of a disk can be.
+/// A slice is hot from this many times the mean count, so at most a third of a disk can be hot.
 const HOT_FACTOR: u64 = 3;
-/// So few writes say nothing of a slice, unless it is so small that they cover it.
+/// A slice with fewer written blocks is not hot, unless the whole slice is smaller than this. The
+/// value is a judgement, and was not measured.
 const HOT_BLOCKS_MIN: u64 = 256;
-/// The counts are halved whenever they add up to this: a gigabyte.
+/// The counts are halved whenever they add up to this, which is 1 GiB of writes. The value is a
+/// judgement, and was not measured.
 const DECAY_BLOCKS: u64 = 1 << 18;
 
+/// Counts the blocks that were lately written to each slice of a disk.
 #[derive(Debug, Default)]
 pub(crate) struct WriteHeatMap {
-    /// Blocks written to each of some equal slices. A disk that is never written needs none.
+    /// One count for each slice. They are allocated at the first write, since many disks get none.
     counts: OnceLock<Box<[AtomicU64]>>,
     total: AtomicU64,
 }
 
-/// `disk` is always the disk's size in blocks.
 impl WriteHeatMap {
     pub(crate) fn record_write(&self, written: BlockRange, disk_blocks: u64) {
         let counts = self
@@ -36,7 +43,7 @@ impl WriteHeatMap {
         }
     }
 
-    /// If `block` is in a hot slice, where that ends.
+    /// If `block` is in a hot slice, returns the block at which that slice ends.
     pub(crate) fn hot_until(&self, block: u64, disk_blocks: u64) -> Option<u64> {
         let count = count_of(self.counts.get()?, block, disk_blocks).load(Relaxed);
         let mean = self.total.load(Relaxed) / disk_blocks.div_ceil(slice_blocks(disk_blocks));

@@ -2,7 +2,8 @@
 //!
 //! The file has the disk's [`RestartHistory`], and a fingerprint of this copy's files. The
 //! fingerprint is renewed only when the copy is known to be current or is about to be made so: when
-//! it wins an epoch, and when it takes a stream. Merely restarting never clears a doubt.
+//! it wins an epoch, and when it accepts a stream. Merely restarting never clears the evidence of a
+//! rollback.
 
 use std::io;
 use std::path::Path;
@@ -24,7 +25,7 @@ struct Contents {
     restarts: RestartHistory,
 }
 
-/// The file, and what it said when the copy was opened.
+/// The history file, and its last durable contents.
 #[derive(Debug)]
 pub(crate) struct HistoryFile {
     directory: Arc<dyn Directory>,
@@ -83,8 +84,9 @@ impl HistoryFile {
         *self.starting.lock() = Some((from, grounds));
     }
 
-    /// Call before storing that the copy has won `epoch`. In a handoff there is nothing to write,
-    /// since the destination stored all of this when it took the stream.
+    /// Adds the pending restart to the history. Call this before storing that the copy has won
+    /// `epoch`. A handoff has nothing to write, because the destination stored the history when it
+    /// accepted the stream.
     pub(crate) fn record_win(&self, epoch: Epoch) -> io::Result<()> {
         let mut restarts = self.restarts();
         if let Some((from, grounds)) = *self.starting.lock() {

@@ -1,4 +1,4 @@
-//! A copy's raw sparse image.
+//! A copy's image, which is a sparse file with the disk's raw contents.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,27 +15,37 @@ use crate::storage::{File, Reservation, Reserve, data_in};
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory, pieces};
 use crate::write_op::WriteOp;
 
+/// The smallest part of the image that is written back by itself. See "Syncing the source" in
+/// `journal/data-path.md` for its effect on other guests' stalls.
 const SLICE_BYTES_MIN: u64 = 2 << 20;
-/// How much is written back at once, where the kernel tells what is dirty.
+/// How much dirty data is written back at once, if the kernel can tell what is dirty. The value is
+/// a judgement, and was not measured.
 const SLICE_DIRTY_BYTES: u64 = 512 << 10;
-/// Into how many slices an image is cut where it does not.
+/// Into how many slices an image is cut if the kernel cannot tell. The value is a judgement, and
+/// was not measured.
 const FALLBACK_SLICES: u64 = 1024;
 
+/// Reads, writes and syncs a copy's image. Any number of threads may use it.
+///
+/// The first failed sync or write-back is remembered, and every later write and sync fails too. The
+/// kernel may have dropped unsynced writes by then, and a later sync that succeeded would hide
+/// that.
 #[derive(Debug)]
 pub struct Image {
     file: Arc<dyn File>,
-    /// Only rises.
+    /// The disk's size, which only rises.
     size_bytes: AtomicU64,
-    /// Counts finished edits. It starts at one, for whatever an earlier process left unsynced.
+    /// Counts finished writes. It starts at one, for whatever an earlier process left unsynced.
     write_count: AtomicU64,
-    /// How many edits are durable. Held during a sync, since the kernel reports a failure to only
-    /// one of the syncs that it concerns.
+    /// How many writes are durable. The lock is held during a sync, because the kernel reports a
+    /// failure to only one of the syncs that it concerns.
     synced: Mutex<u64>,
-    /// A failed sync may have dropped any unsynced write, and the next would succeed regardless.
+    /// Why a sync or a write-back failed, if one has.
     failure: OnceLock<String>,
     range_lock: RangeLock,
     heat_map: WriteHeatMap,
-    /// The state of the copy whose image this is. A failure of either is one of both.
+    /// The state file of the copy whose image this is. A failure of either counts as a failure of
+    /// both.
     state: Option<Arc<StateFile>>,
     /// The reserve of the file system that the image is on.
     reserve: Arc<Reserve>,
@@ -61,11 +71,13 @@ impl Image {
         Self { reserve, ..self }
     }
 
+    /// Returns the disk's size.
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes.load(Ordering::Acquire)
     }
 
-    /// Durably makes the file long enough for `size_bytes`, none of which is used yet.
+    /// Durably makes the file long enough for `size_bytes`. [`Image::grow`] then puts the space to
+    /// use.
     pub(crate) fn lengthen(&self, size_bytes: u64) -> io::Result<()> {
         if self.file.length()? < size_bytes {
             self.file.set_length(size_bytes)?;
@@ -78,13 +90,14 @@ impl Image {
         self.size_bytes.fetch_max(size_bytes, Ordering::Release);
     }
 
+    /// Returns the space that the image takes on its file system, or 0 if that cannot be found out.
     pub fn allocated_bytes(&self) -> u64 {
         self.file
             .allocated_bytes()
             .map_or(0, |bytes| bytes.min(self.size_bytes()))
     }
 
-    /// Why this image takes no more writes. Only opening the volume anew clears it.
+    /// Returns why this image takes no more writes. Only opening the volume anew clears that.
     pub fn failure(&self) -> Option<&str> {
         self.failure
             .get()
@@ -92,13 +105,14 @@ impl Image {
             .or_else(|| self.state.as_ref()?.failure())
     }
 
+    /// Reads `bytes`. It takes no range lock, so it may see part of a concurrent write.
     pub fn read(&self, bytes: ByteRange) -> io::Result<Vec<u8>> {
         let mut buffer = vec![0; in_memory(bytes.end - bytes.start)];
         self.file.read_at(&mut buffer, bytes.start)?;
         Ok(buffer)
     }
 
-    /// Keeps it out of the cache. No guest may be writing to this image.
+    /// Reads `bytes` without keeping them in the page cache. No guest may be writing to this image.
     pub(crate) fn read_once(&self, bytes: ByteRange) -> io::Result<Bytes> {
         let mut buffer = Buffer::new(in_memory(bytes.end - bytes.start));
         self.file
@@ -113,10 +127,12 @@ impl Image {
         })
     }
 
+    /// Returns the parts of `bytes` that are not holes, in order.
     pub fn data_in(&self, bytes: ByteRange) -> impl Iterator<Item = io::Result<ByteRange>> {
         data_in(&*self.file, bytes)
     }
 
+    /// Whether all of `bytes` is a hole.
     pub fn is_hole(&self, bytes: &ByteRange) -> io::Result<bool> {
         Ok(self
             .file
@@ -124,13 +140,14 @@ impl Image {
             .is_none_or(|data| data >= bytes.end))
     }
 
-    /// Call for each write of a guest.
+    /// Adds a guest's write to the write heat map.
     pub(crate) fn record_write(&self, blocks: BlockRange) {
         self.heat_map
             .record_write(blocks, block_count(self.size_bytes()));
     }
 
-    /// If the guest writes around `block` far more than elsewhere, the block at which that ends.
+    /// If the guest writes around `block` far more than elsewhere, returns the block at which that
+    /// region ends.
     pub(crate) fn hot_until(&self, block: u64) -> Option<u64> {
         self.heat_map
             .hot_until(block, block_count(self.size_bytes()))
@@ -166,14 +183,14 @@ impl Image {
         result
     }
 
-    /// Applies an edit that must not fail for lack of space: one that has been acknowledged, or a
-    /// trim, which on XFS needs a few free blocks itself.
+    /// Applies a write that must not fail for lack of space. That is one that has been
+    /// acknowledged, or a trim, which on XFS needs a few free blocks itself.
     pub(crate) fn apply_from_reserve(&self, write: &WriteOp) -> io::Result<()> {
         self.reserve
             .spend(write.payload().len() as u64, || self.apply(write))
     }
 
-    /// Applies a guest's edit that has not been acknowledged yet. It fails if it needs new blocks
+    /// Applies a guest's write that has not been acknowledged yet. It fails if it needs new blocks
     /// while the file system is full, or while the reserve needs them.
     pub(crate) fn apply_if_room(&self, write: &WriteOp) -> io::Result<()> {
         if matches!(write, WriteOp::Zero { .. }) {
@@ -185,7 +202,8 @@ impl Image {
         self.apply(write)
     }
 
-    /// Claims enough of the reserve for a later write to `bytes`, if that much can be spared.
+    /// Reserves enough of the host's reserve for a later write to `bytes`, if that much can be
+    /// spared.
     pub(crate) fn reserve_for(&self, bytes: ByteRange) -> Option<Reservation> {
         self.reserve
             .try_reserve(BlockRange::covering(bytes).len_bytes())
@@ -208,7 +226,8 @@ impl Image {
         }
     }
 
-    /// This asks about each block, because a search for the next hole may walk the whole file.
+    /// Whether every block of `bytes` holds data. This asks about each block, because a search for
+    /// the next hole may walk the whole file.
     fn has_blocks(&self, bytes: ByteRange) -> io::Result<bool> {
         for block in BlockRange::covering(bytes.clone()).numbers() {
             let offset = bytes.start.max(block * BLOCK_BYTES);
@@ -219,8 +238,11 @@ impl Image {
         Ok(true)
     }
 
-    /// The kernel lets a page change while the device takes it, which can put half a sector there.
-    /// A power cut would then leave it so. Write-back can still begin just after the wait for it.
+    /// Writes `data` so that a power cut does not leave half of a sector changed.
+    ///
+    /// The kernel lets a page change while it is being written back, which can put a mixed sector
+    /// on the device. So this waits for any write-back first. Write-back can still begin just after
+    /// that wait, in which case the data is synced.
     fn overwrite(&self, data: &[u8], offset: u64) -> io::Result<()> {
         let bytes = offset..offset + data.len() as u64;
         self.file
@@ -232,7 +254,7 @@ impl Image {
             .inspect_err(|error| self.fail(error))
     }
 
-    /// Part of a block can't become a hole, so it is overwritten like any data.
+    /// Punches a hole. Part of a block cannot become a hole, so it is overwritten like any data.
     fn zero(&self, bytes: ByteRange) -> io::Result<()> {
         let start = bytes.start.next_multiple_of(BLOCK_BYTES).min(bytes.end);
         let end = (bytes.end - bytes.end % BLOCK_BYTES).max(start);
@@ -247,7 +269,7 @@ impl Image {
         self.file.punch(start..end)
     }
 
-    /// Like [`Image::apply`], for consecutive data that nobody here is using.
+    /// Like [`Image::apply`], for consecutive data that no other thread is reading or writing.
     pub(crate) fn fill(&self, offset: u64, parts: &[Bytes]) -> io::Result<()> {
         self.check()?;
         let parts: Vec<_> = parts.iter().map(|part| &part[..]).collect();
@@ -256,7 +278,7 @@ impl Image {
         result
     }
 
-    /// Makes every finished edit durable. Callers that arrive together share one sync.
+    /// Makes every finished write durable. Callers that arrive together share one sync.
     pub fn sync(&self) -> io::Result<()> {
         let wanted = self.write_count();
         let mut synced = self.synced.lock();
@@ -269,13 +291,14 @@ impl Image {
         Ok(())
     }
 
-    /// Does most of a sync's writing, a slice at a time. A sync queues all of it at once, and every
-    /// other guest's flush on the device then waits behind that.
+    /// Writes back most of the dirty pages, a slice at a time, ahead of a sync. A sync queues all
+    /// of them at once, and every other guest's flush on the device then waits behind that.
     pub(crate) fn write_back_in_slices(&self) -> io::Result<()> {
         let whole = 0..self.size_bytes();
         let mut before = u64::MAX;
         let mut slow_rounds = 0;
-        // Each round has what was written during the last.
+        // Each round writes back what the guest wrote during the previous one. The loop ends once
+        // little is dirty, or once two rounds have failed to reduce the amount by a quarter.
         loop {
             let Some(dirty) = self.file.dirty_bytes(whole.clone()) else {
                 return self.write_back_in(FALLBACK_SLICES, whole);
@@ -288,7 +311,8 @@ impl Image {
         }
     }
 
-    /// Cuts `bytes` into about so many `slices`, and cuts again those that have too much.
+    /// Writes `bytes` back in about `slices` parts, and divides again any part that has too much
+    /// dirty data.
     fn write_back_in(&self, slices: u64, bytes: ByteRange) -> io::Result<()> {
         let slice_bytes = (bytes.end - bytes.start).div_ceil(slices);
         pieces(bytes, slice_bytes.next_multiple_of(SLICE_BYTES_MIN)).try_for_each(|slice| {
@@ -314,7 +338,8 @@ impl Image {
         written
     }
 
-    /// Like [`Image::check`], and also asks about write-back that no sync has yet heard of.
+    /// Like [`Image::check`], but also asks the kernel for a failed write-back that no sync has
+    /// reported.
     pub(crate) fn check_with_device(&self) -> io::Result<()> {
         let nothing = self.size_bytes()..self.size_bytes() + 1;
         self.file
@@ -334,6 +359,7 @@ impl Image {
         }
     }
 
+    /// Fails if the image or the state file has had a failure.
     pub(crate) fn check(&self) -> io::Result<()> {
         self.failure()
             .map_or(Ok(()), |failure| Err(io::Error::other(failure)))
@@ -344,7 +370,7 @@ impl Image {
 mod tests {
     use super::*;
 
-    /// Notes what is done to it, and fails the tenth such call.
+    /// A file that records the calls that change it, and fails the tenth of them.
     #[derive(Debug, Default)]
     struct RecordingFile(Mutex<Vec<(&'static str, ByteRange)>>);
 

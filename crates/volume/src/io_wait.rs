@@ -1,10 +1,10 @@
-//! For how long a guest has had to wait for the device.
+//! Measures for how long a guest has had to wait for the device.
 
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// Waits that overlap count once.
+/// The total time during which at least one request was waiting. Waits that overlap count once.
 #[derive(Debug, Default)]
 pub(crate) struct IoWaitTime(Mutex<WaitTotals>);
 
@@ -15,6 +15,7 @@ struct WaitTotals {
     ended: Duration,
 }
 
+/// Stands for one wait, which ends when this is dropped.
 pub(crate) struct IoWaitGuard<'a>(&'a IoWaitTime);
 
 impl IoWaitTime {
@@ -25,7 +26,7 @@ impl IoWaitTime {
         IoWaitGuard(self)
     }
 
-    /// It includes a wait that has yet to end.
+    /// Returns the total so far, including a wait that has yet to end.
     pub(crate) fn total(&self) -> Duration {
         let totals = self.0.lock();
         totals.ended

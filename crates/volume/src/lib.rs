@@ -1,11 +1,20 @@
-//! One copy of a disk on one host.
+//! One copy of a disk on one host: its image, and the files that keep it safe across a crash.
 //!
-//! An owner's guest comes in through [`Volume::execute`]. While any peer needs to hear of its
-//! writes they pass through the [`Tracker`], which keeps a [`PeerTracker`] of what each peer is owed.
-//! A copy on the receiving end is written through a [`Replica`].
+//! [`Volume`] is the central type. A copy has one of two roles:
 //!
-//! Apart from the guest's way in, everything here blocks, and reaches the disk only through
-//! [`storage`], so that a simulation can run it step by step and cut the power anywhere.
+//! - The *owner* serves the guest, whose requests come in through [`Volume::execute`]. While any
+//!   *peer* (a move's destination or a standby) needs the guest's writes, they pass through the
+//!   [`Tracker`]. It keeps a [`PeerTracker`] for each peer, which knows the blocks that the peer
+//!   may lack.
+//! - A *replica* receives the owner's stream of blocks and writes, through [`Replica`].
+//!
+//! In this crate a *write* is any [`WriteOp`], so it includes trims and zeroing.
+//!
+//! The guest's requests and the waits at the [`Gate`] are asynchronous. Everything else blocks, and
+//! reaches the device only through the traits in [`storage`], so that a simulation can run it step
+//! by step and cut the power anywhere.
+
+#![warn(missing_docs)]
 
 mod attachments;
 mod buffer;

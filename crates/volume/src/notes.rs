@@ -1,4 +1,4 @@
-//! What a copy remembers for a registry that is restored from a backup, or lost.
+//! The facts that a copy keeps in case the registry is lost, or is restored from a backup.
 
 use std::io;
 use std::path::Path;
@@ -22,6 +22,7 @@ pub struct Notes {
     /// The registry's generation, and the version of the disk's record, when a replica was last
     /// added. A record with a lower version in that generation has been rolled back.
     pub generation: u64,
+    /// See [`Notes::generation`].
     pub record_version: u64,
     /// Set once the record keeps this copy until an operator discards it.
     pub kept: Option<KeepReason>,
@@ -64,7 +65,8 @@ impl MoveBaseline {
 pub struct NotesFile {
     directory: Arc<dyn Directory>,
     durable: Mutex<Notes>,
-    /// Held while the file is replaced, so that no update overwrites a later one.
+    /// Held while the file is replaced, so that no update overwrites a later one or follows the
+    /// closing.
     is_closed: Mutex<bool>,
 }
 

@@ -1,12 +1,14 @@
-//! Keeps a guest's read from overlapping a write in time.
+//! Keeps a guest's read from running at the same time as a write to the same bytes.
 //!
-//! The page cache copies with no lock, so such a read could see half a sector. No disk does that.
+//! The page cache copies data without a lock, so such a read could see half of a sector changed,
+//! which a real disk never shows.
 
 use parking_lot::{Condvar, Mutex};
 
 use crate::units::{ByteRange, overlap};
 
-/// Users of the same bytes go in the order in which they came. Others never wait.
+/// A lock on ranges of bytes. A read and a write that overlap run in the order of their arrival,
+/// and nothing else ever waits.
 #[derive(Debug, Default)]
 pub(crate) struct RangeLock {
     users: Mutex<LockTable>,
@@ -16,6 +18,8 @@ pub(crate) struct RangeLock {
 #[derive(Debug, Default)]
 struct LockTable {
     tickets: u64,
+    /// The requests that hold the lock or wait for it, each with its number in the order of
+    /// arrival.
     inside: Vec<(u64, ByteRange, Access)>,
 }
 
@@ -26,6 +30,7 @@ pub(crate) enum Access {
 }
 
 impl RangeLock {
+    /// Runs `work` once every earlier request that conflicts with it has finished.
     pub(crate) fn with<T>(&self, bytes: ByteRange, access: Access, work: impl FnOnce() -> T) -> T {
         let mut users = self.users.lock();
         users.tickets += 1;

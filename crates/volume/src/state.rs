@@ -1,4 +1,5 @@
-//! What a copy keeps about itself, beside its image.
+//! The identity and the state that a copy keeps about itself, each in a small file beside its
+//! image.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -19,72 +20,87 @@ pub(crate) const STATE_FILE: &str = "state";
 /// no sync and stays until the file system is unmounted, which [`Cache::Held`] detects by itself.
 const LOSS_MARKER_FILE: &str = "lost-writes";
 
-/// Never changes. It is written last, so a directory without it holds no copy yet.
+/// Says which copy of which disk a directory holds. It never changes. Its file is written last when
+/// a copy is created, so a directory without that file holds no copy yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
+    /// The disk that this is a copy of.
     pub disk: DiskId,
+    /// That disk's name.
     pub name: DiskName,
+    /// This copy's own id.
     pub copy: CopyId,
     /// A name in the copy's directory, or the absolute path of an imported image.
     pub image: PathBuf,
 }
 
-/// A place from which a stream can resume, as both of its ends name it.
+/// A place in a stream up to which the replica has made everything durable, so that a later stream
+/// can resume from there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// Random, for each time the sender started from nothing.
+    /// A random number that the sender chooses each time it starts from nothing. Checkpoints of
+    /// different lineages cannot be compared.
     pub lineage: u64,
+    /// Rises with each checkpoint of a lineage. No stream resumes from the number 0.
     pub number: u64,
-    /// The sender's, when it cut the checkpoint.
+    /// The sender's position when it began the checkpoint.
     pub position: Position,
 }
 
-/// No counter that started at zero gets here. One that a peer or a file puts here is a lie, and
-/// would overflow.
+/// A bound that no counter reaches by counting up from zero. A higher value from a peer or a file
+/// is refused, because adding to it could overflow.
 pub const COUNT_MAX: u64 = u64::MAX / 2;
 
-/// An instant of the disk that a standby equals.
+/// An instant of the disk of which a standby holds an exact image.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryPoint {
+    /// The owner's position at that instant.
     pub position: Position,
-    /// Milliseconds of Unix time on the owner's clock, for people.
+    /// Milliseconds of Unix time on the owner's clock. It is only shown to people.
     pub taken_at: u64,
 }
 
+/// The contents of the state file, which are always replaced as a whole.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct State {
     pub size_bytes: u64,
     pub epochs: DurableEpochs,
+    /// A sequence number that this copy has reached as the owner. While writes are tracked, the
+    /// intent log may be further on.
     pub sequence: Sequence,
     pub cache: Cache,
-    /// The salt of the intent log, while there is one.
+    /// The salt of the current intent log, while writes are tracked.
     pub intents: Option<u64>,
+    /// The last checkpoint that this copy made durable as a replica.
     pub checkpoint: Option<Checkpoint>,
-    /// The point that the image equals, before any that are in the journal.
+    /// The recovery point that the image equals, before any that are in the journal.
     pub point: Option<RecoveryPoint>,
     pub staging: Staging,
 }
 
-/// Where acknowledged writes are.
+/// Where a copy's acknowledged writes are. It tells a restart of the agent, which loses nothing,
+/// from a power cut or a failed sync, which may lose unflushed writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Cache {
-    /// All on the device.
+    /// All of them are on the device.
     #[default]
     Empty,
-    /// Perhaps only in the page cache that has this identity.
+    /// Some may be only in the page cache that has this identity.
     Held(u64),
-    /// Some may be gone, or there is no telling.
+    /// Some may have been lost, or it is impossible to tell.
     Lost,
 }
 
-/// What a standby has outside its image.
+/// What a standby has received and keeps outside its image.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Staging {
+    /// Everything is in the image.
     #[default]
     Nothing,
-    /// Points, in the journal's segments from `first` on.
+    /// Recovery points, in the journal's segments from `first` on.
     Journal { salt: u64, first: u64 },
-    /// Part of a catch-up. Once `committed`, it is whole and belongs in the image.
+    /// Part of a catch-up, which is durable up to `index_bytes` of the spill's index. Once it
+    /// `is_sealed`, it is complete and must be applied to the image.
     Spill {
         salt: u64,
         index_bytes: u64,
@@ -105,8 +121,9 @@ impl State {
         );
     }
 
-    /// A standby is where its point is. The checkpoints of a catch-up run ahead of that, but it
-    /// can neither serve nor be promoted with what they cover.
+    /// Returns the copy's position: an owner's own, a standby's recovery point, or a destination's
+    /// checkpoint. A standby's checkpoints run ahead of its recovery point during a catch-up, but
+    /// they do not count, because it can neither serve nor be promoted with what they cover.
     pub(crate) fn position(&self) -> Position {
         if self.epochs.won > Epoch::UNINITIALIZED {
             return Position {
@@ -122,13 +139,14 @@ impl State {
     }
 }
 
-/// The state as it is on the device. Reading it never waits for a sync.
+/// The state file, and its last durable contents. Reading them never waits for a sync.
 #[derive(Debug)]
 pub(crate) struct StateFile {
     directory: Arc<dyn Directory>,
     /// Held while the state is stored. It is `None` once the copy has been closed.
     slot: Mutex<Option<Slot<State>>>,
     durable: Mutex<State>,
+    /// Set by the first store that fails.
     failure: OnceLock<String>,
 }
 
@@ -171,15 +189,17 @@ impl StateFile {
         *self.durable.lock()
     }
 
-    /// Why the copy must change nothing more until it is opened anew.
+    /// Returns why the copy must change nothing more until it is opened anew.
     pub(crate) fn failure(&self) -> Option<&str> {
         self.failure.get().map(String::as_str)
     }
 
-    /// After an error the device may hold either state, so no file that either names may change.
+    /// Makes `change` durable. A change that alters nothing costs no I/O.
     ///
-    /// The copy cannot sync its image after such an error either. So every later state says
-    /// [`Cache::Lost`], and none can overwrite an earlier attempt to store that.
+    /// After an error the device may hold the old state or the new one, so no file that either
+    /// state refers to may change. The copy cannot sync its image after such an error either. So
+    /// every later state says [`Cache::Lost`], and none can overwrite an earlier attempt to store
+    /// that.
     pub(crate) fn update(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
         let mut slot = self.slot.lock();
         let mut state = self.get();

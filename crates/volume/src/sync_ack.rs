@@ -1,8 +1,8 @@
-//! Makes guests wait for a sync standby.
+//! Synchronous replication: makes the replies to a guest wait for its sync standby.
 //!
-//! Invariant: while the record may list the standby as in sync, nothing is answered before the
-//! standby has confirmed it, reads included. A standby that has fenced this owner confirms
-//! nothing, so the owner falls silent without the help of any clock.
+//! While the disk record may list the standby as in sync, no request is answered before the standby
+//! has confirmed it, not even a read. A standby that has fenced this owner confirms nothing, so the
+//! owner stops answering without the help of any clock.
 
 use parking_lot::Mutex;
 use tidewater_device::Error;
@@ -12,19 +12,22 @@ use tokio::sync::Notify;
 /// How far a standby has got, or must get.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StandbyProgress {
-    /// It has every write up to this sequence.
+    /// The standby has every write up to this sequence number.
     pub received: Sequence,
-    /// It has synced every write up to this one.
+    /// The standby has synced every write up to this sequence number.
     pub durable: Sequence,
-    /// It was still listening after this ticket was drawn.
+    /// Each waiting request takes the next ticket number. The standby still accepted this owner's
+    /// stream after this one was taken, which is what makes a read safe to answer.
     pub ticket: u64,
 }
 
 impl StandbyProgress {
+    /// Whether this progress is at least as far as `other` in every respect.
     pub fn covers(self, other: Self) -> bool {
         self.join(other) == self
     }
 
+    /// Returns the higher of the two values in each field.
     #[must_use]
     pub fn join(self, other: Self) -> Self {
         Self {
@@ -35,6 +38,11 @@ impl StandbyProgress {
     }
 }
 
+/// Where guests' requests and the stream to a sync standby meet.
+///
+/// The agent turns the waiting on with [`SyncAckWaiter::engage`] and off with
+/// [`SyncAckWaiter::release`]. In between, the stream reads [`SyncAckWaiter::wanted`], and reports
+/// the standby's acknowledgements with [`SyncAckWaiter::confirm`].
 #[derive(Debug, Default)]
 pub struct SyncAckWaiter {
     state: Mutex<State>,
@@ -45,24 +53,28 @@ pub struct SyncAckWaiter {
 #[derive(Debug, Default)]
 struct State {
     standby: Option<CopyId>,
-    /// Counts releases, so that a waiter notices one that a new engagement followed.
+    /// Counts releases, so that a waiting request notices one even if a new engagement followed it.
     term: u64,
     wanted: StandbyProgress,
     confirmed: StandbyProgress,
+    /// Set once the copy refuses requests for good.
     abandoned: bool,
 }
 
 impl SyncAckWaiter {
-    /// The standby that guests wait for.
+    /// Returns the standby that guests wait for.
     pub fn standby(&self) -> Option<CopyId> {
         self.state.lock().standby
     }
 
-    /// Does nothing while engaged with another: only a won swap releases that one.
+    /// Makes guests wait for `standby`. This does nothing while they wait for another standby,
+    /// because only a successful compare-and-swap in the registry may end that.
     pub fn engage(&self, standby: CopyId) {
         self.state.lock().standby.get_or_insert(standby);
     }
 
+    /// Stops waiting for the standby, and lets every waiting request succeed. The disk record must
+    /// no longer list the standby as in sync.
     pub fn release(&self) {
         let mut state = self.state.lock();
         state.standby = None;
@@ -71,12 +83,13 @@ impl SyncAckWaiter {
         self.confirmed.notify_waiters();
     }
 
+    /// Fails every request that waits for the standby, now or later.
     pub(crate) fn abandon(&self) {
         self.state.lock().abandoned = true;
         self.confirmed.notify_waiters();
     }
 
-    /// What guests are waiting for from `standby`, if they wait for it at all.
+    /// Returns the progress that guests need from `standby`, if they wait for it at all.
     pub fn wanted(&self, standby: CopyId) -> Option<StandbyProgress> {
         let state = self.state.lock();
         (state.standby == Some(standby)).then_some(state.wanted)
@@ -87,6 +100,7 @@ impl SyncAckWaiter {
         self.wanted.notified()
     }
 
+    /// Records that `standby` has acknowledged `progress`, and wakes the waiting requests.
     pub fn confirm(&self, standby: CopyId, progress: StandbyProgress) {
         let mut state = self.state.lock();
         if state.standby == Some(standby) {
@@ -95,8 +109,8 @@ impl SyncAckWaiter {
         }
     }
 
-    /// Waits until the standby has everything up to `received`, has synced everything up to
-    /// `durable`, and has been heard from after now.
+    /// Waits until the standby has every write up to `received`, has synced every write up to
+    /// `durable`, and has acknowledged something that was sent after this call.
     pub(crate) async fn wait(&self, received: Sequence, durable: Sequence) -> Result<(), Error> {
         let (term, needed) = {
             let mut state = self.state.lock();

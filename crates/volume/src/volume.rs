@@ -1,4 +1,4 @@
-//! A copy's life: made, opened after a crash, tracked, and closed.
+//! The life cycle of a copy: creation, recovery after a crash, change tracking, growth and closing.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -26,8 +26,26 @@ use crate::tracking::{Backpressure, Tracker};
 use crate::units::block_count;
 use crate::write_op::WriteOp;
 
+/// Holds the path that was given to [`Volume::seed_from`].
 const SEED_FILE: &str = "seed";
 
+/// One open copy of a disk, which is a directory with an image and some small files.
+///
+/// The agent gets a volume from [`Volume::create`] or [`Volume::open`], and shares it between
+/// threads. The volume decides nothing about ownership. The agent stores the epochs that its state
+/// machine chooses with [`Volume::persist_epochs`], and opens the [`Gate`] once the copy has won
+/// one. Guests then call [`Volume::execute`], and each stream to a peer starts with
+/// [`Volume::track`]. A copy that does not own the disk is written through [`Volume::replica`]
+/// instead.
+///
+/// These things must stay true:
+///
+/// - A write is either staged through the tracker or made directly in the image. Tracking never
+///   starts or stops in the middle of one.
+/// - The stored epochs, sequence number and size never fall.
+/// - If an acknowledged write may have been lost, [`Volume::lost_writes`] says so, even after a
+///   restart.
+/// - After [`Volume::close`], the state, history, notes and attachments no longer change.
 #[derive(Debug)]
 pub struct Volume {
     identity: Identity,
@@ -41,15 +59,21 @@ pub struct Volume {
     attachments: AttachmentsFile,
     sync_acks: SyncAckWaiter,
     pub(crate) backpressure: Arc<Backpressure>,
-    /// The lock is never held over I/O, because the agent's deciding thread takes it.
+    /// Present while writes are tracked. The lock is never held over I/O, because the agent's
+    /// thread for ownership decisions takes it.
     tracker: RwLock<Option<Arc<Tracker>>>,
-    /// Each edit holds this for reading, so that tracking cannot start or stop in the middle of one.
+    /// Each write holds this for reading, so that tracking cannot start or stop in the middle of
+    /// one.
     pub(crate) write_barrier: RwLock<()>,
-    /// Held while tracking starts or stops, and while the sequence advances without it.
+    /// Held while tracking starts or stops, while the sequence number is bumped, and while the copy
+    /// grows or is closed.
     switching: Mutex<()>,
     open_id: u64,
+    /// Whether the state file recorded a possible loss when the copy was opened.
     lost_writes: bool,
+    /// Whether the guest has written since the last [`Volume::bump_durable_sequence`].
     written_since_bump: AtomicBool,
+    /// Whether the copy has been flushed since then.
     pub(crate) flushed_since_bump: AtomicBool,
     writes: AtomicU64,
     /// How many of `writes` have been flushed, and then followed by a batch for the sync standby.
@@ -63,18 +87,20 @@ pub struct Volume {
 /// What guests have asked of a copy since it was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Activity {
+    /// The number of writes. A request of more than 1 MiB counts once for each piece.
     pub writes: u64,
+    /// The data in those writes. Trims and zeroing add nothing.
     pub written_bytes: u64,
-    /// Writes with FUA count too.
+    /// The number of flushes, including writes with FUA (force unit access).
     pub flushes: u64,
-    /// Of every kind.
+    /// The number of requests of every kind.
     pub requests: u64,
-    /// For how long any of them was waiting for the device, or for a mirror.
+    /// The time for which requests waited for the device, plus the time spent under backpressure.
     pub waited: Duration,
 }
 
 impl Volume {
-    /// Makes a copy in `directory`. An image that is there already is kept as it is.
+    /// Creates and opens a copy in `directory`. An image that already exists keeps its data.
     pub fn create(
         directory: Arc<dyn Directory>,
         identity: &Identity,
@@ -100,13 +126,13 @@ impl Volume {
         Self::open(directory)?.ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
-    /// Which copy `directory` holds, if any.
+    /// Returns which copy `directory` holds, if any, without opening the copy.
     pub fn identify(directory: &dyn Directory) -> io::Result<Option<Identity>> {
         Ok(Slot::open(directory, Path::new(IDENTITY_FILE))?.map(|(_, identity)| identity))
     }
 
-    /// Opens the copy in `directory`, if there is one, and finishes what a crash interrupted.
-    /// Its gate is closed.
+    /// Opens the copy in `directory`, if there is one, and finishes whatever a crash interrupted.
+    /// The copy's gate starts out closed.
     pub fn open(directory: Arc<dyn Directory>) -> io::Result<Option<Self>> {
         let Some(identity) = Self::identify(&*directory)? else {
             return Ok(None);
@@ -132,7 +158,8 @@ impl Volume {
         };
         if !kept {
             state.update(|state| state.cache = Cache::Lost)?;
-            // Pages whose writing failed look clean. What is served must be what the device has.
+            // Pages whose write-back failed look clean in the page cache. They are evicted so that
+            // the copy serves what the device really has.
             file.evict(0..size_bytes);
         }
         let mut image = Image::new(file, size_bytes, Some(Arc::clone(&state)));
@@ -184,46 +211,55 @@ impl Volume {
         }))
     }
 
-    /// Lets a new replica take from the imported image at `path` the blocks that the sender's
-    /// hashes vouch for, until it has a point or owns the disk. The path is stored, because the
-    /// copy that knew it is deleted long before the replica has been filled.
+    /// Lets a new replica take blocks from the imported image at `path` wherever they match the
+    /// sender's hashes, until the replica has a recovery point or owns the disk. The path is
+    /// stored, because the copy that knew it is deleted long before the replica has been filled.
     pub fn seed_from(&self, path: &Path) -> io::Result<()> {
         Slot::create(&*self.directory, Path::new(SEED_FILE), &path.to_path_buf())?;
         open_seed(&*self.directory, &self.replica)
     }
 
+    /// Returns which disk and which copy this is.
     pub fn identity(&self) -> &Identity {
         &self.identity
     }
 
+    /// Returns the disk's size as this copy has stored it.
     pub fn size_bytes(&self) -> u64 {
         self.image.size_bytes()
     }
 
+    /// Returns the image. It lacks the writes that are still staged.
     pub fn image(&self) -> &Image {
         &self.image
     }
 
+    /// Returns the interface through which an owner's stream writes to this copy.
     pub fn replica(&self) -> &Replica {
         &self.replica
     }
 
+    /// Returns the gate that guests' requests must pass.
     pub fn gate(&self) -> &Gate {
         &self.gate
     }
 
+    /// Returns what makes guests wait for a sync standby's acknowledgements.
     pub fn sync_acks(&self) -> &SyncAckWaiter {
         &self.sync_acks
     }
 
+    /// Returns what delays the guest's writes while a move's mirror is too far behind.
     pub fn backpressure(&self) -> &Backpressure {
         &self.backpressure
     }
 
+    /// Returns the tracker, if writes are being tracked for any peer.
     pub fn tracker(&self) -> Option<Arc<Tracker>> {
         self.tracker.read().clone()
     }
 
+    /// Returns the epochs that were last made durable. This never waits for a sync.
     pub fn epochs(&self) -> DurableEpochs {
         self.state.get().epochs
     }
@@ -234,6 +270,7 @@ impl Volume {
         self.lost_writes || self.state.get().cache == Cache::Lost || self.image.failure().is_some()
     }
 
+    /// Returns the counters of guests' requests.
     pub fn activity(&self) -> Activity {
         Activity {
             writes: self.writes.load(Ordering::Relaxed),
@@ -244,13 +281,13 @@ impl Volume {
         }
     }
 
-    /// Whether writes that were acknowledged from the cache are piling up there.
+    /// Whether the tracker's background sync is taking so long that unsynced writes pile up.
     pub fn is_sync_overdue(&self) -> bool {
         self.tracker()
             .is_some_and(|tracker| tracker.is_sync_overdue())
     }
 
-    /// Where this copy will be after a power cut, at the least.
+    /// Returns the lowest position that this copy can have after a power cut.
     pub fn durable_position(&self) -> Position {
         self.state
             .get()
@@ -258,7 +295,8 @@ impl Volume {
             .max(self.replica.durable_position())
     }
 
-    /// The furthest that this copy knows the disk to have got, whether or not it has all of that.
+    /// Returns the highest position that this copy knows the disk to have reached, whether or not
+    /// the copy has all the data up to there.
     pub fn highest_known_position(&self) -> Position {
         let checkpoint = self
             .replica
@@ -269,17 +307,19 @@ impl Volume {
             .max(checkpoint.max(point).unwrap_or_default())
     }
 
-    /// Random, for each time that the copy is opened. Within one, it never loses ground.
+    /// Returns a number that is chosen at random each time the copy is opened. The controller uses
+    /// it to tell a report that is merely late from the report of a copy that was rolled back.
     pub fn open_id(&self) -> u64 {
         self.open_id
     }
 
-    /// What has happened to this copy's files since it last won an epoch or took a stream.
+    /// Returns what has happened to this copy's files since it last won an epoch or accepted a
+    /// stream.
     pub fn file_evidence(&self) -> FileEvidence {
         self.history.evidence()
     }
 
-    /// What an owner presents to a replica, for [`Volume::admit_owner`].
+    /// Returns the history that an owner presents to a replica's [`Volume::admit_owner`].
     pub fn restart_history(&self) -> RestartHistory {
         self.history.restarts()
     }
@@ -299,7 +339,13 @@ impl Volume {
         self.history.confirm(history).map(Ok)
     }
 
-    /// Stores `memory`. Winning an epoch also ends the last one's doubts about the cache.
+    /// Makes `epochs` durable. If they include a newly won epoch, this also records the restart in
+    /// the history, and clears any loss of writes that belongs to earlier epochs.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless `epochs` may follow the stored ones, as [`DurableEpochs::assert_follows`]
+    /// says.
     pub fn persist_epochs(&self, epochs: DurableEpochs) -> io::Result<()> {
         epochs.assert_follows(&self.epochs());
         if epochs.won > self.epochs().won {
@@ -313,7 +359,8 @@ impl Volume {
         })
     }
 
-    /// Notes, before a standby acknowledges unsynced writes, which cache will hold them.
+    /// Stores which page cache will hold unsynced writes. A standby calls this before it
+    /// acknowledges any, so that it can tell after a restart whether they survived.
     pub fn rely_on_cache(&self) -> io::Result<()> {
         self.state.update(|state| state.cache = self.cache())
     }
@@ -324,7 +371,7 @@ impl Volume {
         self.attachments.store(&*self.directory, attachments)
     }
 
-    /// What this copy remembers for a registry that is restored from a backup.
+    /// Returns the facts that this copy keeps in case the registry is restored from a backup.
     pub fn notes(&self) -> &NotesFile {
         &self.notes
     }
@@ -364,8 +411,9 @@ impl Volume {
         };
         let newest = tracker.newest_sequence();
         tracker.apply_staged()?;
-        // Recovery from a snapshot can find one batch more than the newest: a write that reached the
-        // stage's file, but was refused or not yet answered. A flush must get past that batch too.
+        // Recovery from a snapshot can find one batch more than the newest: a write that reached
+        // the staging log's file, but was refused or not yet answered. A flush must get past that
+        // batch too.
         if has_flushed && !self.add_batches(&tracker, newest.through(newest.next()))? {
             self.flushed_since_bump.store(true, Ordering::Relaxed);
         }
@@ -397,8 +445,9 @@ impl Volume {
         Ok(flushed)
     }
 
-    /// Commits a batch after each sequence in `after`, which must start at a committed one. A batch
-    /// is empty if the guest has not written meanwhile. Returns `false` if the gate was closed.
+    /// Applies one more batch after each sequence number in `after`, whose first number must have
+    /// been applied. A batch is empty if the guest has not written meanwhile. Returns `false` if
+    /// the gate was closed before that was done.
     fn add_batches(
         &self,
         tracker: &Tracker,
@@ -419,7 +468,8 @@ impl Volume {
         Ok(true)
     }
 
-    /// Starts tracking writes, unless that is under way, and runs `with` before it can stop.
+    /// Starts tracking writes, unless they are tracked already, and runs `with` before tracking can
+    /// stop again. The caller uses `with` to add its peer.
     pub fn track<T>(&self, with: impl FnOnce(&Arc<Tracker>) -> io::Result<T>) -> io::Result<T> {
         let _switching = self.switching.lock();
         self.state.check_open()?;
@@ -440,7 +490,7 @@ impl Volume {
         with(&tracker)
     }
 
-    /// Forgets what is owed to every peer but `kept`. With no peer left, tracking stops.
+    /// Drops the backlog of every peer that is not in `kept`. If no peer is left, tracking stops.
     pub fn track_only(&self, kept: &[CopyId]) -> io::Result<()> {
         let _switching = self.switching.lock();
         let Some(tracker) = self.tracker() else {
@@ -457,10 +507,11 @@ impl Volume {
         Ok(())
     }
 
-    /// Adds zeroes at the end. Guests may go on, but no stream may be running.
+    /// Adds zeroes at the end of the disk. Guests may go on, but no stream may be running.
     ///
-    /// The files grow first and the stored size next, so a crash leaves either size, whole. Peers
-    /// need no new record: to a backlog, the new blocks are some that its first pass has yet to reach.
+    /// The files grow before the new size is stored, so a crash leaves a complete disk of either
+    /// size. The intent log needs no new record, because the new blocks lie past every peer's scan
+    /// cursor.
     pub fn grow(&self, size_bytes: u64) -> io::Result<()> {
         let _switching = self.switching.lock();
         assert!(size_bytes >= self.size_bytes(), "a disk never shrinks");
@@ -480,7 +531,7 @@ impl Volume {
         })
     }
 
-    /// Answers every request with an error from now on, those that wait included.
+    /// Answers every request with an error from now on, including those that are waiting.
     pub fn refuse(&self) {
         self.gate.refuse();
         self.sync_acks.abandon();
@@ -522,6 +573,7 @@ impl Volume {
         flushed
     }
 
+    /// Returns what the state file should say while this copy has unsynced writes.
     fn cache(&self) -> Cache {
         let is_sound = self.image.failure().is_none();
         if is_sound {
@@ -554,6 +606,8 @@ fn open_seed(directory: &dyn Directory, replica: &Replica) -> io::Result<()> {
     Ok(())
 }
 
+/// Combines the identities of the page caches that hold the image and the staging log. They differ
+/// for an imported image on another file system.
 fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache {
     let image = directory.cache_identity(&identity.image);
     let staging = directory.cache_identity(Path::new(IDENTITY_FILE));

@@ -1,17 +1,31 @@
-//! Changes to a disk, and the blocks that they touch.
+//! The write operation, which is the unit in which a disk is changed, staged and mirrored.
 
 use bytes::Bytes;
 use tidewater_bitmap::RangeSet;
 
 use crate::units::{BlockRange, ByteRange, in_memory, overlap, within};
 
+/// One change to a range of a disk's bytes. Cloning it does not copy its data.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum WriteOp {
-    Data { offset: u64, data: Bytes },
-    Zero { offset: u64, length: u64 },
+    /// Writes data.
+    Data {
+        /// The first byte of the disk to be written.
+        offset: u64,
+        /// The new contents.
+        data: Bytes,
+    },
+    /// Makes a range read as zeroes, and frees its space. It serves for trims too.
+    Zero {
+        /// The first byte of the disk to be zeroed.
+        offset: u64,
+        /// The number of bytes.
+        length: u64,
+    },
 }
 
 impl WriteOp {
+    /// Returns the operation that zeroes `bytes`.
     pub fn zero(bytes: ByteRange) -> Self {
         Self::Zero {
             offset: bytes.start,
@@ -19,7 +33,8 @@ impl WriteOp {
         }
     }
 
-    /// `data` at `offset`, with each block of zeroes turned into a hole.
+    /// Returns the operations that put `data` at `offset`, with each block of zeroes turned into a
+    /// hole.
     pub fn sparse(offset: u64, data: &Bytes) -> impl Iterator<Item = Self> {
         const ZEROES: [u8; 4096] = [0; 4096];
         let is_zero = |block: &[u8]| block == &ZEROES[..block.len()];
@@ -38,6 +53,7 @@ impl WriteOp {
         })
     }
 
+    /// Returns the bytes that this write changes.
     pub fn bytes(&self) -> ByteRange {
         match self {
             Self::Data { offset, data } => *offset..offset + data.len() as u64,
@@ -45,10 +61,12 @@ impl WriteOp {
         }
     }
 
+    /// Returns every block that this write touches, even in part.
     pub fn blocks(&self) -> BlockRange {
         BlockRange::covering(self.bytes())
     }
 
+    /// Returns the data to be written, which is empty for [`WriteOp::Zero`].
     pub fn payload(&self) -> &[u8] {
         match self {
             Self::Data { data, .. } => data,
@@ -56,12 +74,14 @@ impl WriteOp {
         }
     }
 
-    /// What it costs to keep or to send. Never zero, so that bounds on bytes bound counts too.
+    /// Returns roughly what it costs to keep or to send this write: its payload and a fixed
+    /// overhead. The cost is never zero, so a bound on the total cost also bounds the number of
+    /// writes.
     pub fn cost_bytes(&self) -> u64 {
         self.payload().len() as u64 + 32
     }
 
-    /// Cuts this edit into edits that have at most `bytes_max` of payload each, and copies nothing.
+    /// Cuts this write into writes that have at most `bytes_max` of payload each, without copying.
     pub fn split(self, bytes_max: u64) -> impl Iterator<Item = Self> {
         let mut rest = Some(self);
         std::iter::from_fn(move || match rest.take()? {
@@ -80,7 +100,8 @@ impl WriteOp {
         })
     }
 
-    /// Puts an edit together again from a log's record, unless that makes no sense.
+    /// Rebuilds a write from a log record. Returns `None` if the range is empty, or if the payload
+    /// does not fit it.
     pub(crate) fn from_record(bytes: ByteRange, payload: Bytes) -> Option<Self> {
         let length = bytes.end.saturating_sub(bytes.start);
         let fits = length > 0 && [0, length].contains(&(payload.len() as u64));
@@ -98,7 +119,7 @@ impl WriteOp {
         }
     }
 
-    /// Applies this edit to `buffer`, which holds the disk from `offset` on.
+    /// Applies this write to `buffer`, which holds the disk from `offset` on.
     pub(crate) fn overlay(&self, buffer: &mut [u8], offset: u64) {
         let Some(shared) = overlap(&self.bytes(), &(offset..offset + buffer.len() as u64)) else {
             return;
@@ -111,7 +132,7 @@ impl WriteOp {
     }
 }
 
-/// What `edits` come to, as edits that don't overlap.
+/// Returns writes that do not overlap, and that have the same effect as making `writes` in order.
 pub(crate) fn net_effect(writes: &[WriteOp]) -> Vec<WriteOp> {
     let mut covered = RangeSet::new();
     let mut net = Vec::new();

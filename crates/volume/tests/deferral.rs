@@ -1,4 +1,4 @@
-//! A hot region that the first pass has left for later is still owed, whatever happens meanwhile.
+//! A hot region that the first pass has left for later is still sent, whatever happens meanwhile.
 
 use std::sync::Arc;
 

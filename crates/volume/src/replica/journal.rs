@@ -1,7 +1,8 @@
-//! Staging for a standby that is keeping up: edits and points, appended in order.
+//! The journal, in which a standby that is keeping up stages writes and recovery points, in order.
 //!
-//! Segments alternate between two files. One takes records while the image is being synced, so
-//! that the other can be written over.
+//! The journal is divided into segments, which alternate between two files. One file takes records
+//! while the image is being synced. After that sync the other file's segment is *retired*, and may
+//! be overwritten.
 
 use std::io;
 use std::path::Path;
@@ -18,25 +19,31 @@ use crate::write_op::WriteOp;
 
 pub(super) const JOURNAL_FILES: [&str; 2] = ["journal.0", "journal.1"];
 
-/// A sender never puts more than this in one point, and is not believed if it does.
+/// Bounds the memory that one recovery point's writes can take. It is four times the limit of a
+/// sender's mirror queue, so only a faulty sender or a damaged file exceeds it.
 const POINT_BYTES_MAX: u64 = 256 << 20;
 
+/// One record of the journal.
 #[derive(Debug, Serialize, Deserialize)]
 enum Entry {
+    /// A write to these bytes. The record's payload is its data, or is empty for zeroes.
     Write(ByteRange),
+    /// Seals the writes since the previous recovery point.
     Point(RecoveryPoint),
 }
 
+/// The journal's files, and a copy in memory of the writes that are not in the image yet.
 #[derive(Debug)]
 pub(super) struct Journal {
     files: [Arc<dyn File>; 2],
     salt: u64,
     segment: u64,
     writer: Writer,
-    /// Edits that are not in the image yet, oldest first.
+    /// The writes that are not in the image yet, oldest first.
     writes: Vec<WriteOp>,
     cost_bytes: u64,
-    /// The newest point that is not in the image yet, and how many of `edits` it is made of.
+    /// The newest recovery point that is not in the image yet, and how many of `writes` belong to
+    /// it.
     sealed: Option<(RecoveryPoint, usize)>,
 }
 
@@ -61,7 +68,8 @@ impl Journal {
         })
     }
 
-    /// Folds every whole point from segment `first` on into the image, and returns the last.
+    /// Applies every sealed recovery point from segment `first` on to the image, and returns the
+    /// last.
     pub(super) fn replay(
         directory: &dyn Directory,
         salt: u64,
@@ -72,7 +80,7 @@ impl Journal {
         for segment in [first, first.saturating_add(1)] {
             let file = directory.open(Path::new(JOURNAL_FILES[file_index(segment)]))?;
             let file = file.ok_or_else(|| corrupt("a standby's journal is missing"))?;
-            // Nothing is folded unless it could be folded again after a power cut.
+            // Nothing is applied unless it could be applied again after a power cut.
             sync_and_evict(&*file)?;
             let salt = salt.wrapping_add(segment);
             Reader::new(Arc::clone(&file), salt).seal::<Entry>()?;
@@ -115,7 +123,7 @@ impl Journal {
         self.writer.length()
     }
 
-    /// The weight of the edits that are not in the image yet.
+    /// Returns the cost of the writes that are not in the image yet.
     pub(super) fn unapplied_bytes(&self) -> u64 {
         self.cost_bytes
     }
@@ -137,14 +145,14 @@ impl Journal {
         Ok(())
     }
 
-    /// From here on, the point survives a crash of the agent.
+    /// Seals the writes so far as `point`, which from now on survives a crash of the agent.
     pub(super) fn seal_point(&mut self, point: RecoveryPoint) -> io::Result<()> {
         self.writer.append(&Entry::Point(point), &[])?;
         self.sealed = Some((point, self.writes.len()));
         Ok(())
     }
 
-    /// Makes the committed points durable, folds them into the image, and returns the last.
+    /// Makes the sealed recovery points durable, applies them to the image, and returns the last.
     pub(super) fn apply_to_image(
         &mut self,
         image: &mut CopyOnWriteImage,
@@ -167,7 +175,8 @@ impl Journal {
         Ok(Some(point))
     }
 
-    /// Goes on in the other file, which must have been retired. All edits must have been folded.
+    /// Starts a segment in the other file, whose segment must have been retired. Every write must
+    /// have been applied to the image.
     pub(super) fn rotate(&mut self) {
         assert!(self.writes.is_empty(), "a point would span two segments");
         self.segment += 1;

@@ -1,12 +1,15 @@
 //! The receiving end of a stream.
 //!
-//! A copy with no point to keep (a move's destination, or a standby that is seeding) writes
-//! straight into its image. From its first point on, a standby stages what it receives, commits a
-//! whole point atomically, and only then folds that into the image. Small points are staged in the
-//! [`journal`], which is sequential. A catch-up of any length is staged in the [`spill`], which is
-//! indexed by block.
+//! A copy with no recovery point to protect (a move's destination, or a standby that is still being
+//! seeded) writes straight into its image. From its first recovery point on, a standby stages what
+//! it receives. It *seals* a whole recovery point atomically, and only then applies the staged
+//! writes to the image.
 //!
-//! Invariant: the image, with all that is committed folded into it, equals the newest point.
+//! A standby that is keeping up stages its writes in the [`journal`], which is sequential. A
+//! standby that has fallen behind gets a *catch-up* of any length, and stages that in the
+//! [`spill`], which is indexed by block.
+//!
+//! The image, with every sealed write applied to it, always equals the newest recovery point.
 
 mod journal;
 mod snapshot;

@@ -1,4 +1,4 @@
-//! Readers that go on seeing one point while the standby moves past it.
+//! Snapshot readers, which go on seeing one recovery point while the standby moves past it.
 
 use std::io;
 use std::path::Path;
@@ -14,20 +14,27 @@ use crate::storage::{Directory, File};
 use crate::units::{BlockBitmap, BlockRange, ByteRange, block_count, overlap, pieces, within};
 use crate::write_op::WriteOp;
 
+/// A read-only view of a standby at one recovery point, for example for a backup.
+///
+/// Before the standby overwrites a block, it saves the old contents in this reader's own file. If
+/// that fails or would take too much space, the reader is disconnected, and every later read fails.
+/// A reader never returns data from another instant.
 #[derive(Debug)]
 pub struct SnapshotReader {
     point: RecoveryPoint,
     image: Arc<Image>,
-    /// The image may grow past this.
+    /// The disk's size at the recovery point. The image may grow past this.
     size_bytes: u64,
-    /// What the `saved` blocks held at the point, at the same offsets as in the image.
+    /// What the `saved` blocks held at the recovery point, at the same offsets as in the image. The
+    /// file has no name, so its space is freed with the reader.
     file: Arc<dyn File>,
     saved: BlockBitmap,
+    /// How much more data may be saved.
     room_bytes: AtomicU64,
     is_disconnected: AtomicBool,
 }
 
-/// The image, and the readers that must be spared when it changes.
+/// The image, and the readers for which old blocks must be saved before it changes.
 #[derive(Debug)]
 pub(super) struct CopyOnWriteImage {
     pub image: Arc<Image>,
@@ -42,7 +49,7 @@ impl CopyOnWriteImage {
         }
     }
 
-    /// Call while the image equals `point`.
+    /// Opens a reader of the image, which must equal `point`.
     pub(super) fn open_snapshot(
         &mut self,
         directory: &dyn Directory,
@@ -66,7 +73,8 @@ impl CopyOnWriteImage {
         Ok(reader)
     }
 
-    /// A reader that can't be spared is cut off. The standby never waits or fails for one.
+    /// Applies `write` to the image. A reader whose old blocks cannot be saved is disconnected, so
+    /// that the standby never fails because of a reader.
     pub(super) fn apply(&mut self, write: &WriteOp) -> io::Result<()> {
         self.readers.retain(|reader| {
             let Some(reader) = reader.upgrade() else {
@@ -92,14 +100,17 @@ impl CopyOnWriteImage {
 }
 
 impl SnapshotReader {
+    /// Returns the recovery point that this reader sees.
     pub fn point(&self) -> RecoveryPoint {
         self.point
     }
 
+    /// Returns the disk's size at that recovery point.
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes
     }
 
+    /// Reads `bytes` as they were at the recovery point. It blocks.
     pub fn read(&self, bytes: ByteRange) -> Result<Vec<u8>, Error> {
         // The image comes first. A block is saved before it changes, so one that had changed by
         // the time of this read is found below.
@@ -111,6 +122,8 @@ impl SnapshotReader {
         self.check().map(|()| buffer)
     }
 
+    /// Describes the data and holes in `bytes`, or in a first part of it. A hole may be reported as
+    /// data, but data is never reported as a hole. It blocks.
     pub fn extents(&self, bytes: ByteRange) -> Result<Vec<Extent>, Error> {
         let mut extents = extents(self.image.data_in(bytes.clone()), bytes.clone())?;
         let mut offset = bytes.start;
@@ -122,7 +135,9 @@ impl SnapshotReader {
                 .seek_data(range.start)?
                 .filter(|data| *data < range.end);
             if let Some(data) = saved.filter(|_| extent.hole) {
-                // Trimmed since the point. Describe up to there, or this much as data.
+                // The image has a hole where the snapshot has data, because of a later trim. The
+                // reply ends with the hole before that data, or with the data itself if there is no
+                // such hole.
                 let end = if data > range.start {
                     data
                 } else {
@@ -144,6 +159,7 @@ impl SnapshotReader {
         runs.filter_map(|run| overlap(&run.to_bytes(self.size_bytes()), bytes))
     }
 
+    /// Saves those of `blocks` that have not been saved yet.
     fn save(&self, blocks: BlockRange) -> io::Result<()> {
         let Some(blocks) = blocks.overlap(self.saved.whole_disk()) else {
             return Ok(());

@@ -1,6 +1,8 @@
-//! Staging for a standby that is catching up: a sparse file with the image's own offsets.
+//! The spill, in which a standby stages a catch-up. It is a sparse file with the image's own
+//! offsets.
 //!
-//! However long the catch-up, and however often a block is rewritten, each takes its space once.
+//! However long the catch-up is, and however often a block is rewritten, each block takes its space
+//! only once.
 
 use std::io;
 use std::path::Path;
@@ -17,13 +19,14 @@ use crate::write_op::WriteOp;
 
 pub(super) const SPILL_FILES: [&str; 2] = ["spill", "spill.index"];
 
+/// The staged blocks, and an index file that lists them for recovery after a crash.
 #[derive(Debug)]
 pub(super) struct Spill {
     data: Image,
     salt: u64,
-    /// The blocks that `data` has, whole. A hole among them stands for zeroes.
+    /// The blocks of which `data` holds the complete contents. A hole among them stands for zeroes.
     present: BlockBitmap,
-    /// Those of them that the index doesn't list yet.
+    /// Those present blocks that the index does not list yet.
     unlisted: BlockSet,
     index: Writer,
 }
@@ -47,8 +50,8 @@ impl Spill {
         })
     }
 
-    /// The spill as it was when its index had `index_bytes`. Blocks that came later are ignored,
-    /// or are newer than then; either way the sender still owes them.
+    /// Opens the spill as it was when its index had `index_bytes`. A block that was written later
+    /// is either ignored or has newer data. In both cases the sender will send it again.
     pub(super) fn open(
         directory: &dyn Directory,
         size_bytes: u64,
@@ -100,6 +103,7 @@ impl Spill {
         self.salt
     }
 
+    /// Stages `write`. A block that it covers only in part is first filled from `image`.
     pub(super) fn push(&mut self, write: &WriteOp, image: &Image) -> io::Result<()> {
         let blocks = write.blocks();
         for edge in [blocks.start, blocks.end - 1] {
@@ -145,13 +149,14 @@ impl Spill {
         let runs: Runs = std::mem::take(&mut self.unlisted).iter().collect();
         runs.chunks(1 << 16)
             .try_for_each(|runs| self.index.append(&runs, &[]))?;
-        // An entry even if it is empty, so that the index ends on one.
+        // This record is written even if no block is new, so that the stored length ends on a
+        // record.
         self.index.append(&Runs::new(), &[])?;
         let index_bytes = self.index.length();
         self.index.sync().map(|()| index_bytes)
     }
 
-    /// The space that folding may take in the image, at most.
+    /// Returns the most space that applying the spill can take in the image.
     pub(super) fn apply_bytes_max(&self, image: &Image) -> u64 {
         self.data
             .allocated_bytes()

@@ -1,12 +1,15 @@
-//! The sizes at which a volume's files and buffers turn over.
+//! The size limits of a volume's batches, queues and logs.
 
-/// The defaults suit real devices. Simulated storage shrinks them, so that a few kilobytes of
-/// writes take every path that gigabytes would.
+/// The size limits of one volume.
+///
+/// The defaults are judgements for real devices, and were not tuned one by one. Simulated storage
+/// shrinks them, so that a few kilobytes of writes take every path that gigabytes would.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// A batch takes no more writes from this size on.
     pub batch_bytes: u64,
-    /// A feed that outgrows this turns into dirty blocks, so a slow peer never fills memory.
+    /// A mirror queue that outgrows this turns into dirty blocks, so a slow peer never fills
+    /// memory.
     pub mirror_queue_bytes: u64,
     /// The intent log grows by this much at least. Growing waits for the file system's journal.
     pub log_step_bytes: u64,
@@ -15,9 +18,11 @@ pub struct Limits {
     /// Snapshots and checkpoints go into the intent log in slices of this many blocks. A record ends
     /// once it has an eighth as many runs.
     pub slice_blocks: u64,
-    /// A standby's unsynced points are made durable and folded once they weigh this much.
+    /// A standby's unsynced recovery points are made durable and applied to its image once their
+    /// writes cost this much.
     pub unapplied_bytes: u64,
-    /// A journal segment is retired from this size on, and must be by sixteen times this.
+    /// A journal segment is retired in the background from this size on. At sixteen times this
+    /// size, the stream waits for that.
     pub segment_bytes: u64,
 }
 

@@ -1,7 +1,12 @@
-//! The files that a volume is made of, and the two formats in which it keeps its own records.
+//! The traits through which a volume reaches its files, and the two formats of its own metadata.
 //!
-//! What is assumed of a disk: a synced write survives; of unsynced writes, any subset of 512-byte
-//! sectors may; and a change to a directory survives once the directory is synced.
+//! [`File`] and [`Directory`] have a real implementation, [`LocalDirectory`], and one in the
+//! simulation. A [`Slot`] holds one small value, and [`Writer`] and [`Reader`] handle logs of
+//! records.
+//!
+//! A volume assumes only this about a power cut: a synced write survives, any subset of the
+//! 512-byte sectors of unsynced writes may survive, and a change to a directory survives once the
+//! directory has been synced.
 
 mod limits;
 mod local;
@@ -30,8 +35,10 @@ pub use slot::Slot;
 /// Files that this version wrote carry this number, and no others are read.
 pub const FORMAT_VERSION: u32 = 1;
 
+/// An open file that several threads may use at once. Every method may block. The methods that have
+/// defaults are optimizations, or protections that not all storage can offer.
 pub trait File: Debug + Send + Sync {
-    /// What lies past the end reads as zeroes.
+    /// Fills `buffer` from `offset` on. What lies past the end of the file reads as zeroes.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
 
     /// Writes `parts` one after the other.
@@ -46,12 +53,17 @@ pub trait File: Debug + Send + Sync {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    /// Makes all finished writes and the file's length durable. After an error, any unsynced write
+    /// may have been lost, even if a later sync succeeds.
     fn sync(&self) -> io::Result<()>;
 
+    /// Returns the file's length in bytes.
     fn length(&self) -> io::Result<u64>;
 
+    /// Cuts the file short, or extends it with a hole.
     fn set_length(&self, length: u64) -> io::Result<()>;
 
+    /// Returns the space that the file takes on its file system.
     fn allocated_bytes(&self) -> io::Result<u64>;
 
     /// The first byte from `offset` on that is not in a hole.
@@ -65,8 +77,8 @@ pub trait File: Debug + Send + Sync {
         false
     }
 
-    /// Reads what is wanted only once, and keeps it from pushing guests' data out of the cache.
-    /// If the file `is_quiet`, nobody is writing to it.
+    /// Reads data that is needed only once, without pushing guests' data out of the page cache.
+    /// `is_quiet` says that nobody is writing to the file.
     fn read_once(&self, buffer: &mut [u8], offset: u64, _is_quiet: bool) -> io::Result<()> {
         self.read_at(buffer, offset)
     }
@@ -87,13 +99,15 @@ pub trait File: Debug + Send + Sync {
         Ok(())
     }
 
-    /// Waits until the device is not taking any of `bytes` from the cache. An error is a sync's.
+    /// Waits until none of `bytes` is being written back. An error must be treated as a failed
+    /// sync.
     fn await_write_back(&self, _bytes: ByteRange) -> io::Result<()> {
         Ok(())
     }
 
-    /// Call once `data` has been written. If the device was taking those bytes meanwhile, it may
-    /// have half a sector of them, so they are made durable. An error is a sync's.
+    /// Syncs `data`, which has just been written at `offset`, if write-back was running meanwhile.
+    /// The device could otherwise be left with half of a sector. An error must be treated as a
+    /// failed sync.
     fn sync_if_raced(&self, _data: &[u8], _offset: u64) -> io::Result<()> {
         Ok(())
     }
@@ -132,6 +146,7 @@ pub struct Metadata {
     pub can_revert_while_mounted: bool,
 }
 
+/// The directory that holds one copy's files. Every method may block.
 pub trait Directory: Debug + Send + Sync {
     /// Opens a file in the directory, or an imported image by its absolute path.
     fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>>;
@@ -139,13 +154,16 @@ pub trait Directory: Debug + Send + Sync {
     /// Makes an empty file, in place of any that has the name.
     fn create(&self, name: &Path) -> io::Result<Arc<dyn File>>;
 
+    /// Renames a file atomically, in place of any that has the name `to`.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
 
-    /// Succeeds if there is no such file, too. Whoever has it open can go on using it.
+    /// Removes a file, and also succeeds if there is none. Whoever has it open can go on using it.
     fn remove(&self, name: &Path) -> io::Result<()>;
 
+    /// Makes the creation, renaming and removal of files durable.
     fn sync(&self) -> io::Result<()>;
 
+    /// Returns the space on the file system that is available to this process.
     fn free_bytes(&self) -> io::Result<u64>;
 
     /// The space that is set aside for the files in this directory. By default there is none.
@@ -158,31 +176,35 @@ pub trait Directory: Debug + Send + Sync {
         Ok(true)
     }
 
-    /// The same number only for as long as unsynced writes to `name` are sure to be kept.
-    /// `None` if that can't be told.
+    /// Returns a number that stays the same only for as long as unsynced writes to `name` are sure
+    /// to be kept. It changes after a reboot or a remount. Returns `None` if that cannot be told.
     fn cache_identity(&self, name: &Path) -> Option<u64>;
 
     /// What the file system says about the life of the file `name`. `None` if it can't be told.
     fn metadata(&self, name: &Path) -> Option<Metadata>;
 
-    /// For a file of records. A guest that could predict it could write data that passes for one.
+    /// Returns a random salt for a file of records. A guest that could predict the salt could write
+    /// data that passes for a record.
     fn salt(&self) -> io::Result<u64> {
         getrandom::u64().map_err(|error| io::Error::other(format!("no randomness: {error}")))
     }
 
+    /// Returns the size limits for the copy in this directory.
     fn limits(&self) -> Limits {
         Limits::default()
     }
 }
 
-/// Call before relying on what an earlier writer left in `file`. What it never synced is synced
-/// now. What a failed sync dropped looks clean in the cache, so it is evicted.
+/// Makes reads of `file` return what the device has. Call this before relying on what an earlier
+/// writer left there. Unsynced data is synced, and the cached pages are evicted, because those that
+/// a failed sync dropped look clean.
 pub(crate) fn sync_and_evict(file: &dyn File) -> io::Result<()> {
     file.sync()?;
     file.evict(0..file.length()?.next_multiple_of(1 << 20));
     Ok(())
 }
 
+/// Returns the error for damaged metadata, which [`is_corrupt`] recognizes.
 pub(crate) fn corrupt(what: impl std::fmt::Display) -> io::Error {
     io::Error::new(
         io::ErrorKind::InvalidData,

@@ -21,12 +21,15 @@ use super::{File, Reserve, corrupt, is_out_of_space};
 use crate::units::{in_memory, pieces};
 
 const HEADER_BYTES: usize = 28;
+/// Bounds what a reader allocates for one record. `journal/volume-bounds.md` shows that every kind
+/// of record stays below it.
 const BODY_BYTES_MAX: usize = 64 << 20;
 /// A file grows out of the reserve in steps of this size. On ext4 each step waits for the file
 /// system's journal, so it should hold many small writes. But with steps of a megabyte, a process
 /// that was filling a tmpfs took the freed space faster than it could be used.
 const RESERVE_STEP_BYTES: u64 = 128 << 10;
 
+/// Appends records to a file.
 #[derive(Debug)]
 pub struct Writer {
     file: Arc<dyn File>,
@@ -39,6 +42,7 @@ pub struct Writer {
     reserve: Option<Arc<Reserve>>,
 }
 
+/// Reads a file's records in order, up to the first one that is not valid.
 #[derive(Debug)]
 pub struct Reader {
     file: Arc<dyn File>,
@@ -52,7 +56,7 @@ struct Header {
     body_crc: u32,
 }
 
-/// Folds in the offset, so that a record is valid only where it was written.
+/// Includes the offset in the checksum, so that a record is valid only where it was written.
 fn header_crc(fields: &[u8], offset: u64) -> u32 {
     crc(fields) ^ crc(&offset.to_le_bytes())
 }
@@ -63,6 +67,7 @@ fn body_crc(value: &[u8], payload: &[u8]) -> u32 {
 }
 
 impl Writer {
+    /// Starts `file` over. `salt` must differ from that of any records which the file still holds.
     pub fn new(file: Arc<dyn File>, salt: u64) -> Self {
         Self {
             file,
@@ -79,11 +84,12 @@ impl Writer {
         self.reserve = reserve;
     }
 
+    /// Returns the offset at which the next record will start.
     pub fn length(&self) -> u64 {
         self.end
     }
 
-    /// After an error, the next record takes this one's place.
+    /// Appends a record without syncing it. After an error, the next record takes this one's place.
     pub fn append(&mut self, value: &impl Serialize, payload: &[u8]) -> io::Result<()> {
         self.append_encoded(
             &postcard::to_stdvec(value).map_err(io::Error::other)?,
@@ -110,11 +116,13 @@ impl Writer {
         Ok(())
     }
 
-    /// After an error nothing unsynced can be relied on, and the file must be started over.
+    /// Makes all records durable. After an error nothing unsynced can be relied on, and the file
+    /// must be started over.
     pub fn sync(&mut self) -> io::Result<()> {
         self.file.sync()?;
         self.durable = self.end;
-        // An empty record, so that damage to the last real one shows too.
+        // The empty record says that the last real record is durable, so that damage to that one is
+        // detected too.
         self.append_encoded(&[], &[])
     }
 
@@ -147,6 +155,7 @@ impl Writer {
 }
 
 impl Reader {
+    /// Reads the records in `file` that have this `salt`, from the start.
     pub fn new(file: Arc<dyn File>, salt: u64) -> Self {
         Self {
             file,
@@ -155,6 +164,7 @@ impl Reader {
         }
     }
 
+    /// Returns the offset of the next record.
     pub fn offset(&self) -> u64 {
         self.offset
     }
@@ -186,7 +196,9 @@ impl Reader {
         }
     }
 
-    /// Call where the valid records end. Fails if a later one shows that more had been durable.
+    /// Returns a writer that appends after the last valid record. Call this once [`Reader::read`]
+    /// has returned `None`. It fails if a later record shows that more of the file had been
+    /// durable.
     pub fn finish(self) -> io::Result<Writer> {
         let salt = self.salt.to_le_bytes();
         let mut window = vec![0; 64 << 10];

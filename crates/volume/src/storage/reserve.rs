@@ -22,12 +22,12 @@ const ATTEMPTS_MAX: usize = 8;
 
 /// A file of allocated blocks that holds no data. All copies on one file system share it.
 ///
-/// Some writes must succeed on a full file system: the intent log, the first edit of each batch in
+/// Some writes must succeed on a full file system: the intent log, the first write of each batch in
 /// the staging log, trims, and guests' writes that have already been acknowledged. Each goes
 /// through [`Reserve::spend`], which shortens the file when the write finds no room.
 ///
-/// All other writes may take new blocks only while the reserve is whole. So space that becomes
-/// free goes to the reserve first.
+/// All other writes may take new blocks only while the reserve is *whole*, which means that it has
+/// its full size. So space that becomes free goes to the reserve first.
 ///
 /// The default reserve has no file. It is always whole, and has nothing to give.
 #[derive(Debug, Default)]
@@ -44,8 +44,8 @@ pub struct Reserve {
     reserved_bytes: AtomicU64,
 }
 
-/// A claim on part of a [`Reserve`], for a write that is acknowledged before it reaches the image.
-/// Dropping it gives the claim up.
+/// Part of a [`Reserve`] that is promised to a write which is acknowledged before it reaches the
+/// image. Dropping the reservation releases that part.
 #[derive(Debug)]
 pub(crate) struct Reservation {
     reserve: Arc<Reserve>,
@@ -137,8 +137,8 @@ impl Reserve {
         result
     }
 
-    /// Claims `bytes` for a write that is about to be acknowledged, if the reserve is whole. Claims
-    /// may add up to half of it, which leaves the other half for the logs.
+    /// Reserves `bytes` for a write that is about to be acknowledged, if the reserve is whole.
+    /// Reservations may add up to half of the reserve, which leaves the other half for the logs.
     pub(crate) fn try_reserve(self: &Arc<Self>, bytes: u64) -> Option<Reservation> {
         let reserved_bytes = self.reserved_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
         let reservation = Reservation {

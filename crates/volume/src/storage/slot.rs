@@ -6,7 +6,7 @@
 //!
 //! The file holds this twice. A value that is replaced fits one sector, so a power cut leaves each
 //! copy old or new. Once stored, both are new, so damage to one doesn't bring back an old value,
-//! and is mended when the file is next opened.
+//! and is repaired when the file is next opened.
 
 use std::io;
 use std::marker::PhantomData;
@@ -22,8 +22,10 @@ use super::{Directory, FORMAT_VERSION, File, closed, corrupt};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
 const HEADER_BYTES: usize = 24;
+/// The room for each of the two copies of the value.
 const COPY_BYTES: usize = 8192;
 
+/// An open file that holds one value of type `T`.
 #[derive(Debug)]
 pub struct Slot<T> {
     file: Arc<dyn File>,
@@ -32,7 +34,8 @@ pub struct Slot<T> {
 }
 
 impl<T: Serialize + DeserializeOwned> Slot<T> {
-    /// The file appears whole, or not at all. On a full file system it comes out of the reserve.
+    /// Creates the file atomically and durably, in place of any that has the name. On a full file
+    /// system its space comes out of the reserve.
     pub fn create(directory: &dyn Directory, name: &Path, value: &T) -> io::Result<Self> {
         let draft = name.with_extension("new");
         let slot = directory.reserve().spend(2 * COPY_BYTES as u64, || {
@@ -50,6 +53,8 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         Ok(slot)
     }
 
+    /// Returns the file and its value, if it exists. This repairs a damaged copy of the value, and
+    /// makes the value durable.
     pub fn open(directory: &dyn Directory, name: &Path) -> io::Result<Option<(Self, T)>> {
         let Some(file) = directory.open(name)? else {
             return Ok(None);
@@ -85,11 +90,13 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         )))
     }
 
+    /// Durably replaces the value with one that fits in a sector, with a single sync.
     pub fn store(&mut self, value: &T) -> io::Result<()> {
         self.write(value, 512)
     }
 
-    /// For a value that may outgrow a sector. While it does, each copy takes a sync of its own.
+    /// Like [`Slot::store`], for a value that may outgrow a sector. If it does, each of the two
+    /// copies takes a sync of its own.
     pub fn store_large(&mut self, value: &T) -> io::Result<()> {
         self.write(value, COPY_BYTES)
     }
@@ -154,7 +161,7 @@ impl<T: Serialize + DeserializeOwned> LazySlot<T> {
     }
 }
 
-/// The revision, the format and the value, if the copy is intact.
+/// Returns the revision, the format version and the encoded value, if this copy of them is intact.
 fn parse(copy: &[u8]) -> Option<(u64, u32, &[u8])> {
     let mut rest = copy;
     let check = rest.get_u32_le();

@@ -1,11 +1,4 @@
-//! What one peer is owed. No I/O.
-//!
-//! Invariant: a block that may differ on the peer is at or past the `scan_cursor`, or `dirty`, or
-//! `sent` and not yet settled. It is forgotten only once the peer has made it durable.
-//!
-//! The sender must put what it takes from here on the stream in the order in which it took it.
-//! A block that is read late may then be newer than its place in the stream, but every write
-//! since follows it there, or is dirty, so the last to land is the newest.
+//! The backlog of one peer: the blocks and writes that it may still lack. Nothing here does I/O.
 
 use std::collections::VecDeque;
 
@@ -18,28 +11,33 @@ use crate::storage::Limits;
 use crate::units::{BlockBitmap, BlockRange, BlockSet, Runs};
 use crate::write_op::WriteOp;
 
-/// A guest that writes nothing during this many claims is taken to be idle.
+/// A guest that writes nothing during this many copy batches is taken to be idle. The value is a
+/// judgement, and was not measured.
 const QUIET_COPY_BATCHES: u32 = 32;
 
-/// The part of a backlog that is kept on disk, apart from its blocks.
+/// What the intent log keeps of a backlog, apart from its blocks, so that a stream can resume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumeState {
+    /// The copy that the stream goes to.
     pub peer: CopyId,
+    /// See [`crate::Checkpoint::lineage`].
     pub lineage: u64,
     /// The number of the last checkpoint that the peer made durable.
     pub durable_checkpoint: u64,
-    /// How far the first pass had got at that checkpoint.
+    /// The block that the first pass had reached at that checkpoint.
     pub durable_cursor: u64,
     /// Whether the peer may have the data already, so that the first pass should send hashes.
     pub compare: bool,
+    /// How many passes over the disk have begun. It is only a statistic.
     pub passes: u64,
+    /// How much has been sent to the peer over all streams.
     pub bytes_sent: u64,
     /// Earlier versions noted a restart here. It is ignored, but the intent log's format has it.
     pub unused: Option<Position>,
 }
 
 impl ResumeState {
-    /// For a peer of which nothing is known.
+    /// Returns the state for a peer to which nothing has been sent.
     pub fn new(peer: CopyId, lineage: u64, compare: bool) -> Self {
         Self {
             peer,
@@ -63,7 +61,7 @@ pub(crate) struct AppliedBatch {
     pub cost_bytes: u64,
 }
 
-/// What was sent between two checkpoints.
+/// A checkpoint that the peer has yet to make durable, with the blocks sent since the one before.
 #[derive(Debug)]
 struct PendingCheckpoint {
     number: u64,
@@ -71,7 +69,8 @@ struct PendingCheckpoint {
     scan_cursor: u64,
 }
 
-/// What a checkpoint changes on disk: `forget` is cleared, then `keep` is set.
+/// What a completed checkpoint changes in the intent log. The blocks in `forget` stop being
+/// unreplicated, and then those in `keep` are marked as unreplicated again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CheckpointDelta {
     pub resume_state: ResumeState,
@@ -79,36 +78,57 @@ pub(crate) struct CheckpointDelta {
     pub keep: Runs,
 }
 
+/// The blocks and writes that one peer may still lack.
+///
+/// The *first pass* copies the disk from start to end, and the *scan cursor* is the block that it
+/// has reached. A guest's write behind the cursor makes its blocks *dirty*, and later passes copy
+/// those again. While the backlog is *mirroring*, such a write goes into the mirror queue instead,
+/// and is sent from memory.
+///
+/// The tracker records each batch of writes here once the batch is in the image. The sender takes
+/// queued writes and copy batches, and now and then begins a checkpoint. When the peer has made
+/// that checkpoint durable, the blocks that it covers are forgotten.
+///
+/// Two rules keep the peer's copy correct:
+///
+/// - A block that may differ on the peer is at or past the scan cursor, or is dirty, or has been
+///   sent since the last completed checkpoint.
+/// - The sender puts what it takes from here on the stream in the order in which it took it. A
+///   block that is read late may then be newer than its place in the stream. But every write since
+///   then either follows it on the stream or has made it dirty, so the last data to land is the
+///   newest.
 #[derive(Debug)]
 pub struct Backlog {
     resume_state: ResumeState,
+    /// The size of the disk in blocks.
     blocks: u64,
-    /// The first pass has yet to reach these blocks, so writes to them need no record.
+    /// The first pass has yet to reach the blocks from this one on, so writes to them need no
+    /// record.
     scan_cursor: u64,
-    /// Where a later pass has got to.
+    /// The block that the current later pass has reached.
     cursor: u64,
     dirty: BlockBitmap,
-    /// Taken or fed since the last cut.
+    /// The blocks that were taken or queued since the last checkpoint began.
     sent: BlockSet,
     pending_checkpoints: VecDeque<PendingCheckpoint>,
-    /// The number of the newest checkpoint that has been cut, on any stream since this was made.
+    /// The number of the newest checkpoint that any stream has begun since this backlog was made.
     last_checkpoint_number: u64,
-    /// An empty batch has moved the position on since the last cut. Only a checkpoint tells a move's
-    /// destination of that.
+    /// Whether an empty batch has advanced the position since the last checkpoint began. Only a
+    /// checkpoint tells a move's destination of that.
     has_new_position: bool,
-    /// Present while writes are mirrored instead of marked.
+    /// Present while writes are mirrored instead of being marked as dirty.
     mirror_queue: Option<MirrorQueue>,
     mirror_queue_bytes_max: u64,
     /// See [`Limits::slice_blocks`].
     slice_blocks: u64,
-    /// Claims that have been taken, and not yet read, or not yet compared by the peer.
+    /// The number of copy batches that have been taken, and not yet read or compared by the peer.
     open_copy_batches: usize,
     applied: AppliedBatch,
-    /// The last batch of which anything may be in the image.
+    /// The newest batch of which anything may be in the image.
     begun: Sequence,
-    /// The last batch of which a claim may have read anything.
+    /// The newest batch of which a copy batch may have read anything.
     read: Sequence,
-    /// How many claims have been opened since the guest's last write.
+    /// How many copy batches have been opened since the guest's last write.
     quiet_copy_batches: u32,
     rewrites: Rewrites,
     written_ahead_bytes: u64,
@@ -146,19 +166,22 @@ impl Backlog {
         }
     }
 
+    /// Returns the state as of the last completed checkpoint, with up-to-date statistics.
     pub fn resume_state(&self) -> ResumeState {
         self.resume_state
     }
 
-    /// The blocks that the first pass has yet to reach.
+    /// Returns the blocks that the first pass has yet to reach. They extend to the end of the disk.
     pub fn unscanned(&self) -> BlockRange {
         BlockRange::new(self.scan_cursor, self.blocks)
     }
 
+    /// Returns the size of the dirty blocks, which are all behind the scan cursor.
     pub fn dirty_bytes(&self) -> u64 {
         self.dirty.set_bytes()
     }
 
+    /// Returns the cost of the writes in the mirror queue.
     pub fn queued_write_bytes(&self) -> u64 {
         self.mirror_queue
             .as_ref()
@@ -170,7 +193,8 @@ impl Backlog {
         self.scan_cursor < self.blocks || !self.dirty.is_empty()
     }
 
-    /// The share of the guest's latest writes behind the first pass that were rewrites.
+    /// Returns the share, from 0 to 1, of the guest's latest writes behind the scan cursor that
+    /// went to blocks which it had recently written.
     pub fn rewrites(&self) -> f64 {
         self.rewrites.share()
     }
@@ -184,6 +208,7 @@ impl Backlog {
         self.quiet_copy_batches >= QUIET_COPY_BATCHES
     }
 
+    /// Whether new writes go into the mirror queue.
     pub fn is_mirroring(&self) -> bool {
         self.mirror_queue.is_some()
     }
@@ -192,7 +217,7 @@ impl Backlog {
         block >= self.scan_cursor || self.dirty.contains(block)
     }
 
-    /// The first dirty run in `blocks`.
+    /// Returns the first run of dirty blocks in `blocks`.
     pub fn next_dirty(&self, blocks: BlockRange) -> Option<BlockRange> {
         self.dirty.next_run(blocks)
     }
@@ -202,35 +227,37 @@ impl Backlog {
         !self.sent.is_empty() || self.has_new_position
     }
 
+    /// Returns the number of the newest batch that is completely in the image and recorded here.
     pub fn sequence(&self) -> Sequence {
         self.applied.sequence
     }
 
-    /// The last batch of which anything may be in the image. It is one ahead of
+    /// Returns the newest batch of which anything may be in the image. It is one ahead of
     /// [`Backlog::sequence`] while that batch is being applied.
     pub fn begun_sequence(&self) -> Sequence {
         self.begun
     }
 
-    /// How much of [`super::Backpressure::written`] has been applied.
+    /// Returns how much of [`super::Backpressure::written`] has been applied to the image.
     pub fn applied_cost_bytes(&self) -> u64 {
         self.applied.cost_bytes
     }
 
-    /// Whether the stream, with the feed added to it, equals the disk at [`Backlog::sequence`].
+    /// Whether the peer will equal the disk at [`Backlog::sequence`] once it has applied the stream
+    /// so far and the mirror queue.
     pub fn is_consistent(&self) -> bool {
         !self.has_blocks_to_copy()
             && self.open_copy_batches == 0
             && !self.has_copied_unrecorded_writes()
     }
 
-    /// Whether a closed claim may have read part of a batch that has yet to be recorded here.
+    /// Whether a closed copy batch may have read part of a batch that has yet to be recorded here.
     pub fn has_copied_unrecorded_writes(&self) -> bool {
         self.read > self.applied.sequence
     }
 
-    /// How much of each of `slices` equal parts of the disk is left to send, from 0 to 255.
-    /// It samples, so that it costs the same for any disk.
+    /// Returns how much of each of `slices` equal parts of the disk is left to send, from 0 to 255.
+    /// It looks at 15 blocks of each slice, so that it costs the same for any disk.
     pub(crate) fn map(&self, slices: u64) -> Vec<u8> {
         let left = |slice: u64| {
             let blocks = self.blocks * slice / slices..self.blocks * (slice + 1) / slices;
@@ -242,11 +269,13 @@ impl Backlog {
         (0..slices).map(left).collect()
     }
 
+    /// Puts new writes into the mirror queue from now on, until the queue outgrows its limit.
     pub fn start_mirroring(&mut self) {
         self.mirror_queue.get_or_insert_default();
     }
 
-    /// Goes back to marking writes. Those that were fed and not taken become dirty.
+    /// Goes back to marking writes as dirty. The blocks of the writes that are still queued become
+    /// dirty.
     pub fn stop_mirroring(&mut self) {
         for write in self
             .mirror_queue
@@ -258,6 +287,7 @@ impl Backlog {
         }
     }
 
+    /// Empties the mirror queue, and returns its writes in the order in which they must be sent.
     pub fn take_queued_writes(&mut self) -> Vec<WriteOp> {
         self.mirror_queue
             .as_mut()
@@ -265,15 +295,18 @@ impl Backlog {
             .unwrap_or_default()
     }
 
+    /// Marks `blocks` as dirty. Those past the scan cursor need no mark, since they will be copied
+    /// anyway.
     pub fn mark(&mut self, blocks: BlockRange) {
         if let Some(scanned) = blocks.before(self.scan_cursor) {
             self.dirty.set(scanned);
         }
     }
 
-    /// Takes blocks for sending: the first pass's next, or any that are behind its frontier.
-    /// Call before reading them. A write marks its blocks after it lands, so one that the read
-    /// misses is sent again.
+    /// Takes blocks for sending, which must start at or behind the scan cursor.
+    ///
+    /// Call this before reading the blocks. A write marks its blocks after it has reached the
+    /// image, so a write that the read misses is sent again.
     pub(crate) fn take(&mut self, blocks: BlockRange) {
         assert!(
             blocks.start <= self.scan_cursor,
@@ -285,7 +318,7 @@ impl Backlog {
         self.sent.insert(blocks);
     }
 
-    /// Takes the next dirty run of a later pass.
+    /// Takes the next run of dirty blocks, and starts a new pass if there is none past the cursor.
     pub(crate) fn take_dirty(&mut self, blocks_max: u64) -> Option<BlockRange> {
         self.assert_queue_is_empty();
         let mut run = self
@@ -304,31 +337,35 @@ impl Backlog {
         })
     }
 
-    /// Counts a claim as open, until a matching call of [`Backlog::close_copy_batch`].
+    /// Counts a copy batch as open, until a matching call of [`Backlog::close_copy_batch`].
     pub(crate) fn open_copy_batch(&mut self) {
         self.open_copy_batches += 1;
         self.quiet_copy_batches = self.quiet_copy_batches.saturating_add(1);
     }
 
+    /// Whether any copy batch has yet to be read, or to be compared by the peer.
     pub fn has_open_copy_batches(&self) -> bool {
         self.open_copy_batches > 0
     }
 
+    /// Records that a copy batch has been read and, if it was sent as hashes, compared by the peer.
     pub fn close_copy_batch(&mut self) {
         self.open_copy_batches -= 1;
         self.read = self.begun;
     }
 
+    /// Adds `bytes` to [`ResumeState::bytes_sent`].
     pub fn count_sent(&mut self, bytes: u64) {
         self.resume_state.bytes_sent = self.resume_state.bytes_sent.saturating_add(bytes);
     }
 
-    /// The number of the newest checkpoint that has been cut since this copy was opened, or 0.
+    /// Returns the number of the newest checkpoint that has begun since this copy was opened, or 0.
     pub fn last_checkpoint_number(&self) -> u64 {
         self.last_checkpoint_number
     }
 
-    /// Closes the interval since the last checkpoint, as checkpoint `number`.
+    /// Begins checkpoint `number`, which covers everything that has been taken so far. The mirror
+    /// queue must be empty.
     pub fn begin_checkpoint(&mut self, number: u64) {
         self.assert_queue_is_empty();
         self.last_checkpoint_number = number;
@@ -341,7 +378,8 @@ impl Backlog {
         });
     }
 
-    /// A stream has ended, or is starting. All that it did not settle must be sent again.
+    /// Goes back to the last completed checkpoint, so that everything sent since then is sent
+    /// again. Call this when a stream ends or starts.
     pub fn rewind(&mut self) {
         self.mirror_queue = None;
         self.open_copy_batches = 0;
@@ -356,7 +394,8 @@ impl Backlog {
         }
     }
 
-    /// Call between streams. The new blocks are past the frontier, so they are owed.
+    /// Extends the disk to `blocks`. The new blocks are past the scan cursor, so they will be
+    /// copied. No stream may be running.
     pub(crate) fn grow(&mut self, blocks: u64) {
         let smaller = std::mem::replace(&mut self.dirty, BlockBitmap::new(blocks));
         smaller
@@ -365,11 +404,12 @@ impl Backlog {
         self.blocks = blocks;
     }
 
+    /// Records that batch `sequence` is about to be applied to the image.
     pub(crate) fn begin_batch(&mut self, sequence: Sequence) {
         self.begun = sequence;
     }
 
-    /// Call once the batch is in the image.
+    /// Queues or marks the writes of a batch that is now completely in the image.
     pub(crate) fn record_batch(&mut self, writes: &[WriteOp], applied: AppliedBatch) {
         self.applied = applied;
         self.quiet_copy_batches = 0;
@@ -402,12 +442,13 @@ impl Backlog {
         }
     }
 
-    /// The peer has made checkpoint `number` durable. Returns what must be added to the intent log,
-    /// which is nothing if there is no such checkpoint.
+    /// Records that the peer has made checkpoint `number` durable. Returns what must be added to
+    /// the intent log, which is nothing if there is no such checkpoint.
     ///
-    /// One checkpoint can leave more runs owed than fit in a record, so they are returned in parts,
-    /// in the order of their blocks. A power cut may keep only the first few parts. Each part
-    /// therefore moves the horizon only over the blocks that it and those before it account for.
+    /// One checkpoint can leave more unreplicated runs than fit in a log record, so they are
+    /// returned in parts, in the order of their blocks. A power cut may keep only the first few
+    /// parts. Each part therefore moves the durable cursor only over the blocks that it and the
+    /// earlier parts account for.
     pub(crate) fn complete_checkpoint(&mut self, number: u64) -> Vec<CheckpointDelta> {
         let old_cursor = self.resume_state.durable_cursor;
         let mut forget = BlockSet::default();
@@ -447,8 +488,8 @@ impl Backlog {
         parts
     }
 
-    /// The runs in `blocks` that the peer may lack, apart from those past the frontier.
-    /// They come in no order, and may overlap.
+    /// Returns the runs in `blocks` that the peer may lack, apart from those past the scan cursor.
+    /// They come in no particular order, and may overlap.
     pub fn unreplicated_in(&self, blocks: BlockRange) -> impl Iterator<Item = BlockRange> {
         let in_flight = self
             .pending_checkpoints

@@ -1,4 +1,4 @@
-//! Holds a guest back while a move's mirror is too far behind it.
+//! Delays a guest's writes while a move's mirror is too far behind them.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -9,13 +9,17 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 /// size add up to 16 MiB, which is a quarter of what a mirror's queue may hold.
 const LARGE_WRITE_BYTES: u64 = 64 << 10;
 
-/// Counts in [`crate::WriteOp::cost_bytes`], from the opening of the volume.
+/// Lets writes in only while their total cost is below a limit.
+///
+/// The total is the sum of [`crate::WriteOp::cost_bytes`] over all writes that were staged since
+/// the volume was opened. A move's stream raises the limit as the destination catches up, and
+/// removes it when the stream ends. There is no limit at first.
 #[derive(Debug)]
 pub struct Backpressure {
     written: AtomicU64,
     limit: AtomicU64,
     raised: Notify,
-    /// First come, first served, so that no connection starves.
+    /// Serves waiting writes in the order of their arrival, so that no connection starves.
     queue: Mutex<()>,
     held_micros: AtomicU64,
 }
@@ -33,23 +37,24 @@ impl Default for Backpressure {
 }
 
 impl Backpressure {
-    /// How much has been staged.
+    /// Returns the total cost of the writes that have been staged.
     pub fn written(&self) -> u64 {
         self.written.load(Ordering::SeqCst)
     }
 
-    /// Lets writes in only while less than `ceiling` has been written.
+    /// Lets writes in only while [`Backpressure::written`] is below `limit`.
     pub fn set_limit(&self, limit: u64) {
         if self.limit.swap(limit, Ordering::SeqCst) < limit {
             self.raised.notify_waiters();
         }
     }
 
+    /// Removes the limit.
     pub fn release(&self) {
         self.set_limit(u64::MAX);
     }
 
-    /// For how long in all the guest has been held back.
+    /// Returns for how long in all writes have been delayed.
     pub fn held(&self) -> Duration {
         Duration::from_micros(self.held_micros.load(Ordering::Relaxed))
     }
@@ -58,10 +63,12 @@ impl Backpressure {
         self.written.fetch_add(cost_bytes, Ordering::SeqCst);
     }
 
-    /// Waits until there is room for a write of `bytes`. `request_apply` is called before each wait.
+    /// Waits until there is room for a write of `bytes`. `request_apply` is called before each
+    /// wait.
     ///
-    /// Keep the result until the write has been staged. A large write holds the next one back until
-    /// then, or several could pass the ceiling on the same room and overflow the mirror's queue.
+    /// Keep the result until the write has been staged. A large write makes the next one wait until
+    /// then. Otherwise several could pass the limit on the same room, and overflow the mirror
+    /// queue.
     pub(crate) async fn admit(
         &self,
         bytes: u64,

@@ -1,7 +1,8 @@
-//! The intent log: the durable record of what each peer may lack.
+//! The intent log: the durable record of the blocks that each peer may lack.
 //!
-//! It starts with a snapshot, and goes on with the changes since. When it has grown long, a new
-//! one is written beside it, a slice at a time so that no guest waits, and then takes its place.
+//! The log starts with a snapshot of the backlogs, and goes on with the changes since then. When it
+//! has grown long, a successor is written beside it, a slice at a time so that no guest waits, and
+//! then takes its place.
 
 use std::io;
 use std::path::PathBuf;
@@ -17,62 +18,60 @@ use crate::state::StateFile;
 use crate::storage::{Directory, Writer, reuse_or_create};
 use crate::units::{BlockRange, Runs};
 
+/// One record of the intent log. The order of the variants is part of the stored format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Entry {
-    /// Always the first. Batches up to `sequence` have been applied.
+    /// The first record of every log. The batches up to `sequence` have been applied.
     Begin {
         staging_salt: u64,
         sequence: Sequence,
     },
-    /// About to be applied. It has one run for each edit.
-    Batch {
-        sequence: Sequence,
-        runs: Runs,
-    },
-    /// The image is durable up to this batch, with all that was written before tracking began.
-    Synced {
-        sequence: Sequence,
-    },
-    /// Starts a peer's view over.
+    /// A batch that is about to be applied. It has one run for each write.
+    Batch { sequence: Sequence, runs: Runs },
+    /// The image is durable up to this batch, including all that was written before tracking began.
+    Synced { sequence: Sequence },
+    /// Gives a peer a new backlog, in place of any that it had.
     PeerTracker {
         resume_state: ResumeState,
         unreplicated: Runs,
     },
-    Unreplicated {
-        peer: CopyId,
-        runs: Runs,
-    },
+    /// Adds runs to a peer's backlog. The snapshot at the start of a log consists of these.
+    Unreplicated { peer: CopyId, runs: Runs },
+    /// A peer has made a checkpoint durable.
     CheckpointCompleted(CheckpointDelta),
 
-    Dropped {
-        peer: CopyId,
-    },
+    /// A peer is no longer tracked.
+    Dropped { peer: CopyId },
 }
 
-/// The state file names the current log by its salt, so switching logs is one atomic step.
+/// Returns the name of the log with this salt. Logs alternate between two names, and the state file
+/// holds the current log's salt, so switching logs is one atomic step.
 pub(crate) fn file_name(salt: u64) -> PathBuf {
     format!("intents.{}", salt % 2).into()
 }
 
+/// Appends to the current intent log, and replaces it with a shorter one from time to time.
 #[derive(Debug)]
 pub(crate) struct IntentLog {
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
     staging_salt: u64,
-    /// `None` after an error: what a failed sync leaves behind can't be added to.
+    /// `None` after an error, because nothing may be appended to what a failed sync leaves behind.
     current: Option<Writer>,
+    /// The length of the current log when it took over.
     snapshot_bytes: u64,
     successor: Option<Successor>,
 }
 
-/// A log in the making. It gets every new entry too.
+/// A shorter log that is being written. It gets every new entry too.
 #[derive(Debug)]
 struct Successor {
     writer: Writer,
     salt: u64,
-    /// It lacks the batches up to this one, so it must wait until the image has them durably.
+    /// The successor lacks the batches up to this one, so it can take over only once they are
+    /// durable in the image.
     sequence: Sequence,
-    /// The views that are still to be copied, and the block to go on from.
+    /// The peers whose backlogs are still to be copied, each with the block to go on from.
     left: Vec<(Arc<PeerTracker>, u64)>,
 }
 
@@ -95,12 +94,13 @@ impl IntentLog {
         }
     }
 
+    /// Whether the log must be rewritten before it can take another entry.
     pub(crate) fn is_broken(&self) -> bool {
         self.current.is_none()
     }
 
-    /// Whether the image must be synced now, and not in its own time, because a shorter log is
-    /// waiting for that while this one grows out of the host's reserve.
+    /// Whether the image must be synced now rather than at the next interval. That is so if a
+    /// shorter log is waiting for the sync while the current one grows out of the host's reserve.
     pub(crate) fn is_sync_urgent(&self, synced: Option<Sequence>) -> bool {
         let is_waiting = |successor: &Successor| synced < Some(successor.sequence);
         self.successor.as_ref().is_some_and(is_waiting) && !self.directory.reserve().is_whole()
@@ -122,7 +122,8 @@ impl IntentLog {
         Ok(())
     }
 
-    /// Replaces the log in one go. Call between batches. If `synced`, the image is durable.
+    /// Replaces the log in one go. Call this between batches. `synced` says whether the image is
+    /// durable.
     pub(crate) fn rewrite(
         &mut self,
         peer_trackers: &[Arc<PeerTracker>],
@@ -137,7 +138,7 @@ impl IntentLog {
         self.switch_to(successor, synced.then_some(sequence))
     }
 
-    /// Does a little towards a shorter log, if one is due. Call between batches.
+    /// Takes one step towards a shorter log, if one is due. Call this between batches.
     pub(crate) fn compact(
         &mut self,
         peer_trackers: &[Arc<PeerTracker>],
@@ -184,6 +185,7 @@ impl IntentLog {
         }
     }
 
+    /// Starts a successor in the file that the current log does not use.
     fn begin(
         &self,
         peer_trackers: &[Arc<PeerTracker>],
@@ -222,6 +224,7 @@ impl IntentLog {
         })
     }
 
+    /// Makes `successor` durable, and then makes it the current log.
     fn switch_to(&mut self, successor: Successor, synced: Option<Sequence>) -> io::Result<()> {
         let Successor {
             mut writer, salt, ..
@@ -250,6 +253,7 @@ impl IntentLog {
 }
 
 impl Successor {
+    /// Copies about one log record's worth of one peer's backlog.
     fn copy_slice(&mut self, slice_blocks: u64) -> io::Result<()> {
         let Some((peer_tracker, from)) = self.left.last_mut() else {
             return Ok(());

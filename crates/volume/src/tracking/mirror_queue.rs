@@ -5,11 +5,12 @@ use std::collections::HashMap;
 use crate::units::ByteRange;
 use crate::write_op::WriteOp;
 
-/// Edits in the order they were applied, less those that a later one replaced.
+/// Writes in the order in which they were applied. A write is dropped when a later one covers
+/// exactly the same bytes.
 #[derive(Debug, Default)]
 pub(crate) struct MirrorQueue {
     writes: Vec<Option<WriteOp>>,
-    /// Where the newest edit of exactly these bytes is.
+    /// For each range of bytes, the index in `writes` of its newest write.
     newest: HashMap<ByteRange, usize>,
     cost_bytes: u64,
 }
@@ -19,7 +20,8 @@ impl MirrorQueue {
         self.cost_bytes += write.cost_bytes();
         let replaced = self.newest.insert(write.bytes(), self.writes.len());
         if let Some(old) = replaced.and_then(|index| self.writes[index].take()) {
-            // Its slot stays, and goes on counting.
+            // The replaced write's empty slot stays in the list, so its fixed overhead still
+            // counts.
             self.cost_bytes -= old.payload().len() as u64;
         }
         self.writes.push(Some(write));

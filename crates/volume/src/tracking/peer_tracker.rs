@@ -1,4 +1,4 @@
-//! One peer's backlog, joined to the image that its blocks are read from.
+//! Chooses the next blocks to copy from a peer's backlog, and reads them from the image.
 
 use std::io;
 use std::sync::Arc;
@@ -13,18 +13,26 @@ use crate::image::Image;
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory};
 use crate::write_op::WriteOp;
 
-/// The most separate reads in one claim, so that scattered blocks don't make a claim slow.
+/// The most runs in one copy batch, so that scattered blocks do not make it slow to read. The value
+/// is a judgement, and was not measured.
 const RUNS_MAX: usize = 128;
-/// A dirty run this long may be part of a trim, which is far quicker to skip than to read.
+/// A dirty run this long may be part of a trim, which is far quicker to skip than to read. The
+/// value is a judgement, and was not measured.
 const TRIM_BLOCKS_MIN: u64 = 16;
+/// Shorter runs are read through the page cache. It matches the smallest size for direct I/O.
 const SCATTERED_BYTES_MAX: u64 = 64 << 10;
 
+/// One peer's [`Backlog`], together with the image that its blocks are read from.
+///
+/// At most one stream serves the peer. It locks the backlog and calls
+/// [`PeerTracker::take_copy_batch`], reads that batch without the lock through
+/// [`PeerTracker::read`], and then calls [`Backlog::close_copy_batch`].
 #[derive(Debug)]
 pub struct PeerTracker {
     peer: CopyId,
     image: Arc<Image>,
     backlog: Mutex<Backlog>,
-    /// The last extent of data that the first pass found, in blocks. Only a hint.
+    /// The last extent of data that the first pass found. It only saves searching for it again.
     extent: Mutex<BlockRange>,
     /// What [`PeerTracker::map`] last returned.
     last_map: Mutex<Vec<u8>>,
@@ -36,9 +44,9 @@ pub struct PeerTracker {
 pub struct CopyBatch {
     holes: Vec<BlockRange>,
     data: Vec<BlockRange>,
-    /// How much data the first pass has passed over, to leave it for a later one.
+    /// How much data the first pass has skipped, to leave it for a later pass.
     pub deferred_bytes: u64,
-    /// Whether the peer may have these blocks already.
+    /// Whether the peer may have these blocks already, so that hashes should be sent instead.
     pub compare: bool,
     /// Whether the guest has written nothing for a while.
     is_quiet: bool,
@@ -47,18 +55,19 @@ pub struct CopyBatch {
 /// What a pass does with the run that it has come to.
 enum Next {
     Data(BlockRange),
-    /// It looks like one, at least.
+    /// The run was a hole when it was looked at. [`PeerTracker::read`] checks that again.
     Hole(BlockRange),
-    /// The guest would soon write it again, so it has been left for a later pass.
+    /// The guest would soon write the run again, so it has been left for a later pass.
     Deferred(BlockRange),
 }
 
 impl CopyBatch {
-    /// All the blocks that the claim's frame will carry, as data or as holes.
+    /// Returns all the blocks that the batch's frame will carry, as data or as holes.
     pub fn runs(&self) -> impl Iterator<Item = BlockRange> {
         self.holes.iter().chain(&self.data).copied()
     }
 
+    /// Returns how much must be read from the image for this batch.
     pub fn data_bytes(&self) -> u64 {
         self.data.iter().map(|run| run.len_bytes()).sum()
     }
@@ -76,11 +85,13 @@ impl PeerTracker {
         })
     }
 
+    /// Returns the copy whose backlog this is.
     pub fn peer(&self) -> CopyId {
         self.peer
     }
 
-    /// A stream holds this lock while it looks for holes in the image, so taking it may wait for I/O.
+    /// Locks the backlog. A stream holds this lock while it looks for holes in the image, so taking
+    /// it may wait for I/O.
     pub fn backlog(&self) -> MutexGuard<'_, Backlog> {
         self.backlog.lock()
     }
@@ -95,7 +106,8 @@ impl PeerTracker {
         last_map.clone()
     }
 
-    /// For the one stream that serves the peer: waits for a batch to be applied.
+    /// Waits until a batch of writes has been applied. Only the stream that serves the peer may
+    /// wait.
     pub async fn changed(&self) {
         self.changed.notified().await;
     }
@@ -104,7 +116,7 @@ impl PeerTracker {
         self.changed.notify_one();
     }
 
-    /// About how much data the first pass has yet to reach.
+    /// Estimates how much data, not counting holes, the first pass has yet to reach.
     pub fn unscanned_data_bytes(&self) -> io::Result<u64> {
         let unscanned = self.backlog().unscanned();
         if unscanned.start == 0 {
@@ -116,7 +128,8 @@ impl PeerTracker {
             .sum()
     }
 
-    /// Takes about `bytes_max` of the backlog, whose feed must have been taken under this lock.
+    /// Takes about `bytes_max` of data from `backlog`, which must be this peer's. The caller must
+    /// have emptied the mirror queue without releasing the lock since.
     pub fn take_copy_batch(&self, backlog: &mut Backlog, bytes_max: u64) -> io::Result<CopyBatch> {
         let first_pass = !backlog.unscanned().is_empty();
         let mut copy_batch = CopyBatch {
@@ -166,7 +179,7 @@ impl PeerTracker {
             backlog.take(BlockRange::new(start, extent.start));
             return Ok(Some(Next::Hole(BlockRange::new(start, extent.start))));
         }
-        // What is compared may need no sending at all.
+        // Blocks that are compared by hash may need no sending at all, so they are never deferred.
         if let Some(end) = self
             .image
             .hot_until(start)
@@ -198,11 +211,11 @@ impl PeerTracker {
         Ok(Some(Next::Data(run)))
     }
 
-    /// Reads a claim. The caller closes it, with [`Backlog::close_copy_batch`].
+    /// Reads a copy batch. The caller then closes it with [`Backlog::close_copy_batch`].
     pub fn read(&self, copy_batch: &CopyBatch) -> io::Result<Vec<WriteOp>> {
         let mut writes = Vec::with_capacity(copy_batch.holes.len() + copy_batch.data.len());
         for &hole in &copy_batch.holes {
-            // A write that landed here just before the claim left no mark, so look again.
+            // A write that landed here just before the batch was taken left no mark, so look again.
             for data in self.image.data_in(self.bytes(hole)) {
                 self.backlog().mark(BlockRange::covering(data?));
             }
@@ -224,7 +237,8 @@ impl PeerTracker {
             (bytes, start..used)
         };
         let places: Vec<_> = copy_batch.data.iter().copied().map(&mut place).collect();
-        // Scattered blocks are mostly in the cache. The device gets the rest all at once.
+        // Scattered blocks are mostly in the page cache. The rest are prefetched together, so that
+        // the device can work on them in parallel.
         let mut missed = Vec::new();
         for (bytes, place) in &places {
             if bytes.end - bytes.start >= SCATTERED_BYTES_MAX {

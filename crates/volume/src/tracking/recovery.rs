@@ -1,4 +1,5 @@
-//! Rebuilds the backlogs from the intent log, and puts staged writes into the image.
+//! Recovery after a crash: rebuilds the backlogs from the intent log, and applies the staged
+//! writes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -14,7 +15,8 @@ use crate::storage::{Directory, Reader, corrupt, sync_and_evict};
 use crate::units::{BlockBitmap, BlockRange, Runs, block_count};
 use crate::write_op::{WriteOp, net_effect};
 
-/// The tracking as it was at the crash. The image is durable, and holds every batch.
+/// The state of tracking after recovery. The image is durable, and holds every batch up to
+/// `sequence`.
 #[derive(Debug)]
 pub(crate) struct Recovered {
     pub sequence: Sequence,
@@ -29,6 +31,7 @@ pub(crate) struct RecoveredPeer {
     pub unreplicated: BlockBitmap,
 }
 
+/// The state that builds up while the intent log is read, one entry at a time.
 #[derive(Debug)]
 struct Replay {
     blocks: u64,
@@ -41,7 +44,8 @@ struct Replay {
     ever_synced: bool,
 }
 
-/// `sequence_min` is a sequence that the log is known to have reached.
+/// Replays the intent log that has this `salt`, applies what the staging log still holds, and syncs
+/// the image. `sequence_min` is a sequence number that the log is known to have reached.
 pub(crate) fn recover(
     directory: &dyn Directory,
     image: &Image,
@@ -51,7 +55,7 @@ pub(crate) fn recover(
     let file = directory
         .open(&file_name(salt))?
         .ok_or_else(|| corrupt("no intent log"))?;
-    // Its last entry may be only in the cache, and is about to be acted on.
+    // The log's last entry may be only in the page cache, and recovery is about to rely on it.
     sync_and_evict(&*file)?;
     let mut reader = Reader::new(file, salt);
     let Some((
@@ -88,12 +92,15 @@ pub(crate) fn recover(
         }
         let runs: Runs = batch.writes.iter().map(WriteOp::blocks).collect();
         if sequence == last {
-            // Nothing newer has reached the image, so applying all of it again is harmless. Part
-            // of it could undo the rest, and if any is missing it was applied, or never flushed.
+            // This is the last batch in the intent log. Nothing newer has reached the image, so
+            // applying the whole batch again is harmless, but applying only a part could undo its
+            // later writes. If any of its writes is missing from the staging log, the batch was
+            // already applied or was never flushed, so it is skipped.
             let Some(logged) = replay.last_batch.take_if(|logged| runs.starts_with(logged)) else {
                 continue;
             };
-            // One more is a write that was refused, though enough of it reached the stage.
+            // An extra write is one that was refused, though enough of it reached the staging log's
+            // file.
             batch.writes.truncate(logged.len());
         } else if !runs.is_empty() {
             let entry = Entry::Batch { sequence, runs };
@@ -101,8 +108,8 @@ pub(crate) fn recover(
             log.sync()?;
             replay.step(entry);
         }
-        // The batch may have been flushed, and the stage is not durable. So no edit may be put
-        // over a later one, even for a moment.
+        // The batch may have been flushed, and a second power cut may take the staging log away. So
+        // no write may be put over a later one, even for a moment.
         net_effect(&batch.writes)
             .iter()
             .try_for_each(|write| image.apply_from_reserve(write))?;
@@ -194,7 +201,9 @@ impl Replay {
     }
 }
 
-/// Blocks past the horizon are owed anyway. The checkpoint that passes them lists those to keep.
+/// Marks the parts of `runs` that lie before the peer's durable cursor. Later blocks are
+/// unreplicated anyway, and the checkpoint that moves the cursor past them lists those that still
+/// are.
 fn mark_unreplicated(peer: &RecoveredPeer, runs: &Runs) {
     clip(runs, peer.resume_state.durable_cursor).for_each(|run| peer.unreplicated.set(run));
 }

@@ -2,12 +2,15 @@
 
 use std::collections::HashSet;
 
-/// One block in this many is watched.
+/// One block in this many is watched. The value is a judgement, and was not measured.
 const SAMPLE: u64 = 16;
+/// Bounds the estimate's memory. The set of watched blocks starts over when it reaches this size.
 const WATCHED_MAX: usize = 1 << 16;
-/// The estimate follows about this many of the latest samples.
+/// The estimate follows about this many of the latest samples. The value is a judgement, and was
+/// not measured.
 const WINDOW_SAMPLES: f64 = 256.0;
 
+/// A moving average of the share of writes that go to a recently written block.
 #[derive(Debug, Default)]
 pub(crate) struct Rewrites {
     written: HashSet<u64>,
@@ -15,6 +18,7 @@ pub(crate) struct Rewrites {
 }
 
 impl Rewrites {
+    /// Records a write of `blocks` blocks that starts at `first_block`.
     pub(crate) fn note(&mut self, first_block: u64, blocks: u64) {
         // Long writes are few, and each matters, so all of them are watched.
         let scattered = first_block.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
@@ -29,7 +33,7 @@ impl Rewrites {
         self.share += (f64::from(is_rewrite) - self.share) * weight;
     }
 
-    /// From 0 to 1.
+    /// Returns the estimate, from 0 to 1.
     pub(crate) fn share(&self) -> f64 {
         self.share
     }

@@ -1,7 +1,8 @@
-//! Where acknowledged writes wait for their intent to become durable.
+//! The staging log, where acknowledged writes wait until the intent log durably lists their blocks.
 //!
-//! Batches alternate between two files: one takes writes while the other is being applied. The
-//! files are never synced. They are there for a crash of the agent, which the page cache outlives.
+//! Batches alternate between two files: one takes writes while the other's batch is being applied.
+//! The files are never synced. They protect against a crash of the agent, which the page cache
+//! outlives.
 
 use std::io;
 use std::path::Path;
@@ -20,38 +21,43 @@ use tidewater_ownership::Sequence;
 
 pub(crate) const STAGING_FILES: [&str; 2] = ["stage.0", "stage.1"];
 
-/// Longer writes are staged in pieces.
+/// Longer writes are staged in pieces of this size. The value is a judgement, and was not measured.
 pub(crate) const PIECE_BYTES_MAX: u64 = 1 << 20;
-/// Far more than any batch holds.
+/// Recovery treats a larger batch as damage. It is far above
+/// [`crate::storage::Limits::batch_bytes`].
 const BATCH_COST_BYTES_MAX: u64 = 256 << 20;
 
-/// Batches are held in memory too. Once all of a host's add up to this, each stays small.
+/// Batches are held in memory too. Once all the batches of a host add up to this, each stays small.
+/// See "Memory" in `journal/data-path.md` for the peak that led to this bound.
 const HELD_BYTES_MAX: u64 = 128 << 20;
 
+/// The total cost of all the batches in this process.
 static HELD_BYTES: AtomicU64 = AtomicU64::new(0);
 
-/// What became of an edit that did not fail.
+/// The outcome of a write that did not fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Staged {
-    /// It was made, and may be acknowledged.
+    /// The write was made, and may be acknowledged.
     Yes,
-    /// It must wait for the edits before it. Commit, and try again.
+    /// The write was not made. The caller must apply the staged writes, and then try again.
     Full,
 }
 
+/// A group of staged writes that share one sequence number and one sync of the intent log.
 #[derive(Debug)]
 pub(crate) struct Batch {
     pub sequence: Sequence,
     pub writes: Vec<WriteOp>,
-    /// When the first edit came.
+    /// When the first write arrived.
     pub since: Instant,
-    /// That of its edits, which is its part of `HELD_BYTES`.
+    /// The total cost of the writes, which is this batch's part of `HELD_BYTES`.
     cost_bytes: u64,
-    /// The bytes that its trims cover.
+    /// The bytes that the batch's trims cover.
     trims: Vec<ByteRange>,
-    /// The claims on the reserve for those of its writes whose blocks may not be allocated.
+    /// The reservations for those writes whose blocks in the image may not be allocated.
     reservations: Vec<Reservation>,
-    /// It must be committed even if it gets no edit, so that the sequence rises.
+    /// Whether the batch must be applied even if it gets no write, so that the sequence number
+    /// rises.
     is_required: bool,
 }
 
@@ -62,13 +68,15 @@ impl Drop for Batch {
 }
 
 /// The batches that are not in the image yet, as they are held in memory. It does no I/O.
+///
+/// There are at most two: the open batch, which takes new writes, and the sealed one before it.
 #[derive(Debug)]
 pub(crate) struct StagingLog {
     batch_bytes_max: u64,
     open: Batch,
     /// How much of its file the open batch takes.
     open_bytes: u64,
-    /// Stays until it is in the image.
+    /// The batch that takes no more writes. It stays here until it is in the image.
     sealed: Option<Arc<Batch>>,
 }
 
@@ -96,12 +104,12 @@ impl Batch {
         }
     }
 
-    /// Whether there is any reason to commit it.
+    /// Whether there is any reason to apply this batch.
     fn is_pending(&self) -> bool {
         !self.writes.is_empty() || self.is_required
     }
 
-    /// As much of batch `sequence` as its file still has.
+    /// Reads as much of batch `sequence` as its file still has.
     pub(crate) fn recover(
         directory: &dyn Directory,
         salt: u64,
@@ -169,10 +177,11 @@ impl StagingFiles {
         })
     }
 
-    /// Adds `edit` to batch `sequence`, and returns how much of its file that batch now takes.
+    /// Adds `write` to batch `sequence`, and returns how much of its file that batch now takes.
     ///
-    /// On a full file system only a batch's first edit may draw on the reserve, which bounds what
-    /// a disk takes from it. If a later edit does not fit, this returns `None`: it needs a new batch.
+    /// On a full file system only a batch's first write may use the reserve, which bounds what one
+    /// disk takes from it. If a later write does not fit, this returns `None`, and the write needs
+    /// a new batch.
     pub(crate) fn append(
         &mut self,
         sequence: Sequence,
@@ -184,7 +193,8 @@ impl StagingFiles {
         }
         let is_first = self.writer.length() == 0;
         if !is_first && !self.reserve.is_whole() {
-            // Any free space is owed to the reserve, or has just been freed from it for another file.
+            // Any free space must go to refill the reserve, or has just been released from it for
+            // another file.
             let allocated_bytes = self.files[file_index(sequence)].allocated_bytes()?;
             if self.writer.length() + write.cost_bytes() + BLOCK_BYTES > allocated_bytes {
                 return Ok(None);
@@ -203,7 +213,7 @@ impl StagingFiles {
 }
 
 impl StagingLog {
-    /// An empty stage, whose first batch follows `applied`.
+    /// Returns an empty staging log, whose first batch follows `applied`.
     pub(crate) fn new(applied: Sequence, batch_bytes_max: u64) -> Self {
         Self {
             batch_bytes_max,
@@ -213,18 +223,19 @@ impl StagingLog {
         }
     }
 
-    /// The sequence of the batch that takes new edits.
+    /// Returns the number of the batch that takes new writes.
     pub(crate) fn open_sequence(&self) -> Sequence {
         self.open.sequence
     }
 
-    /// Whether the open batch must be committed before it is given another edit.
+    /// Whether the open batch must be applied before there is room for another write.
     pub(crate) fn is_full(&self) -> bool {
         let is_memory_short = HELD_BYTES.load(Ordering::Relaxed) >= HELD_BYTES_MAX;
         self.open_bytes >= self.batch_bytes_max || (is_memory_short && self.is_filling())
     }
 
-    /// Adds an edit to the open batch. `open_bytes` is what [`StagingFiles::append`] returned for it.
+    /// Adds a write to the open batch. `open_bytes` is what [`StagingFiles::append`] returned for
+    /// it.
     pub(crate) fn push(
         &mut self,
         write: WriteOp,
@@ -236,7 +247,7 @@ impl StagingLog {
         self.open_bytes = open_bytes;
     }
 
-    /// Has the open batch committed even if it gets no edit.
+    /// Makes sure that the open batch is applied even if it gets no write.
     pub(crate) fn require_open_batch(&mut self) {
         if !self.open.is_pending() {
             self.open.since = Instant::now();
@@ -244,12 +255,12 @@ impl StagingLog {
         }
     }
 
-    /// Whether the open batch should be committed now, so that the guest never finds it full.
+    /// Whether the open batch should be applied now, so that the guest never finds it full.
     pub(crate) fn is_filling(&self) -> bool {
         self.open_bytes >= self.batch_bytes_max / 16
     }
 
-    /// The oldest batch that is not in the image. It takes no more edits.
+    /// Returns the oldest batch that is not in the image, after sealing it against further writes.
     pub(crate) fn seal(&mut self) -> Option<Arc<Batch>> {
         if self.sealed.is_none() && self.open.is_pending() {
             let next = self.open.sequence.next();
@@ -262,16 +273,17 @@ impl StagingLog {
         self.sealed.clone()
     }
 
+    /// Drops the sealed batch, which is now in the image.
     pub(crate) fn applied(&mut self) {
         self.sealed = None;
     }
 
-    /// The sequence that will hold the newest edit.
+    /// Returns the number of the batch that holds the newest write.
     pub(crate) fn newest_sequence(&self) -> Sequence {
         Sequence(self.open.sequence.0 - u64::from(!self.open.is_pending()))
     }
 
-    /// When the oldest edit that is not in the image came.
+    /// Returns when the oldest write that is not in the image arrived.
     pub(crate) fn waiting_since(&self) -> Option<Instant> {
         self.batches()
             .find(|batch| batch.is_pending())
@@ -285,7 +297,7 @@ impl StagingLog {
             .any(|trim| overlap(trim, bytes).is_some())
     }
 
-    /// The edits that touch `bytes`, oldest first.
+    /// Returns the staged writes that touch `bytes`, oldest first.
     pub(crate) fn writes_in(&self, bytes: &ByteRange) -> Vec<WriteOp> {
         let writes = self.batches().flat_map(|batch| &batch.writes);
         writes

@@ -1,4 +1,4 @@
-//! Routes what a stream brings to the image, the journal or the spill, and commits points.
+//! Routes a stream's writes to the image, the journal or the spill, and seals recovery points.
 
 mod reload;
 
@@ -20,26 +20,39 @@ use crate::storage::Directory;
 use crate::units::ByteRange;
 use crate::write_op::WriteOp;
 
-/// A replica stops at least this far short of a full file system, so that a fold can finish.
+/// A replica stops at least this far short of a full file system, so that it can finish applying a
+/// recovery point. The value is a judgement, and was not measured.
 const HEADROOM_BYTES_MIN: u64 = 8 << 20;
 /// The free space is looked up once for this much data, which is small beside the headroom.
 const ROOM_CHECK_BYTES: u64 = 1 << 20;
 
+/// The interface through which an owner's stream writes to a copy.
+///
+/// One stream at a time drives it. The stream passes writes to [`Replica::apply`] or
+/// [`Replica::fill`], and makes its progress durable with [`Replica::save`]. A standby's stream
+/// also calls [`Replica::seal_point`] whenever its writes so far add up to an instant of the disk.
+/// [`Replica::reset_to_last_point`] must be called between streams, and after any error.
+///
+/// Once a copy has a durable recovery point, a crash or a power cut at any moment leaves it equal
+/// to that point or to a later one. Only damage to its files can take the point away.
 #[derive(Debug)]
 pub struct Replica {
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
     image: Arc<Image>,
     inner: Mutex<Inner>,
-    /// Apart from `inner`, so that a report never waits for a fold.
+    /// Separate from `inner`, so that a report never waits while writes are applied to the image.
     points: Mutex<Points>,
-    /// An older image of the disk that this copy may read, but not take for its own.
+    /// An older image of the disk, from which this copy may read matching blocks. It is never
+    /// written.
     seed: Mutex<Option<Arc<Image>>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Points {
+    /// The newest recovery point, which survives a crash of the agent.
     newest: Option<RecoveryPoint>,
+    /// The newest recovery point that also survives a power cut.
     durable: Option<RecoveryPoint>,
 }
 
@@ -47,9 +60,10 @@ struct Points {
 struct Inner {
     image: CopyOnWriteImage,
     area: StagingArea,
-    /// The point at which the journal's previous segment ended, until that is retired.
+    /// The recovery point at which the journal's previous segment ended, until that segment is
+    /// retired.
     retiring: Option<RecoveryPoint>,
-    /// The image has passed to a guest or to another copy, so it has no point to offer.
+    /// Set once a guest or another copy may write to the image, so that no snapshot can be opened.
     is_given_up: bool,
     /// How much more data may be written before the free space is looked up again.
     unchecked_bytes_left: u64,
@@ -61,7 +75,7 @@ enum StagingArea {
     Empty,
     Journal(Journal),
     Spill(Spill),
-    /// An error left memory out of step with the files, which must be read again.
+    /// After an error, what is in memory may not match the files, so they must be read again.
     Unknown,
 }
 
@@ -89,16 +103,17 @@ impl Replica {
         Ok(replica)
     }
 
-    /// The last checkpoint that is durable here.
+    /// Returns the last checkpoint that is durable here.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
         self.state.get().checkpoint
     }
 
-    /// The newest committed point.
+    /// Returns the newest sealed recovery point.
     pub fn point(&self) -> Option<RecoveryPoint> {
         self.points.lock().newest
     }
 
+    /// Returns the position of the newest recovery point that would survive a power cut, or zero.
     pub fn durable_position(&self) -> Position {
         self.points
             .lock()
@@ -107,8 +122,9 @@ impl Replica {
             .unwrap_or_default()
     }
 
-    /// Call between streams. Drops edits that belong to no point, and makes the image durable
-    /// and equal to the newest point, if there is one. A catch-up stays staged.
+    /// Drops the writes that belong to no recovery point, and makes the image durable and equal to
+    /// the newest point, if there is one. An unfinished catch-up stays staged. Call this between
+    /// streams.
     pub fn reset_to_last_point(&self) -> io::Result<()> {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
@@ -118,7 +134,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Call between streams. Keeps the point and a staged catch-up while `enlarge` runs.
+    /// Runs `enlarge`, which grows the image, and keeps the recovery point and any staged catch-up.
+    /// Call this between streams.
     pub(crate) fn grow(
         &self,
         size_bytes: u64,
@@ -138,9 +155,10 @@ impl Replica {
     /// Makes sure that no stream resumes from the stored checkpoint. Call this when the sender
     /// starts its first pass over.
     ///
-    /// A copy that has asked for a later epoch than its sender's keeps the checkpoint's position, under
-    /// the number 0, from which no stream resumes. Its commit of the handoff may still take effect. If
-    /// it then started as the owner from position zero, its replicas would take that for a rollback.
+    /// A copy that has asked for a later epoch than its sender's keeps the checkpoint's position,
+    /// under the number 0, from which no stream resumes. Its commit of the handoff may still take
+    /// effect. If it then started as the owner from position zero, its replicas would take that for
+    /// a rollback.
     pub fn forget_checkpoint(&self) -> io::Result<()> {
         // The image may come from an earlier copy whose sync failed. Pages that were never written
         // look clean, and would compare equal.
@@ -155,7 +173,8 @@ impl Replica {
         })
     }
 
-    /// What follows, until the next point, may be of any length.
+    /// Stages the following writes in the spill, because there may be any amount of them before the
+    /// next recovery point.
     pub fn begin_catch_up(&self) -> io::Result<()> {
         self.run_step(|inner| {
             if self.point().is_none() || matches!(inner.area, StagingArea::Spill(_)) {
@@ -174,6 +193,7 @@ impl Replica {
         })
     }
 
+    /// Writes to the image if the copy has no recovery point, and otherwise stages the write.
     pub fn apply(&self, write: WriteOp) -> io::Result<()> {
         self.run_step(|inner| {
             self.take_room(inner, write.cost_bytes())?;
@@ -185,7 +205,7 @@ impl Replica {
         })
     }
 
-    /// Applies `parts`, one after the other from `offset` on.
+    /// Like [`Replica::apply`], for consecutive `parts` of copied data from `offset` on.
     pub fn fill(&self, mut offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
         if self.point().is_none() {
             return self.run_step(|inner| {
@@ -200,7 +220,8 @@ impl Replica {
         })
     }
 
-    /// Reads what the stream has made of the disk so far. In the journal that must be a point.
+    /// Reads the disk as the stream has made it so far, including a staged catch-up. Writes in the
+    /// journal are seen only once they have been sealed.
     pub fn read(&self, bytes: ByteRange) -> io::Result<Bytes> {
         if self.point().is_none() {
             // Nothing is staged, so several threads can read at once.
@@ -223,11 +244,13 @@ impl Replica {
         *self.seed.lock() = Some(Arc::clone(seed));
     }
 
+    /// Whether [`Replica::read_seed`] has an older image to read from.
     pub fn has_seed(&self) -> bool {
         self.seed.lock().is_some()
     }
 
-    /// What the seed has at `bytes`, if this copy has nothing there yet. Nothing vouches for it.
+    /// Returns what the seed image has at `bytes`, if this copy has nothing there yet and the seed
+    /// can be read. The caller must check the data against the sender's hashes.
     pub fn read_seed(&self, bytes: ByteRange) -> Option<Bytes> {
         let seed = self.seed.lock().clone()?;
         self.image
@@ -236,8 +259,8 @@ impl Replica {
             .then(|| seed.read_once(bytes).ok())?
     }
 
-    /// The stream so far equals the disk at `point`. Unless `durably`, a power cut may take the
-    /// standby back to an earlier point.
+    /// Records that the stream so far equals the disk at `point`. Unless `durably` is set, a power
+    /// cut may take the standby back to an earlier recovery point.
     pub fn seal_point(&self, point: RecoveryPoint, durably: bool) -> io::Result<()> {
         self.run_step(|inner| {
             let newest = self.point();
@@ -283,8 +306,8 @@ impl Replica {
         })
     }
 
-    /// Makes durable all that came before the call, as `checkpoint`. A copy with no point can go
-    /// on applying edits meanwhile.
+    /// Makes everything that was received before this call durable, and stores `checkpoint`. A copy
+    /// with no recovery point can go on applying writes meanwhile.
     pub fn save(&self, checkpoint: Checkpoint) -> io::Result<()> {
         let store = |state: &mut State| state.checkpoint = Some(checkpoint);
         crash::point("checkpoint-before-sync");
@@ -338,7 +361,8 @@ impl Replica {
         })
     }
 
-    /// A reader of the newest point. It is cut off once it pins more than `pinned_bytes_max`.
+    /// Opens a reader of the newest recovery point, if there is one. The reader is disconnected
+    /// once more than `pinned_bytes_max` of old data would have to be kept for it.
     pub fn open_snapshot(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<SnapshotReader>>> {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
@@ -358,6 +382,7 @@ impl Replica {
             .map(Some)
     }
 
+    /// Disconnects every snapshot reader, refuses new ones, and lets go of the seed image.
     pub(crate) fn disconnect_readers(&self) {
         *self.seed.lock() = None;
         let inner = &mut *self.inner.lock();
@@ -365,8 +390,8 @@ impl Replica {
         inner.is_given_up = true;
     }
 
-    /// The image is about to be written by a guest. Cuts off its frozen
-    /// readers, and drops an unfinished catch-up.
+    /// Prepares the image to be written by a guest. This disconnects the snapshot readers, and
+    /// drops an unfinished catch-up.
     pub fn become_owner(&self) -> io::Result<()> {
         self.disconnect_readers();
         let inner = &mut *self.inner.lock();
@@ -383,14 +408,16 @@ impl Replica {
         Ok(())
     }
 
-    /// Starts out as the standby that this image is known to be.
+    /// Makes a new copy a standby at `point`. Its image must be known to equal that point, as a
+    /// former owner's does after a handoff.
     pub fn become_standby(&self, checkpoint: Checkpoint, point: RecoveryPoint) -> io::Result<()> {
         self.state
             .update(|state| state.checkpoint = Some(checkpoint))?;
         self.store_point(point, Staging::Nothing)
     }
 
-    /// Runs a step of the stream. After an error, nothing more is taken until `settle`.
+    /// Runs one step of the stream. After an error, every step fails until
+    /// [`Replica::reset_to_last_point`] is called.
     fn run_step<T>(&self, step: impl FnOnce(&mut Inner) -> io::Result<T>) -> io::Result<T> {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
@@ -402,6 +429,7 @@ impl Replica {
         step(inner).inspect_err(|_| inner.area = StagingArea::Unknown)
     }
 
+    /// Returns the journal, and creates it if nothing is staged.
     fn journal<'a>(&self, inner: &'a mut Inner) -> io::Result<&'a mut Journal> {
         if matches!(inner.area, StagingArea::Empty) {
             let journal = Journal::create(&*self.directory, self.directory.salt()?)?;
@@ -423,6 +451,8 @@ impl Replica {
         journal.seal_point(point)
     }
 
+    /// Makes the journal's sealed writes durable, applies them to the image, and starts a new
+    /// segment if one is due.
     fn apply_to_image(&self, inner: &mut Inner) -> io::Result<()> {
         let StagingArea::Journal(journal) = &mut inner.area else {
             return Ok(());
@@ -445,6 +475,8 @@ impl Replica {
         Ok(())
     }
 
+    /// Stores that the journal's previous segment is no longer needed. The image must have been
+    /// synced.
     fn finish_retiring(&self, inner: &mut Inner) -> io::Result<()> {
         let (Some(point), StagingArea::Journal(journal)) = (inner.retiring.take(), &inner.area)
         else {
@@ -473,7 +505,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Call before writing `bytes` of what a stream has brought.
+    /// Fails if the host has too little free space for `bytes` more of the stream. It asks the file
+    /// system only once for every [`ROOM_CHECK_BYTES`].
     fn take_room(&self, inner: &mut Inner, bytes: u64) -> io::Result<()> {
         if inner.unchecked_bytes_left < bytes {
             self.expect_room(bytes)?;

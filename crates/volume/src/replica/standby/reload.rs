@@ -1,4 +1,4 @@
-//! Empties a standby's staging, from memory or as after a crash.
+//! Empties a standby's staging area into its image, between streams or after a crash.
 
 use std::io;
 use std::path::Path;
@@ -11,8 +11,9 @@ use crate::state::{Cache, RecoveryPoint, Staging, State};
 use crate::storage::is_corrupt;
 
 impl Replica {
-    /// Folds all that is committed, syncs the image, and empties the staging of all but a
-    /// catch-up. Only a sound journal is taken from memory: the rest is read as after a crash.
+    /// Applies every sealed write, syncs the image, and drops everything else that is staged, apart
+    /// from an unfinished catch-up. A journal that has had no error is applied from memory.
+    /// Anything else is read from its files, as after a crash.
     pub(super) fn reload(&self, inner: &mut Inner) -> io::Result<()> {
         inner.retiring = None;
         let State { staging, point, .. } = self.state.get();
@@ -62,7 +63,8 @@ impl Replica {
             self.state.update(|state| state.cache = Cache::Lost)?;
         }
         let mut points = self.points.lock();
-        // An idle standby's point gets younger without being stored again.
+        // An idle standby is sent the same position with newer times, which are not stored. The
+        // newest time is kept.
         let same = points
             .newest
             .filter(|newest| Some(newest.position) == point.map(|point| point.position));
@@ -74,6 +76,8 @@ impl Replica {
         Ok(())
     }
 
+    /// Applies what the files of `staging` hold sealed. Returns the last recovery point that was
+    /// found in a journal, and what is still staged.
     fn apply_files_to_image(
         &self,
         staging: Staging,

@@ -1,4 +1,4 @@
-//! Asking and telling the page cache about part of a file.
+//! System calls that query and control the page cache for part of a file.
 
 use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
@@ -11,7 +11,7 @@ use crate::units::ByteRange;
 /// The number of `cachestat`, which is the same on every architecture.
 const CACHESTAT: libc::c_long = 451;
 
-/// In bytes.
+/// How many bytes of a range are in the page cache, in each state.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Usage {
     pub cached: u64,
@@ -19,7 +19,8 @@ pub(super) struct Usage {
     pub in_write_back: u64,
 }
 
-/// `None` if the kernel does not tell. Linux 6.5 does. It costs a look at every cached page.
+/// Returns the page cache's state for `bytes`, or `None` on a kernel older than Linux 6.5. The call
+/// looks at every cached page in the range.
 pub(super) fn usage(file: &fs::File, bytes: ByteRange) -> Option<Usage> {
     let range = [bytes.start, bytes.end - bytes.start];
     let mut pages = [0_u64; 5];

@@ -1,4 +1,4 @@
-//! One file, opened in up to three ways. All but the first are opened when first wanted.
+//! Up to three descriptors of one file. All but the first are opened when they are first needed.
 
 use std::fs;
 use std::os::fd::AsRawFd;
@@ -8,16 +8,17 @@ use rustix::fs::{Advice, Mode, OFlags};
 
 use crate::buffer::ALIGNMENT;
 
-/// Smaller writes are cheaper in the cache, which gathers them into one sweep of the device.
+/// Smaller writes are cheaper through the page cache, which merges them before they reach the
+/// device. The value is a judgement, and was not measured.
 const DIRECT_BYTES_MIN: usize = 64 << 10;
 
 #[derive(Debug)]
 pub(super) struct Descriptors {
-    /// Syncs use this one. Each descriptor hears of a failed write-back once, so nothing that can
-    /// overlap with a sync may wait for write-back on it.
+    /// The descriptor that syncs use. The kernel reports a failed write-back once to each
+    /// descriptor, so nothing that can run during a sync may wait for write-back on this one.
     pub plain: fs::File,
     exact: OnceLock<fs::File>,
-    /// `None` where the file system has no such thing.
+    /// Holds `None` if the file system does not support direct I/O.
     direct: OnceLock<Option<fs::File>>,
 }
 
@@ -30,8 +31,9 @@ impl Descriptors {
         }
     }
 
-    /// With no reading ahead. The kernel takes any read that follows cached pages for part of a
-    /// sequence, and fetches megabytes after it. A guest's other reads would wait behind those.
+    /// Returns a descriptor without read-ahead. The kernel takes any read that follows cached pages
+    /// for a sequential one, and fetches megabytes after it. A guest's other reads would wait
+    /// behind those.
     pub(super) fn exact(&self) -> Option<&fs::File> {
         self.exact.get().or_else(|| {
             let file = self.reopen(OFlags::empty())?;
@@ -40,7 +42,8 @@ impl Descriptors {
         })
     }
 
-    /// Past the page cache, if that is possible and worth it for these `parts`.
+    /// Returns a descriptor that bypasses the page cache, if that is possible and worthwhile for
+    /// `parts`.
     pub(super) fn direct(&self, parts: &[&[u8]], offset: u64) -> Option<&fs::File> {
         let is_aligned =
             |part: &&[u8]| (part.as_ptr().addr() | part.len()).is_multiple_of(ALIGNMENT);

@@ -1,4 +1,5 @@
-//! A file on this host, and which way each kind of request takes to it.
+//! A file on this host. Each kind of request chooses between the page cache, direct I/O and
+//! io_uring.
 
 use std::fs;
 use std::io::{self, IoSlice, IoSliceMut};
@@ -17,14 +18,18 @@ use crate::units::{ByteRange, pieces, within};
 
 /// `RWF_DONTCACHE`: drop the pages that this read brings in, and no others. Linux 6.14 has it.
 const UNCACHED: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
+/// From this size on, an image on ext4 allocates the blocks of isolated writes itself.
+/// `journal/data-path.md` describes the failure that this avoids.
 const HUGE_IMAGE_BYTES_MIN: u64 = 64 << 30;
-/// A write this close after other data is taken to continue it.
+/// A write this close after other data is taken to continue that data. The value is a judgement,
+/// and was not measured.
 const NEARBY_BYTES: u64 = 64 << 10;
 
 #[derive(Debug)]
 pub(super) struct LocalFile {
     open: Descriptors,
-    /// Where the last read from the cache ended.
+    /// Where the last read from the page cache ended. Only a read that starts there gets
+    /// read-ahead.
     read_until: AtomicU64,
     is_huge_on_ext4: OnceLock<bool>,
 }
@@ -52,9 +57,12 @@ impl LocalFile {
         }
     }
 
+    /// Allocates `bytes` ahead of a write to a huge image on ext4, if no data lies just before
+    /// them.
+    ///
     /// ext4 sets up to 8 MiB aside around each block that it allocates for a write. Scattered
-    /// writes to vast images soon set all of it aside, and then syncs crawl, or fail for lack of
-    /// space. What is allocated on request is not rounded up.
+    /// writes to a huge image soon set the whole file system aside, and then syncs become very slow
+    /// or fail for lack of space. An explicit allocation is not rounded up.
     fn allocate_if_isolated(&self, bytes: ByteRange) {
         let is_at_risk = self.is_huge_on_ext4.get_or_init(|| {
             let system = rustix::fs::fstatfs(&self.open.plain);
@@ -76,7 +84,7 @@ impl LocalFile {
         }
     }
 
-    /// For file systems that have no holes to offer.
+    /// Zeroes `bytes` on a file system that cannot punch holes.
     fn overwrite_with_zeroes(&self, bytes: ByteRange) -> io::Result<()> {
         let zeroes = vec![0; 1 << 20];
         for data in data_in(self, bytes) {
@@ -113,8 +121,9 @@ impl File for LocalFile {
         write_all(&self.open.plain, parts, offset)
     }
 
-    /// The cache is used if it has much of the range, or any that the device lacks. A plain direct
-    /// read locks writers out until it ends, so a file that is not quiet is read through the ring.
+    /// Reads through the page cache if that holds much of the range, or any data that the device
+    /// lacks. Otherwise this uses direct I/O. A plain direct read locks writers out until it ends,
+    /// so a file that is being written is read through io_uring.
     fn read_once(&self, buffer: &mut [u8], offset: u64, is_quiet: bool) -> io::Result<()> {
         let bytes = offset..offset + buffer.len() as u64;
         let is_cold = || {
@@ -134,7 +143,7 @@ impl File for LocalFile {
         let read = read
             .or_else(|| read_with_flags(self.open.exact()?, buffer, UNCACHED))
             .unwrap_or(0);
-        // Whatever stopped those, this reads the rest, or finds the real error.
+        // If the reads above failed or fell short, this reads the rest, or reports the real error.
         self.read_at(&mut buffer[read..], offset + read as u64)
     }
 
@@ -248,7 +257,7 @@ impl File for LocalFile {
         let Some(file) = self.open.exact().filter(|_| is_at_risk) else {
             return Ok(());
         };
-        // Writing it again is how to sync this part alone.
+        // Writing the data again with `RWF_DSYNC` is the only way to sync this range alone.
         let written =
             rustix::io::pwritev2(file, &[IoSlice::new(data)], offset, ReadWriteFlags::DSYNC)?;
         if written == data.len() {

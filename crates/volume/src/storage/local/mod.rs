@@ -25,11 +25,13 @@ const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 /// The type that `statfs` gives for ZFS, whose `zfs rollback` works on a mounted file system.
 const ZFS_MAGIC: rustix::fs::FsWord = 0x2fc1_2fc1;
 
+/// The directory at this path on a local file system.
 #[derive(Debug)]
 pub struct LocalDirectory(pub PathBuf);
 
 impl LocalDirectory {
-    /// Whether the kernel keeps a page still while the device takes it. `None` if there is no telling.
+    /// Whether the kernel keeps a page from changing while it is being written back. Returns `None`
+    /// if that cannot be told.
     pub fn has_stable_writes(&self) -> Option<bool> {
         let device = rustix::fs::stat(&self.0).ok()?.st_dev;
         let major = rustix::fs::major(device);
@@ -111,8 +113,8 @@ impl Directory for LocalDirectory {
         })
     }
 
-    /// A file system loses its cache only by being unmounted or by a reboot, and a file that was
-    /// put back from a copy has another birth.
+    /// A file system loses its page cache only by being unmounted or by a reboot, and a file that
+    /// was put back from a backup has another creation time.
     fn cache_identity(&self, name: &Path) -> Option<u64> {
         let wanted = UNIQUE_MOUNT_ID | StatxFlags::INO | StatxFlags::BTIME;
         let file =

@@ -1,7 +1,7 @@
-//! A direct read through io_uring, by a thread that waits for it all the same.
+//! A direct read through io_uring, for which the calling thread still waits.
 //!
-//! What it gains is that the file's lock is held only while the request is handed to the device.
-//! With `pread`, ext4 keeps writers out until the device has answered.
+//! The gain is that the file's lock is held only while the request is handed to the device. With
+//! `pread`, ext4 keeps writers out until the device has answered.
 
 use std::cell::RefCell;
 use std::fs;
@@ -14,8 +14,9 @@ thread_local! {
     static RING: RefCell<Option<IoUring>> = IoUring::new(1).ok().into();
 }
 
-/// Reads, unless that means waiting for a lock, or for dirty pages to be written first.
-/// Returns how much was read.
+/// Reads, and returns how much was read. Returns `None` on any error, or if the read would have to
+/// wait for a lock or for dirty pages to be written first. The caller then reads in the ordinary
+/// way.
 pub(super) fn try_read(file: &fs::File, buffer: &mut [u8], offset: u64) -> Option<usize> {
     let length = buffer.len().try_into().ok()?;
     let read = opcode::Read::new(types::Fd(file.as_raw_fd()), buffer.as_mut_ptr(), length);

@@ -1,4 +1,4 @@
-//! Takes a guest's edit into the stage, but only if it is sure to find room in the image later.
+//! Stages a guest's write, but only if the write is sure to find room in the image later.
 
 use std::io;
 
@@ -8,13 +8,13 @@ use crate::write_op::WriteOp;
 
 use tidewater_ownership::Sequence;
 
-/// What only the thread that is staging an edit may use.
+/// The state that only the thread which is staging a write may use.
 #[derive(Debug)]
 pub(super) struct Admission {
     files: StagingFiles,
     /// The last batch for which the free space was looked up, and whether there was plenty.
     space: Option<(Sequence, bool)>,
-    /// The last batch whose file may hold an edit that was then not staged.
+    /// The last batch whose file may hold a write that was then not staged.
     last_refused: Sequence,
 }
 
@@ -29,7 +29,7 @@ impl Admission {
 }
 
 impl Tracker {
-    /// Stages `edit`. A write that needs new blocks on a full file system is refused.
+    /// Stages `write`. A write that needs new blocks on a full file system is refused.
     pub(crate) fn stage(&self, write: &WriteOp) -> io::Result<Staged> {
         self.image.check()?;
         let mut admission = self.admission.lock();
@@ -80,8 +80,9 @@ impl Tracker {
         self.newest_sequence().max(admission.last_refused)
     }
 
-    /// Whether batch `sequence` and the one before it are likely to fit into the free space. This is
-    /// looked up once for each batch. If the space is gone when they are applied, the reserve pays.
+    /// Whether batch `sequence` and the one before it are likely to fit into the free space. This
+    /// is looked up once for each batch. If the space is gone when they are applied, they use the
+    /// reserve.
     fn has_plenty_of_space(
         &self,
         admission: &mut Admission,

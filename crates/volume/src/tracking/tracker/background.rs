@@ -1,4 +1,4 @@
-//! The two threads that commit and sync unasked.
+//! The tracker's two background threads. One applies staged batches, and the other syncs the image.
 
 use std::io;
 use std::sync::{Arc, Weak};
@@ -7,17 +7,26 @@ use std::time::{Duration, Instant};
 use super::{Shared, Tracker};
 use crate::tracking::peer_tracker::PeerTracker;
 
-/// How long a write that nobody waits for stays in the stage, gathering company for its sync.
+/// How long a write that nobody waits for stays staged, so that later writes can share its sync of
+/// the intent log. The value is a judgement, and was not measured.
 const BATCH_DELAY: Duration = Duration::from_millis(5);
-/// How long the image may hold unsynced writes. After a crash, those are sent again.
+/// How long the image may hold unsynced writes, which are sent again after a crash.
+/// `journal/data-path.md` measures the stalls at this interval, but records no comparison with
+/// another.
 const SYNC_INTERVAL: Duration = Duration::from_millis(2200);
-/// The intent log can't be shortened past the last sync, so even the first is not put off for long.
+/// The longest that the first sync is delayed. The intent log cannot be shortened past the last
+/// sync, so this must not be long. The value is a judgement, and was not measured.
 const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
+/// A peer that has been sent less than this loses little by starting over. The value is a
+/// judgement, and was not measured.
 const BARELY_STARTED_BYTES: u64 = 32 << 20;
+/// The pause after a batch could not be applied, and between checks while the first sync is
+/// delayed.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Tracker {
-    /// Starts the threads that commit and sync unasked. A simulation does that itself instead.
+    /// Starts the threads that apply batches and sync the image, unless they have been started. A
+    /// simulation does not call this, and takes those steps itself.
     pub fn run_in_background(self: &Arc<Self>) -> io::Result<()> {
         if self.this.set(Arc::downgrade(self)).is_ok() {
             let applier = Arc::clone(self);
@@ -29,7 +38,8 @@ impl Tracker {
         Ok(())
     }
 
-    /// The thread that syncs lasts only while there is something to sync, since most disks idle.
+    /// Starts the thread that syncs the image, unless it is running. That thread lasts only while
+    /// there is something to sync, because most disks are idle.
     pub(super) fn sync_soon(&self) {
         let Some(syncer) = self.this.get().and_then(Weak::upgrade) else {
             return;
@@ -44,7 +54,8 @@ impl Tracker {
         }
     }
 
-    /// Whether the guest is running ahead of the device, in the cache.
+    /// Whether a background sync has run for two intervals, which means that the guest writes to
+    /// the page cache faster than the device can follow.
     pub(crate) fn is_sync_overdue(&self) -> bool {
         self.shared
             .lock()
@@ -77,8 +88,11 @@ impl Tracker {
         }
     }
 
-    /// Until the first sync, a crash starts every copy over. That costs nothing while they wait
-    /// their turn on the link, and the copy whose turn it is has a better use for the device.
+    /// Whether the first sync is still to come, and every peer's copy has barely started.
+    ///
+    /// Until the first sync, a crash makes every peer start over. That costs nothing while the
+    /// peers are still waiting for their share of the link, and the move that is using the link
+    /// needs the device more.
     fn may_delay_first_sync(&self) -> bool {
         let is_waiting = |peer_tracker: &Arc<PeerTracker>| {
             let backlog = peer_tracker.backlog();
@@ -88,8 +102,9 @@ impl Tracker {
         synced.is_none() && !halted && self.peer_trackers().iter().all(is_waiting)
     }
 
-    /// The first sync waits its interval too. It may have a lot to write, and a small disk is gone
-    /// before it is needed.
+    /// Syncs the image at each interval until all of it is durable. The first sync also waits for
+    /// one interval, because it may have a lot to write, and a small disk will have moved away by
+    /// then.
     fn keep_syncing(&self) {
         let first_sync_deadline = Instant::now() + FIRST_SYNC_TIMEOUT;
         while self.may_delay_first_sync() && Instant::now() < first_sync_deadline {

@@ -25,55 +25,75 @@ use crate::storage::{Directory, is_corrupt, is_out_of_space};
 use crate::units::{BlockBitmap, ByteRange, Runs, block_count};
 use crate::write_op::WriteOp;
 
-/// With its log damaged, a copy can't know its sequence. It goes on from well past any it reached.
+/// A copy whose intent log is damaged cannot know its sequence number. It adds this to the stored
+/// one, which takes it well past any number that it can have reached.
 const SEQUENCE_JUMP: u64 = 1 << 32;
 
-/// Locks are taken in the order `log`, a backlog, `admission`, the reserve's, `front`.
+/// Stages a guest's writes, and applies them in batches to the image and to every peer's backlog.
+///
+/// A volume has a tracker while any peer needs its writes. Guests' requests stage the writes. A
+/// batch is applied by whoever needs it in the image first, which is a flush or the thread that
+/// [`Tracker::run_in_background`] starts. Streams add their peers with
+/// [`Tracker::reset_peer_tracker`], and report progress with [`Tracker::complete_checkpoint`].
+///
+/// No write reaches the image or a backlog before the intent log durably lists its blocks. Locks
+/// are taken in this order: `log`, a backlog, `admission`, the reserve's, `shared`.
 #[derive(Debug)]
 pub struct Tracker {
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
     image: Arc<Image>,
     backpressure: Arc<Backpressure>,
-    /// Held while an edit is staged, and while a batch is sealed, so that the two never overlap.
+    /// Held while a write is staged and while a batch is sealed, so that the two never overlap.
     admission: Mutex<Admission>,
-    /// Never held over I/O, because guests' reads and the agent's deciding thread take it.
+    /// Never held over I/O, because guests' reads and the agent's thread for ownership decisions
+    /// take it.
     shared: Mutex<Shared>,
-    /// Held from sealing a batch until it is applied. Whoever has it sees the image between batches.
+    /// Held from sealing a batch until it is applied, so its holder sees the image between two
+    /// batches.
     log: Mutex<Log>,
+    /// Wakes the background thread that applies batches.
     apply_due: Condvar,
-    /// Set once it runs in the background.
+    /// Set once the tracker runs in the background, so that it can start the thread that syncs.
     this: OnceLock<Weak<Self>>,
 }
 
+/// The part of a tracker's state that can be read without waiting for I/O.
 #[derive(Debug)]
 struct Shared {
     staging_log: StagingLog,
     peer_trackers: Vec<Arc<PeerTracker>>,
+    /// The newest batch that is completely in the image.
     applied: Sequence,
-    /// The last batch that the image has durably. `None` until the first sync.
+    /// The newest batch that is durable in the image. It is `None` until the first sync.
     synced: Option<Sequence>,
-    /// Why the last commit failed. New writes are refused until one succeeds.
+    /// Why the last batch could not be applied. New writes are refused until a retry succeeds.
     fault: Option<(io::ErrorKind, String)>,
+    /// Whether somebody is waiting for the staged writes to be applied.
     is_apply_requested: bool,
+    /// Whether the background thread that syncs the image is running.
     has_syncer: bool,
     /// When the background sync that is running began.
     syncing_since: Option<Instant>,
+    /// Set once tracking has stopped or the copy has been closed.
     halted: bool,
 }
 
+/// The intent log, and how far it has got.
 #[derive(Debug)]
 struct Log {
     intents: IntentLog,
-    /// The last batch in the log. It is ahead of the image while a commit is being retried.
+    /// The newest batch in the log. It is ahead of the image while applying that batch is being
+    /// retried.
     logged: Sequence,
-    /// The last `Synced` in the log.
+    /// The sequence number in the log's last [`Entry::Synced`].
     synced: Option<Sequence>,
-    /// [`Backpressure::written`], up to the last batch applied.
+    /// The value of [`Backpressure::written`] up to the last batch that was applied.
     cost_bytes: u64,
 }
 
 impl Tracker {
+    /// Starts tracking, with no peers yet.
     pub(crate) fn create(
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
@@ -87,7 +107,8 @@ impl Tracker {
         Self::start(directory, state, image, backpressure, fresh, false)
     }
 
-    /// The tracker of a copy that had one when it stopped.
+    /// Recovers the tracker of a copy that had one when it stopped. Returns `None` if it had none,
+    /// or if tracking cannot go on, in which case the peers will be compared by hash.
     pub(crate) fn recover(
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
@@ -115,7 +136,8 @@ impl Tracker {
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "change tracking is lost; peers will be compared by hash");
                 // Files that were copied while in use may not fit together. They may also be old,
-                // which a leap would hide from every witness.
+                // and a jump would hide that from every controller and replica that saw a later
+                // position.
                 let jump = if files == FileEvidence::Replaced {
                     0
                 } else {
@@ -132,6 +154,7 @@ impl Tracker {
         }
     }
 
+    /// Writes new logs for the `Recovered` state. `is_synced` says whether the image is durable.
     fn start(
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
@@ -192,10 +215,12 @@ impl Tracker {
         }))
     }
 
+    /// Returns the trackers of all peers.
     pub fn peer_trackers(&self) -> Vec<Arc<PeerTracker>> {
         self.shared.lock().peer_trackers.clone()
     }
 
+    /// Returns the tracker of `peer`, if it has one.
     pub fn peer_tracker(&self, peer: CopyId) -> Option<Arc<PeerTracker>> {
         self.shared
             .lock()
@@ -205,7 +230,8 @@ impl Tracker {
             .cloned()
     }
 
-    /// Starts the view of `ledger.peer` over. It is owed `unreplicated`, and all past the horizon.
+    /// Durably gives `resume_state.peer` a new backlog, in place of any that it had. The backlog
+    /// holds the `unreplicated` runs and every block from the durable cursor on.
     pub fn reset_peer_tracker(
         &self,
         resume_state: ResumeState,
@@ -238,7 +264,7 @@ impl Tracker {
         Ok(peer_tracker)
     }
 
-    /// Drops all views but those of `kept`, and says how many are left.
+    /// Drops the tracker of every peer that is not in `kept`, and returns how many are left.
     pub fn retain_peer_trackers(&self, kept: &[CopyId]) -> io::Result<usize> {
         for peer in self
             .peer_trackers()
@@ -256,7 +282,8 @@ impl Tracker {
         Ok(self.shared.lock().peer_trackers.len())
     }
 
-    /// The peer has made checkpoint `number` durable, so what it covers can be forgotten.
+    /// Records durably that the peer has made checkpoint `number` durable, so that the blocks which
+    /// the checkpoint covers are not sent again.
     pub fn complete_checkpoint(
         &self,
         peer_tracker: &Arc<PeerTracker>,
@@ -278,7 +305,7 @@ impl Tracker {
         Ok(())
     }
 
-    /// The disk's position once `sequence` has been applied.
+    /// Returns the disk's position once batch `sequence` has been applied.
     pub fn position(&self, sequence: Sequence) -> Position {
         Position {
             epoch: self.state.get().epochs.won,
@@ -286,16 +313,18 @@ impl Tracker {
         }
     }
 
+    /// Returns the number of the newest batch that is completely in the image.
     pub fn applied_sequence(&self) -> Sequence {
         self.shared.lock().applied
     }
 
-    /// The sequence that holds the newest write, or will.
+    /// Returns the number of the batch that holds the newest write, whether or not it has been
+    /// applied.
     pub fn newest_sequence(&self) -> Sequence {
         self.shared.lock().staging_log.newest_sequence()
     }
 
-    /// Every write that was acknowledged before this instant is in the backlogs.
+    /// Returns an instant such that every write that was acknowledged before it is in the backlogs.
     pub fn applied_until(&self) -> Instant {
         let now = Instant::now();
         self.shared
@@ -305,11 +334,13 @@ impl Tracker {
             .map_or(now, |since| since.min(now))
     }
 
+    /// Returns why the last batch could not be applied, until a retry succeeds.
     pub fn fault(&self) -> Option<String> {
         self.shared.lock().fault.clone().map(|(_, message)| message)
     }
 
-    /// The last batch applied, unless tracking has ended, and the edits since that touch `bytes`.
+    /// Returns the number of the last applied batch, or `None` if tracking has ended, and the
+    /// staged writes that touch `bytes`.
     pub(crate) fn staged_in(&self, bytes: &ByteRange) -> (Option<Sequence>, Vec<WriteOp>) {
         let shared = self.shared.lock();
         (
@@ -318,8 +349,8 @@ impl Tracker {
         )
     }
 
-    /// Makes sure that there will be a batch after `sequence`, which must have been committed. If the
-    /// guest has not written since, that batch is empty, and only moves the disk's position on.
+    /// Makes sure that there will be a batch after `sequence`, which must have been applied. If the
+    /// guest has not written since, that batch is empty, and only advances the disk's position.
     pub(crate) fn require_batch_after(&self, sequence: Sequence) {
         let mut shared = self.shared.lock();
         if !shared.halted && shared.staging_log.newest_sequence() <= sequence {
@@ -328,7 +359,8 @@ impl Tracker {
         }
     }
 
-    /// Somebody is waiting for what is staged.
+    /// Asks the background thread to apply the staged writes now, because somebody is waiting for
+    /// them.
     pub(crate) fn request_apply(&self) {
         let mut shared = self.shared.lock();
         if shared.staging_log.waiting_since().is_some() {
@@ -337,7 +369,7 @@ impl Tracker {
         }
     }
 
-    /// Puts all that has been staged into the image. After an error it stays staged.
+    /// Applies every staged write to the image. After an error the writes stay staged.
     pub fn apply_staged(&self) -> io::Result<()> {
         let wanted = self.newest_sequence();
         while self.applied_sequence() < wanted {
@@ -350,7 +382,7 @@ impl Tracker {
         Ok(())
     }
 
-    /// Makes all that has been committed durable.
+    /// Makes every applied batch durable.
     pub fn sync_image(&self) -> io::Result<()> {
         let applied = self.applied_sequence();
         self.image.sync()?;
@@ -359,7 +391,7 @@ impl Tracker {
         Ok(())
     }
 
-    /// Tells the log how much of the image is durable, if no other entry has.
+    /// Records in the intent log how much of the image is durable, unless the log says so already.
     pub fn record_sync(&self) -> io::Result<()> {
         let mut log = self.log.lock();
         let synced = self.shared.lock().synced;
@@ -369,6 +401,7 @@ impl Tracker {
         }
     }
 
+    /// Applies the batch that is in the intent log but not yet in the image, if an error left one.
     fn finish_batch(&self, log: &mut Log) -> io::Result<()> {
         let unfinished = self.seal_unless_applied(log.logged);
         unfinished.map_or(Ok(()), |batch| self.apply_staged_batch(log, &batch))
@@ -435,7 +468,8 @@ impl Tracker {
         Ok(())
     }
 
-    /// Does a little towards a shorter intent log. Call when batch `applied` has just been applied.
+    /// Takes one step towards a shorter intent log. Call this when batch `applied` has just been
+    /// applied.
     fn compact(
         &self,
         log: &mut Log,
@@ -490,7 +524,8 @@ impl Tracker {
     pub(crate) fn stop(&self) -> io::Result<()> {
         self.apply_staged()?;
         let log = self.log.lock();
-        // Durable before any write bypasses the stage, or recovery could put an old one over it.
+        // This must be durable before any write bypasses the staging log. Otherwise recovery could
+        // put an old staged write over it.
         self.state.update(|state| {
             state.intents = None;
             state.sequence = log.logged;
@@ -501,7 +536,7 @@ impl Tracker {
         Ok(())
     }
 
-    /// Ends the threads. Once this returns, the tracker writes nothing more.
+    /// Ends the background threads. Once this returns, the tracker writes nothing more.
     pub(crate) fn halt(&self) {
         let _log = self.log.lock();
         self.shared.lock().halted = true;
