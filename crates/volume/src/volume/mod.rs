@@ -1,5 +1,7 @@
 //! The life cycle of a copy: creation, recovery after a crash, change tracking, growth and closing.
 
+mod sequence;
+
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,7 +11,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{
     Attachments, CopyId, DurableEpochs, Epoch, FileEvidence, Position, ReplicaAhead,
-    RestartHistory, Sequence, StartGrounds,
+    RestartHistory, StartGrounds,
 };
 
 use crate::attachments::AttachmentsFile;
@@ -374,98 +376,6 @@ impl Volume {
     /// Returns the facts that this copy keeps in case the registry is restored from a backup.
     pub fn notes(&self) -> &NotesFile {
         &self.notes
-    }
-
-    /// Whether [`Volume::bump_durable_sequence`] has anything to do.
-    pub fn needs_sequence_bump(&self) -> bool {
-        self.written_since_bump.load(Ordering::Relaxed)
-            || (self.flushed_since_bump.load(Ordering::Relaxed) && self.gate.is_open())
-    }
-
-    /// Stores a higher sequence number if the guest has written or flushed since the last call.
-    ///
-    /// The agent calls this before each report, and the controller and the replicas remember the
-    /// number. A snapshot of this directory from before the write or the flush has a lower one, so
-    /// it is recognized if it is ever put back. A flush counts too, because a snapshot of the block
-    /// device may hold a write's sequence number and yet lack its data until the flush.
-    pub fn bump_durable_sequence(&self) -> io::Result<()> {
-        let _switching = self.switching.lock();
-        let has_written = self.written_since_bump.swap(false, Ordering::Relaxed);
-        let has_flushed = self.flushed_since_bump.swap(false, Ordering::AcqRel);
-        if !has_written && !has_flushed {
-            return Ok(());
-        }
-        self.store_higher_sequence(has_flushed).inspect_err(|_| {
-            self.written_since_bump
-                .fetch_or(has_written, Ordering::Relaxed);
-            self.flushed_since_bump
-                .fetch_or(has_flushed, Ordering::Relaxed);
-        })
-    }
-
-    fn store_higher_sequence(&self, has_flushed: bool) -> io::Result<()> {
-        let Some(tracker) = self.tracker() else {
-            return self
-                .state
-                .update(|state| state.sequence = state.sequence.next());
-        };
-        let newest = tracker.newest_sequence();
-        tracker.apply_staged()?;
-        // Recovery from a snapshot can find one batch more than the newest: a write that reached
-        // the staging log's file, but was refused or not yet answered. A flush must get past that
-        // batch too.
-        if has_flushed && !self.add_batches(&tracker, newest.through(newest.next()))? {
-            self.flushed_since_bump.store(true, Ordering::Relaxed);
-        }
-        let sequence = tracker.applied_sequence();
-        self.state
-            .update(|state| state.sequence = state.sequence.max(sequence))
-    }
-
-    /// Flushes for a guest, and returns a sequence that covers the writes which were flushed.
-    ///
-    /// With a sync standby, the position then rises past any that a snapshot of the device from
-    /// before the flush could show. Once the standby has that position, it recognizes such a
-    /// snapshot. Otherwise it would take it for a power cut, and give up the flushed writes.
-    pub(crate) fn flush_for_guest(&self) -> io::Result<Sequence> {
-        let writes = self.writes.load(Ordering::Acquire);
-        self.flush()?;
-        let Some(tracker) = self.tracker() else {
-            return Ok(Sequence::ZERO);
-        };
-        let flushed = tracker.newest_sequence();
-        if self.sync_acks.standby().is_some() && self.writes_marked.load(Ordering::Acquire) < writes
-        {
-            let recoverable = tracker.highest_recoverable_sequence();
-            tracker.apply_staged()?;
-            if self.add_batches(&tracker, tracker.applied_sequence().through(recoverable))? {
-                self.writes_marked.fetch_max(writes, Ordering::AcqRel);
-            }
-        }
-        Ok(flushed)
-    }
-
-    /// Applies one more batch after each sequence number in `after`, whose first number must have
-    /// been applied. A batch is empty if the guest has not written meanwhile. Returns `false` if
-    /// the gate was closed before that was done.
-    fn add_batches(
-        &self,
-        tracker: &Tracker,
-        after: impl Iterator<Item = Sequence>,
-    ) -> io::Result<bool> {
-        for applied in after {
-            // A handoff relies on the sequence standing still once the gate has drained. So a
-            // batch is added from inside the gate, as a write's would be.
-            let Some(permit) = self.gate.try_enter() else {
-                return Ok(false);
-            };
-            let write_barrier = self.write_barrier.read();
-            tracker.require_batch_after(applied);
-            drop(write_barrier);
-            drop(permit);
-            tracker.apply_staged()?;
-        }
-        Ok(true)
     }
 
     /// Starts tracking writes, unless they are tracked already, and runs `with` before tracking can
