@@ -1,10 +1,12 @@
 //! A standby's position is what tells others that it has been rolled back, and must not be promoted.
 
+mod common;
+
 use std::sync::Arc;
 
-use tidewater_ownership::{CopyId, DiskId, Epoch, Position, Sequence};
+use tidewater_ownership::{Epoch, Position, Sequence};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{Checkpoint, Identity, RecoveryPoint, Volume, WriteOp};
+use tidewater_volume::{Checkpoint, RecoveryPoint, Volume, WriteOp};
 
 fn at(sequence: u64) -> Position {
     Position {
@@ -16,15 +18,8 @@ fn at(sequence: u64) -> Position {
 #[test]
 fn a_standby_stays_at_its_point_until_a_catch_up_is_committed() {
     let folder = tempfile::tempdir().unwrap();
-    let name = "db".parse().unwrap();
-    let identity = Identity {
-        disk: DiskId::nil(),
-        name,
-        copy: CopyId(1),
-        image: "image".into(),
-    };
     let directory = Arc::new(LocalDirectory(folder.path().into()));
-    let volume = Volume::create(directory.clone(), &identity, 1 << 20).unwrap();
+    let volume = Volume::create(directory.clone(), &common::identity(), 1 << 20).unwrap();
     let replica = volume.replica();
     replica
         .seal_point(

@@ -1,22 +1,18 @@
 //! A thread that was stalled while a copy was closed must not write over the copy's next opening.
 
+mod common;
+
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_ownership::{CopyId, DiskId, DurableEpochs, Epoch, RestartHistory, StartGrounds};
+use tidewater_ownership::{DurableEpochs, Epoch, RestartHistory, StartGrounds};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{Identity, Volume, WriteOp};
+use tidewater_volume::{Volume, WriteOp};
 
 /// Returns an owner of epoch 1 that was closed with a write that no report has covered yet.
 fn closed_owner(folder: &Path) -> Volume {
-    let identity = Identity {
-        disk: DiskId::nil(),
-        name: "db".parse().unwrap(),
-        copy: CopyId(1),
-        image: "image".into(),
-    };
     let directory = Arc::new(LocalDirectory(folder.into()));
-    let volume = Volume::create(directory, &identity, 1 << 20).unwrap();
+    let volume = Volume::create(directory, &common::identity(), 1 << 20).unwrap();
     volume.persist_epochs(won(1)).unwrap();
     volume.write_blocking(&WriteOp::zero(0..4096)).unwrap();
     volume.close().unwrap();

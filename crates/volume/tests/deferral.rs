@@ -1,10 +1,12 @@
 //! A hot region that the first pass has left for later is still sent, whatever happens meanwhile.
 
+mod common;
+
 use std::sync::Arc;
 
-use tidewater_ownership::{CopyId, DiskId};
+use tidewater_ownership::CopyId;
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{BLOCK_BYTES, BlockRange, Identity, ResumeState, Runs, Volume, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, ResumeState, Runs, Volume, WriteOp};
 
 const PEER: CopyId = CopyId(2);
 const BLOCKS: u64 = 512;
@@ -24,15 +26,9 @@ fn write(volume: &Volume, blocks: BlockRange) {
 #[test]
 fn deferred_blocks_outlast_a_checkpoint_and_a_crash() {
     let folder = tempfile::tempdir().unwrap();
-    let name = "db".parse().unwrap();
-    let identity = Identity {
-        disk: DiskId::nil(),
-        name,
-        copy: CopyId(1),
-        image: "image".into(),
-    };
     let directory = Arc::new(LocalDirectory(folder.path().into()));
-    let volume = Volume::create(directory.clone(), &identity, BLOCKS * BLOCK_BYTES).unwrap();
+    let volume =
+        Volume::create(directory.clone(), &common::identity(), BLOCKS * BLOCK_BYTES).unwrap();
     // Written before the tracking, so that only the deferral can have recorded them.
     for block in HOT.numbers().cycle().take(100) {
         write(&volume, BlockRange::single(block));

@@ -1,13 +1,15 @@
 //! What grows with the size of a disk, or of a request, must stay within its bounds.
 
+mod common;
+
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_device::Request;
-use tidewater_ownership::{CopyId, DiskId, Requester};
+use tidewater_ownership::{CopyId, Requester};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{BLOCK_BYTES, BlockRange, Identity, ResumeState, Runs, Volume};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, ResumeState, Runs, Volume};
 
 const PEER: CopyId = CopyId(2);
 const BLOCKS: u64 = (2 << 40) / BLOCK_BYTES;
@@ -15,15 +17,8 @@ const BLOCKS: u64 = (2 << 40) / BLOCK_BYTES;
 const SCATTERED_RUNS: u64 = 7_000_000;
 
 fn create(folder: &Path, blocks: u64) -> Arc<Volume> {
-    let name = "db".parse().unwrap();
-    let identity = Identity {
-        disk: DiskId::nil(),
-        name,
-        copy: CopyId(1),
-        image: "image".into(),
-    };
     let directory = Arc::new(LocalDirectory(folder.into()));
-    Arc::new(Volume::create(directory, &identity, blocks * BLOCK_BYTES).unwrap())
+    Arc::new(Volume::create(directory, &common::identity(), blocks * BLOCK_BYTES).unwrap())
 }
 
 #[test]

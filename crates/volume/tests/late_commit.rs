@@ -1,22 +1,18 @@
 //! A destination's commit of a handoff can take effect after its source has started a new stream.
 
+mod common;
+
 use std::sync::Arc;
 
-use tidewater_ownership::{CopyId, DiskId, DurableEpochs, Epoch, Position, Sequence};
+use tidewater_ownership::{DurableEpochs, Epoch, Position, Sequence};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{Checkpoint, Identity, Volume};
+use tidewater_volume::{Checkpoint, Volume};
 
 #[test]
 fn a_destination_that_may_have_won_keeps_its_position_when_the_sender_starts_over() {
     let folder = tempfile::tempdir().unwrap();
-    let identity = Identity {
-        disk: DiskId::nil(),
-        name: "db".parse().unwrap(),
-        copy: CopyId(1),
-        image: "image".into(),
-    };
     let directory = Arc::new(LocalDirectory(folder.path().into()));
-    let volume = Volume::create(directory.clone(), &identity, 1 << 20).unwrap();
+    let volume = Volume::create(directory.clone(), &common::identity(), 1 << 20).unwrap();
     let epochs = DurableEpochs {
         fence: Epoch(7),
         asked: Epoch(8),

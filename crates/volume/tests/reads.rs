@@ -1,25 +1,20 @@
 //! A guest's read, racing writes from another connection on a real file.
 
+mod common;
+
 use std::sync::Arc;
 
 use tidewater_device::{Reply, Request};
-use tidewater_ownership::{CopyId, DiskId, Requester};
+use tidewater_ownership::Requester;
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{Identity, Volume, WriteOp};
+use tidewater_volume::{Volume, WriteOp};
 
 const BYTES: u32 = 256 << 10;
 
 async fn race(is_tracked: bool) {
     let folder = tempfile::tempdir().unwrap();
-    let name = "db".parse().unwrap();
-    let identity = Identity {
-        disk: DiskId::nil(),
-        name,
-        copy: CopyId(1),
-        image: "image".into(),
-    };
     let directory = Arc::new(LocalDirectory(folder.path().into()));
-    let volume = Arc::new(Volume::create(directory, &identity, BYTES.into()).unwrap());
+    let volume = Arc::new(Volume::create(directory, &common::identity(), BYTES.into()).unwrap());
     volume.gate().open();
     if is_tracked {
         volume.track(|_| Ok(())).unwrap();
