@@ -55,3 +55,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [unreadable-blocks](unreadable-blocks.md) | a block that a replica cannot read counts as different; a replica that cannot be opened is not erased |
 | [newer-standbys](newer-standbys.md) | a standby that outlives both its owner and the registry is kept |
 | [names](names.md) | the code uses the field's ordinary words; a table of the old ones |
+| [confirming-a-restore](confirming-a-restore.md) | `new-generation` counts even when a host reports the restore at the same moment |

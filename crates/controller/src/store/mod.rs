@@ -163,10 +163,14 @@ impl Store {
         loop {
             let identity = self.registry.status().await?.identity;
             let current = self.get::<Generation>(Generation::ID).await?;
-            if current
-                .as_ref()
-                .is_some_and(|generation| generation.restored && generation.number > spoiled)
-            {
+            // A generation that rests on a host's word cannot stand in for a confirmed one, because
+            // fewer reports are trusted in it.
+            let has_begun = current.as_ref().is_some_and(|generation| {
+                generation.restored
+                    && generation.number > spoiled
+                    && (is_unconfirmed || !generation.is_unconfirmed)
+            });
+            if has_begun {
                 return Ok(());
             }
             let last = current.as_ref().map_or(0, |generation| generation.number);
@@ -194,5 +198,43 @@ impl Store {
                 return Ok(());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_operator_confirms_a_restore_that_a_host_reported_at_the_same_moment() {
+        let directory = tempfile::tempdir().unwrap();
+        let location = directory.path().to_str().unwrap();
+        let registry = tidewater_registry::open(location, None).await.unwrap();
+        let store = Store { registry };
+        let current = async || {
+            store
+                .get::<Generation>(Generation::ID)
+                .await
+                .unwrap()
+                .unwrap()
+        };
+        store.check_generation().await.unwrap();
+        let spoiled = current().await.number;
+        let host = "ash".parse().unwrap();
+
+        store.begin_generation_for(&host, spoiled).await.unwrap();
+        store
+            .begin_generation(spoiled, "an operator says so")
+            .await
+            .unwrap();
+        let confirmed = current().await;
+        assert!(!confirmed.is_unconfirmed);
+
+        store.begin_generation_for(&host, spoiled).await.unwrap();
+        store
+            .begin_generation(spoiled, "an operator says so")
+            .await
+            .unwrap();
+        assert_eq!(current().await.version, confirmed.version);
     }
 }
