@@ -44,8 +44,8 @@ pub(crate) fn new_move(record: &DiskRecord, to: &HostName) -> Move {
     let standby = record
         .standby
         .as_ref()
-        .map(|it| &it.location)
-        .filter(|it| it.host == *to);
+        .map(|standby| &standby.location)
+        .filter(|location| location.host == *to);
     Move {
         id: MoveId(random_id()),
         to: standby.cloned().unwrap_or_else(|| new_copy_on(to)),

@@ -342,8 +342,9 @@ impl Controller {
             return;
         }
         self.state.write().fleet.notice_pause();
-        let is_over =
-            |it: &Cluster| !it.leading || it.seconds_listening() >= UP_SECONDS || are_in(it);
+        let is_over = |cluster: &Cluster| {
+            !cluster.leading || cluster.seconds_listening() >= UP_SECONDS || are_in(cluster)
+        };
         self.until(|cluster| is_over(cluster).then_some(())).await;
     }
 

@@ -12,8 +12,16 @@ const WAITING_MAX: usize = 32_768;
 
 #[derive(Debug, Default)]
 pub(crate) struct Inbox {
-    pub waiting: Mutex<Vec<(HostName, Report, oneshot::Sender<IngestResult>)>>,
+    pub waiting: Mutex<Vec<WaitingReport>>,
     pub arrived: Notify,
+}
+
+/// A host's report, and the channel on which its HTTP handler waits for the result.
+#[derive(Debug)]
+pub(crate) struct WaitingReport {
+    pub host: HostName,
+    pub report: Report,
+    pub reply: oneshot::Sender<IngestResult>,
 }
 
 #[derive(Debug)]
@@ -28,15 +36,18 @@ impl Inbox {
         let (sender, result) = oneshot::channel();
         {
             let mut waiting = self.waiting.lock();
-            if waiting.len() < WAITING_MAX {
-                waiting.push((host.clone(), report, sender));
-            } else {
-                drop(sender);
+            if waiting.len() >= WAITING_MAX {
+                return Err(ApiError::unavailable("too many reports are waiting"));
             }
+            waiting.push(WaitingReport {
+                host: host.clone(),
+                report,
+                reply: sender,
+            });
         }
         self.arrived.notify_one();
         result
             .await
-            .map_err(|_| ApiError::unavailable("too many reports are waiting"))
+            .map_err(|_| ApiError::unavailable("this controller is stopping"))
     }
 }

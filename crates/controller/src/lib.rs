@@ -72,7 +72,10 @@ pub async fn run(
     security: Security,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), StartError> {
-    if let Some(identity) = security.identity().filter(|it| it.role != Role::Controller) {
+    if let Some(identity) = security
+        .identity()
+        .filter(|identity| identity.role != Role::Controller)
+    {
         return Err(StartError::Role(identity.to_string()));
     }
     let listener =

@@ -37,7 +37,7 @@ pub(crate) fn move_state(
     // A new epoch means that the source has started over since it reported.
     let is_current = cluster
         .host_status(&record.owner.host)
-        .is_some_and(|it| it.is_fresh(cluster.now))
+        .is_some_and(|source| source.is_fresh(cluster.now))
         && cluster
             .copy_report(&record.owner)
             .is_some_and(|copy| copy.epochs.won == record.epoch);
@@ -116,7 +116,8 @@ pub(crate) fn bytes_remaining(
     job: &ownership::Move,
 ) -> u64 {
     // Until it has sent anything, a source may not have counted what there is to send.
-    let has_begun = |it: &&MoveReport| it.bytes_remaining > 0 || it.move_stats.bytes_sent > 0;
+    let has_begun =
+        |report: &&MoveReport| report.bytes_remaining > 0 || report.move_stats.bytes_sent > 0;
     let report = cluster.move_report(record, job).filter(has_begun);
     report.map_or_else(
         || cluster.allocated_bytes(&record.owner),

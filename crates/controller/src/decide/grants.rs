@@ -37,7 +37,7 @@ pub(crate) fn rack_grants(cluster: &Cluster) -> HashMap<HostName, u64> {
         }
         let entry = cluster.catalog.hosts.get(from);
         let link = entry
-            .and_then(|it| it.registration.uplink_bytes_per_second)
+            .and_then(|entry| entry.registration.uplink_bytes_per_second)
             .unwrap_or(cap);
         let demand = demands
             .entry((rack, cap))
@@ -116,7 +116,7 @@ pub(crate) fn rack_grant<'a>(
     let peers: BTreeSet<_> = peers.chain(forwarded).collect();
     let other_racks = peers
         .into_iter()
-        .filter(|it| cluster.catalog.rack_of(it) != Some(rack));
+        .filter(|peer| cluster.catalog.rack_of(peer) != Some(rack));
     Some(RackGrant {
         bytes_per_second: granted.min(cap).max(1),
         other_racks: other_racks.cloned().collect(),
@@ -147,11 +147,22 @@ fn move_demand(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Demand {
 
 /// A first seeding is bulk copy, and so counts as a move.
 fn standby_demand(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> Demand {
-    let (standbys, moves) = match assess::standby_report(cluster, record, standby) {
-        _ if !cluster.is_up(&standby.host) => (steady(0), 0),
-        Some(report) if report.caught_up => (steady(report.bytes_per_second), 0),
-        Some(report) if report.seeded == Some(true) => (u64::MAX, 0),
-        _ => (0, u64::MAX),
-    };
-    Demand { standbys, moves }
+    match assess::standby_report(cluster, record, standby) {
+        _ if !cluster.is_up(&standby.host) => Demand {
+            standbys: steady(0),
+            moves: 0,
+        },
+        Some(report) if report.caught_up => Demand {
+            standbys: steady(report.bytes_per_second),
+            moves: 0,
+        },
+        Some(report) if report.seeded == Some(true) => Demand {
+            standbys: u64::MAX,
+            moves: 0,
+        },
+        _ => Demand {
+            standbys: 0,
+            moves: u64::MAX,
+        },
+    }
 }

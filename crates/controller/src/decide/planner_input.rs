@@ -40,7 +40,7 @@ pub(crate) fn sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostN
         cluster
             .catalog
             .active_evacuations()
-            .flat_map(|it| &it.hosts),
+            .flat_map(|evacuation| &evacuation.hosts),
     );
     sites
 }
@@ -51,18 +51,22 @@ pub(crate) fn bare_sites<'a>(
 ) -> Sites {
     let now = cluster.now;
     let site = |host: &HostName| {
-        let (entry, status) = (cluster.catalog.hosts.get(host)?, cluster.host_status(host));
+        let entry = cluster.catalog.hosts.get(host)?;
+        let status = cluster.host_status(host);
         let other_traffic = status.map_or(0, |status| {
-            let standbys = status.standbys.values().map(|it| it.bytes_per_second);
+            let standbys = status
+                .standbys
+                .values()
+                .map(|standby| standby.bytes_per_second);
             standbys.fold(status.forwarded_bytes_per_second, u64::saturating_add)
         });
         let site = Site {
             rack: entry.registration.rack.clone(),
-            up: status.is_some_and(|it| it.is_up(now)) && !cluster.catalog.awaits(host),
+            up: status.is_some_and(|status| status.is_up(now)) && !cluster.catalog.awaits(host),
             cordoned: entry.cordoned,
             evacuating: false,
-            capacity_bytes: status.map_or(0, |it| it.capacity_bytes),
-            free_bytes: status.map_or(0, |it| it.free_bytes),
+            capacity_bytes: status.map_or(0, |status| status.capacity_bytes),
+            free_bytes: status.map_or(0, |status| status.free_bytes),
             incoming_bytes: 0,
             copies: cluster.catalog.count_on(host) as u64,
             uplink: entry.registration.uplink_bytes_per_second,
@@ -74,7 +78,7 @@ pub(crate) fn bare_sites<'a>(
         .catalog
         .racks
         .iter()
-        .map(|(name, it)| (name.clone(), it.uplink_bytes_per_second));
+        .map(|(name, rack)| (name.clone(), rack.uplink_bytes_per_second));
     Sites {
         hosts: hosts.filter_map(site).collect(),
         rack_uplinks: caps.collect(),
@@ -91,9 +95,10 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     };
     let seeds = reusable()
         .filter(|retired| retired.owned.is_some())
-        .map(|it| &it.location);
+        .map(|retired| &retired.location);
     let abandoned = reusable().filter(|retired| retired.owned.is_none());
-    let (owner, standby) = (cluster.copy_report(&record.owner), record.standby.as_ref());
+    let owner = cluster.copy_report(&record.owner);
+    let standby = record.standby.as_ref();
     let job = record.moving.as_ref().map(|job| Job {
         to: job.to.host.clone(),
         planned: job.evacuation.is_some(),
@@ -108,12 +113,12 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         bytes_remaining: assess::bytes_remaining(cluster, record, job),
         bytes_per_second: cluster
             .move_report(record, job)
-            .map_or(0, |it| it.copy_bytes_per_second),
+            .map_or(0, |report| report.copy_bytes_per_second),
         seconds_admitted: cluster
             .fleet
             .progress
             .get(&job.id)
-            .map_or(0.0, |it| cluster.now - it.since),
+            .map_or(0.0, |progress| cluster.now - progress.since),
         // While there was no leader, the destination may have had no orders.
         silent_seconds: assess::silent_seconds(cluster, record, job)
             .min(cluster.seconds_listening()),
@@ -127,11 +132,11 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         vm: record.vm.clone(),
         owner: record.owner.host.clone(),
         allocated_bytes: cluster.allocated_bytes(&record.owner),
-        write_bytes_per_second: owner.map_or(0, |it| it.write_bytes_per_second),
-        writes_per_second: owner.map_or(0, |it| it.writes_per_second),
-        flushes_per_second: owner.map_or(0, |it| it.flushes_per_second),
-        standby: standby.map(|it| it.location.host.clone()),
-        replacement: standby.and_then(|it| Some(it.replacement.as_ref()?.host.clone())),
+        write_bytes_per_second: owner.map_or(0, |copy| copy.write_bytes_per_second),
+        writes_per_second: owner.map_or(0, |copy| copy.writes_per_second),
+        flushes_per_second: owner.map_or(0, |copy| copy.flushes_per_second),
+        standby: standby.map(|standby| standby.location.host.clone()),
+        replacement: standby.and_then(|standby| Some(standby.replacement.as_ref()?.host.clone())),
         seeds: seeds
             .map(|location| (location.host.clone(), cluster.allocated_bytes(location)))
             .collect(),
@@ -149,7 +154,7 @@ fn siblings_host(cluster: &Cluster, record: &DiskRecord) -> Option<HostName> {
     let siblings = cluster
         .catalog
         .of_vm(record.vm.as_ref()?)
-        .filter(|it| it.id != record.id);
+        .filter(|sibling| sibling.id != record.id);
     let hosts = siblings.map(|sibling| match &sibling.moving {
         Some(job) if job.admitted => &job.to.host,
         _ => &sibling.owner.host,
@@ -166,7 +171,10 @@ pub(crate) fn planner_input(
     proposed: Option<&EvacuationEntry>,
 ) -> (Sites, Vec<Disk>) {
     let mut sites = sites(cluster, cluster.catalog.hosts.keys());
-    mark_evacuating(&mut sites, proposed.iter().flat_map(|it| &it.hosts));
+    mark_evacuating(
+        &mut sites,
+        proposed.iter().flat_map(|evacuation| &evacuation.hosts),
+    );
     let moving = cluster
         .moves_under_way()
         .map(|(record, _)| (record.id, planner_disk(cluster, record)));
@@ -174,7 +182,7 @@ pub(crate) fn planner_input(
     for evacuation in cluster
         .catalog
         .active_evacuations()
-        .map(|it| &it.value)
+        .map(|evacuation| &evacuation.value)
         .chain(proposed)
     {
         let paused = evacuation.state == EvacuationState::Paused;

@@ -57,7 +57,9 @@ impl EventLog {
     pub(crate) fn after(&self, cursor: Option<&str>) -> Events {
         let end = self.dropped + self.events.len();
         let prefix = format!("{:x}-", self.id);
-        let wanted = cursor.map_or(Some(end), |it| it.strip_prefix(&prefix)?.parse().ok());
+        let wanted = cursor.map_or(Some(end), |cursor| {
+            cursor.strip_prefix(&prefix)?.parse().ok()
+        });
         let start = wanted.unwrap_or(0).clamp(self.dropped, end);
         let events = self
             .events

@@ -55,7 +55,7 @@ impl HostStatus {
         });
         let base = previous.filter(|_| report.changed_since.is_some());
         let mut copies = base.map(|base| base.copies).unwrap_or_default();
-        copies.extend(report.copies.into_iter().map(|it| (it.copy, it)));
+        copies.extend(report.copies.into_iter().map(|copy| (copy.copy, copy)));
         let troubled = copies.values().filter(|copy| {
             copy.error.is_some()
                 || copy.waiting.is_some()
@@ -80,11 +80,15 @@ impl HostStatus {
             forwarding_demand: report.forwarding_demand,
             troubled: troubled.map(|copy| copy.copy).collect(),
             copies,
-            moves: report.moves.into_iter().map(|it| (it.id, it)).collect(),
+            moves: report
+                .moves
+                .into_iter()
+                .map(|report| (report.id, report))
+                .collect(),
             standbys: report
                 .standbys
                 .into_iter()
-                .map(|it| (it.copy, it))
+                .map(|standby| (standby.copy, standby))
                 .collect(),
         }
     }

@@ -213,8 +213,8 @@ impl Fleet {
         let measured = report
             .echo
             .filter(|(stamp, _)| stamp.clock == self.clock)
-            .map(|echo| {
-                Duration::from_micros(echo.0.micros.saturating_add(echo.1))
+            .map(|(stamp, micros_since)| {
+                Duration::from_micros(stamp.micros.saturating_add(micros_since))
                     .as_secs_f64()
                     .min(now)
             });
@@ -223,7 +223,8 @@ impl Fleet {
             return false;
         }
         self.restore_evidence.extend(
-            RestoreEvidence::raised_by(catalog, host, &report).map(|it| (host.clone(), it)),
+            RestoreEvidence::raised_by(catalog, host, &report)
+                .map(|evidence| (host.clone(), evidence)),
         );
         for (id, outcome) in report.host_tasks.drain(..) {
             if let Some(pending) = self
@@ -241,18 +242,18 @@ impl Fleet {
         self.apply_copy_reports(catalog, host, &report.copies);
         let lag_bounds = std::mem::take(&mut report.lag_bounds);
         let status = HostStatus::new(report, now, measured, self.hosts.remove(host));
-        let failed_creations = status.troubled.iter().any(|copy| {
+        let has_failed_creation = status.troubled.iter().any(|copy| {
             status
                 .copies
                 .get(copy)
-                .is_some_and(|it| catalog.index.uninitialized.contains(&it.disk))
+                .is_some_and(|report| catalog.index.uninitialized.contains(&report.disk))
         });
         self.note_active_copies(catalog, host, &status);
         self.apply_standby_reports(catalog, host, &status);
         self.apply_lag_bounds(catalog, host, &status, lag_bounds);
         self.apply_move_reports(catalog, host, &status);
         self.hosts.insert(host.clone(), status);
-        changed_phase || failed_creations
+        changed_phase || has_failed_creation
     }
 
     fn apply_copy_reports(&mut self, catalog: &Catalog, host: &HostName, copies: &[CopyReport]) {
@@ -262,7 +263,7 @@ impl Fleet {
             };
             let part = record
                 .copies()
-                .find(|(it, _)| it.copy == report.copy && it.host == *host);
+                .find(|(location, _)| location.copy == report.copy && location.host == *host);
             match part.map(|(_, role)| role) {
                 Some(Role::Standby) => {
                     if has_point(report) {
@@ -424,7 +425,7 @@ impl Fleet {
             let is_source = catalog
                 .moves
                 .get(&report.id)
-                .is_some_and(|it| it.from == *host);
+                .is_some_and(|entry| entry.from == *host);
             let Some(progress) = self.progress.get_mut(&report.id).filter(|_| is_source) else {
                 continue;
             };

@@ -44,16 +44,17 @@ impl Firing {
     fn about_certificate(&mut self, host: Option<&HostName>, expires_at: Option<Timestamp>) {
         let is_near = |at: &Timestamp| at.duration_since(Timestamp::now()) < CERTIFICATE_NOTICE;
         if let Some(at) = expires_at.filter(is_near) {
-            let location = host.map_or("the leading controller", HostName::as_str);
+            let holder = host.map_or("the leading controller", HostName::as_str);
             let advice = "Renew it in place with `tidewater tls issue`";
-            let message = format!("the certificate of {location} expires at {at}. {advice}");
+            let message = format!("the certificate of {holder} expires at {at}. {advice}");
             self.about_host(AlertKind::CertificateExpiry, host, message);
         }
     }
 }
 
 fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyState) -> String {
-    let (disk, host) = (&record.name, &record.owner.host);
+    let disk = &record.name;
+    let host = &record.owner.host;
     if let Some(standby) = record.in_sync() {
         return format!(
             "It is being rebuilt from the standby on {}. To serve from there at once instead, run \
@@ -91,7 +92,8 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
         if assess::silent_seconds(cluster, record, job) >= STUCK_SECONDS
             && assess::move_state(cluster, record, job) == MoveState::Copying
         {
-            let (id, to) = (job.id, &job.to.host);
+            let id = job.id;
+            let to = &job.to.host;
             let message = format!(
                 "move {id} has had no contact between {} and {to} for over a minute. Check \
                  both, or run `tidewater move abort {id}`",
@@ -113,8 +115,8 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
         );
         let message = match restore::disputes(cluster).next() {
             Some((record, claimant)) => format!(
-                "{claimant} claims {}, and neither the registry nor its owner {} bears that \
-                 out. If you restored the registry, run `tidewater registry new-generation` to \
+                "{claimant} claims {}, and neither the registry nor its owner {} confirms \
+                 that. If you restored the registry, run `tidewater registry new-generation` to \
                  have every host believed. If not, revoke and remove {claimant}",
                 record.name, record.owner.host
             ),
@@ -144,7 +146,9 @@ fn check_standby_rack(
     standby: &CopyLocation,
     firing: &mut Firing,
 ) {
-    let (disk, owner, host) = (&record.name, &record.owner.host, &standby.host);
+    let disk = &record.name;
+    let owner = &record.owner.host;
+    let host = &standby.host;
     let owners_rack = cluster.catalog.rack_of(owner);
     if let Some(rack) = cluster
         .catalog
@@ -165,7 +169,8 @@ fn check_lost_standbys(cluster: &Cluster, firing: &mut Firing) {
         let Some(record) = cluster.catalog.disks.get(id) else {
             continue;
         };
-        let (disk, host) = (&record.name, &lost.host);
+        let disk = &record.name;
+        let host = &lost.host;
         let message = format!(
             "{disk} has had no standby since {host} was removed. Run `tidewater standby add \
              {disk}`, or `tidewater standby remove {disk}` if it needs none"
@@ -303,7 +308,9 @@ fn check_standby(
     standby: &CopyLocation,
     firing: &mut Firing,
 ) {
-    let (disk, owner, host) = (&record.name, &record.owner.host, &standby.host);
+    let disk = &record.name;
+    let owner = &record.owner.host;
+    let host = &standby.host;
     let is_seeded = !assess::is_seeding(cluster, record, standby);
     let has_lost_point = assess::has_lost_point(cluster, record, standby);
     if has_lost_point {

@@ -28,7 +28,7 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         ),
         copies: record
             .copies()
-            .filter_map(|part| copy(cluster, record, part))
+            .filter_map(|(location, role)| copy(cluster, record, location, role))
             .collect(),
         standby: standby(cluster, record),
         vm: record.vm.clone(),
@@ -52,7 +52,8 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
 fn copy(
     cluster: &Cluster,
     record: &DiskRecord,
-    (location, role): (&CopyLocation, Role),
+    location: &CopyLocation,
+    role: Role,
 ) -> Option<DiskCopy> {
     let (role, epoch) = match role {
         Role::Owner => (CopyRole::Owner, record.epoch),
@@ -96,7 +97,7 @@ pub(crate) fn uri(cluster: &Cluster, host: &HostName, export: impl std::fmt::Dis
         .catalog
         .hosts
         .get(host)
-        .map(|it| it.registration.nbd_address.as_str());
+        .map(|entry| entry.registration.nbd_address.as_str());
     let scheme = if cluster.uses_tls { "nbds" } else { "nbd" };
     format!("{scheme}://{}/{export}", address.unwrap_or(host.as_str()))
 }

@@ -52,7 +52,7 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         standbys_left: remaining.standbys.len() as u64,
         bytes_sent: moves
             .iter()
-            .map(|it| it.bytes_sent)
+            .map(|shown| shown.bytes_sent)
             .fold(0, u64::saturating_add),
         bytes_remaining: bytes_remaining.fold(0, u64::saturating_add),
         seconds_left: planner::seconds_left(&sites, &disks).filter(|_| is_active),
@@ -128,7 +128,7 @@ fn dry_run_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk
 /// Until it ends, these include the moves that operators have started themselves.
 fn moves_of(cluster: &Cluster, entry: &EvacuationEntry, remaining: &RemainingWork) -> Vec<Move> {
     let mut moves: BTreeMap<_, _> = latest_moves(cluster, &entry.id)
-        .map(|it| (it.disk, it))
+        .map(|latest| (latest.disk, latest))
         .collect();
     if !entry.state.is_final() {
         let jobs = remaining
@@ -136,7 +136,7 @@ fn moves_of(cluster: &Cluster, entry: &EvacuationEntry, remaining: &RemainingWor
             .values()
             .filter_map(|record| record.moving.as_ref());
         let under_way = jobs.filter_map(|job| cluster.catalog.moves.get(&job.id));
-        moves.extend(under_way.map(|it| (it.disk, it)));
+        moves.extend(under_way.map(|current| (current.disk, current)));
     }
     let mut moves: Vec<_> = moves.into_values().collect();
     moves.sort_by_key(|entry| (entry.job.rank, entry.started_at));
@@ -149,9 +149,10 @@ fn moves_of(cluster: &Cluster, entry: &EvacuationEntry, remaining: &RemainingWor
 fn blocked(cluster: &Cluster, evacuation: &str, remaining: &RemainingWork) -> Vec<Blocked> {
     let unmoved = remaining.records().filter(|record| record.moving.is_none());
     let blocked = unmoved.filter_map(|record| {
-        let reason = match assess::is_spared(cluster, evacuation, record.id) {
-            true => "its move was aborted",
-            false => cluster.fleet.waiting.get(&record.id)?,
+        let reason = if assess::is_spared(cluster, evacuation, record.id) {
+            "its move was aborted"
+        } else {
+            cluster.fleet.waiting.get(&record.id)?
         };
         Some(Blocked {
             disk: record.name.clone(),

@@ -10,26 +10,32 @@ use crate::store::HostEntry;
 use crate::{clock, restore};
 
 pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Host {
-    let (mut disks, mut standbys, mut incoming) = (0, 0, 0);
+    let mut disks = 0;
+    let mut standbys = 0;
+    let mut incoming = 0;
     for (_, role) in cluster.catalog.live_copies_on(name) {
-        let is = |wanted| u64::from(role == wanted);
-        disks += is(Role::Owner);
-        standbys += is(Role::Standby);
-        incoming += is(Role::Incoming);
+        match role {
+            Role::Owner => disks += 1,
+            Role::Standby => standbys += 1,
+            Role::Incoming => incoming += 1,
+            Role::Retired | Role::Discarded => {}
+        }
     }
-    let (status, up) = (cluster.host_status(name), cluster.is_up(name));
+    let status = cluster.host_status(name);
+    let up = cluster.is_up(name);
     let guests = status
         .iter()
-        .flat_map(|it| it.guests.values())
-        .map(|it| u64::from(*it))
+        .flat_map(|status| status.guests.values())
+        .map(|count| u64::from(*count))
         .sum();
     // An agent that has just started doesn't know yet whether its guests will be back.
-    let is_listening =
-        |record: &DiskRecord| status.is_some_and(|it| it.sockets.contains_key(&record.name));
+    let is_listening = |record: &DiskRecord| {
+        status.is_some_and(|status| status.sockets.contains_key(&record.name))
+    };
     let knows_guests = cluster
         .catalog
         .on_host(name)
-        .all(|it| !it.attached.contains(name) || is_listening(it));
+        .all(|record| !record.attached.contains(name) || is_listening(record));
     let registration = &entry.registration;
     Host {
         name: name.clone(),
@@ -42,14 +48,14 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
         standbys,
         incoming,
         guests,
-        capacity_bytes: status.map_or(0, |it| it.capacity_bytes),
-        free_bytes: status.map_or(0, |it| it.free_bytes),
+        capacity_bytes: status.map_or(0, |status| status.capacity_bytes),
+        free_bytes: status.map_or(0, |status| status.free_bytes),
         uplink_bytes_per_second: registration.uplink_bytes_per_second,
         peer_address: registration.peer_address.clone(),
         nbd_address: registration.nbd_address.clone(),
-        last_report_seconds: status.map(|it| cluster.now - it.received),
+        last_report_seconds: status.map(|status| cluster.now - status.received),
         certificate_expires_at: status
-            .and_then(|it| it.certificate_expires_at.map(clock::from_unix_seconds)),
+            .and_then(|status| status.certificate_expires_at.map(clock::from_unix_seconds)),
     }
 }
 
@@ -64,7 +70,7 @@ pub(crate) fn racks(cluster: &Cluster) -> Vec<Rack> {
             .catalog
             .racks
             .get(name)
-            .map(|it| it.uplink_bytes_per_second),
+            .map(|rack| rack.uplink_bytes_per_second),
         hosts,
     };
     sizes.into_iter().map(rack).collect()

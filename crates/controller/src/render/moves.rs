@@ -72,7 +72,7 @@ fn is_crowded_out(cluster: &Cluster, record: &DiskRecord, job: &ownership::Move)
             source
                 .moves
                 .values()
-                .any(|it| it.copy_bytes_per_second / 10 > own.copy_bytes_per_second)
+                .any(|other| other.copy_bytes_per_second / 10 > own.copy_bytes_per_second)
         })
 }
 
@@ -94,7 +94,8 @@ fn why_waiting(
         .move_report(record, job)
         .is_some_and(|report| report.is_yielding)
     {
-        let (from, to) = (&record.owner.host, &job.to.host);
+        let from = &record.owner.host;
+        let to = &job.to.host;
         Some(format!(
             "copying is slowed for guests that wait on the disk of {from} or {to}"
         ))

@@ -14,14 +14,14 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     let records: Vec<_> = cluster
         .catalog
         .on_host(host)
-        .map(|it| it.value.clone())
+        .map(|record| record.value.clone())
         .collect();
     let peers = cluster.catalog.peers(&records);
     let host_tasks = cluster.fleet.host_tasks.get(host).into_iter().flatten();
     let held = cluster
         .host_status(host)
         .into_iter()
-        .flat_map(|it| it.copies.values());
+        .flat_map(|status| status.copies.values());
     let tombstones = &cluster.catalog.tombstones;
     let (covered, spared): (Vec<_>, Vec<_>) = held
         .filter_map(|copy| Some((copy.disk, tombstones.get(&copy.disk)?.covers(copy))))
@@ -52,7 +52,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
             .catalog
             .revocations
             .values()
-            .map(|it| it.value.clone())
+            .map(|revocation| revocation.value.clone())
             .collect(),
         deleted: deleted.collect(),
         records,
@@ -89,7 +89,7 @@ fn high_water_marks_on(cluster: &Cluster, host: &HostName) -> BTreeMap<CopyId, P
             let replicas = record.standby_locations().filter(|_| role == Role::Owner);
             let highest = replicas
                 .chain([location])
-                .filter_map(|it| cluster.high_water_mark(it))
+                .filter_map(|replica| cluster.high_water_mark(replica))
                 .max();
             marks.extend(highest.map(|position| (location.copy, position)));
         }

@@ -15,14 +15,18 @@ const UNKNOWN_LAG_SECONDS: f64 = 1e9;
 pub(crate) fn standbys(cluster: &Cluster) -> Standbys {
     let records = cluster.catalog.records(&cluster.catalog.index.protected);
     let mut all: Vec<_> = records
-        .filter_map(|it| {
+        .filter_map(|record| {
             Some(DiskStandby {
-                disk: it.name.clone(),
-                standby: standby(cluster, it)?,
+                disk: record.name.clone(),
+                standby: standby(cluster, record)?,
             })
         })
         .collect();
-    let count = |state| all.iter().filter(|it| it.standby.state == state).count() as u64;
+    let count = |state| {
+        all.iter()
+            .filter(|shown| shown.standby.state == state)
+            .count() as u64
+    };
     let [seeding, current, behind] = [
         StandbyState::Seeding,
         StandbyState::Current,

@@ -72,6 +72,7 @@ impl RestoreEvidence {
             .any(|win| win.contradicts(catalog, &self.host));
         let generation = catalog.generation.as_ref();
         (has_won_more && !catalog.awaits(&self.host))
-            || generation.is_some_and(|it| it.is_disproved_by(self.seen, catalog.revision))
+            || generation
+                .is_some_and(|generation| generation.is_disproved_by(self.seen, catalog.revision))
     }
 }

@@ -21,7 +21,7 @@ pub(crate) fn post_restore_report<'a>(
 ) -> Option<&'a HostStatus> {
     cluster
         .host_status(host)
-        .filter(|it| it.measured_since(cluster.fleet.generation_since))
+        .filter(|status| status.measured_since(cluster.fleet.generation_since))
 }
 
 /// Whether every host that is up has had time to report to this leader in this generation.

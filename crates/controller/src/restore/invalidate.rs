@@ -22,7 +22,7 @@ pub(crate) fn invalidate_restored(
         .on_host(host)
         .filter(|record| record.owner.host == *host);
     let repairs: Vec<_> = owned
-        .filter_map(|it| invalidate_record(cluster, it, cluster.host_status(host)))
+        .filter_map(|record| invalidate_record(cluster, record, cluster.host_status(host)))
         .collect();
     if !repairs.is_empty() {
         return repairs;

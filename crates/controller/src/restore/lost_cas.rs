@@ -25,39 +25,41 @@ pub(crate) enum LostCasOutcome {
 
 /// `None` unless `copy` has made such a bid.
 pub(crate) fn lost_cas_outcome(cluster: &Cluster, copy: &CopyReport) -> Option<LostCasOutcome> {
-    let (epochs, record) = (copy.epochs, cluster.catalog.disks.get(&copy.disk));
+    let epochs = copy.epochs;
+    let record = cluster.catalog.disks.get(&copy.disk);
     let recorded = record.map_or(Epoch::UNINITIALIZED, |record| record.epoch);
     if epochs.won > Epoch::UNINITIALIZED
         || epochs.asked <= recorded
         || epochs.validity == Validity::Stale
-        || record.is_some_and(|it| it.deleted || it.role(copy.copy) == Some(Role::Owner))
+        || record
+            .is_some_and(|record| record.deleted || record.role(copy.copy) == Some(Role::Owner))
     {
         return None;
     }
     let hosts = || cluster.catalog.hosts.keys();
     let copies = hosts()
         .filter_map(|host| post_restore_report(cluster, host))
-        .flat_map(|it| it.copies.values());
-    let copies_of_disk: Vec<_> = copies.filter(|it| it.disk == copy.disk).collect();
+        .flat_map(|status| status.copies.values());
+    let copies_of_disk: Vec<_> = copies.filter(|other| other.disk == copy.disk).collect();
 
     let heard = copies_of_disk
         .iter()
-        .filter_map(|it| it.last_heard)
-        .max_by_key(|it| it.epoch);
+        .filter_map(|other| other.last_heard)
+        .max_by_key(|seen| seen.epoch);
     let last_won = copies_of_disk
         .iter()
-        .map(|it| it.epochs.won)
+        .map(|other| other.epochs.won)
         .fold(recorded, Epoch::max);
-    let is_source = |it: &&CopyReport| {
-        matches!(it.state, CopyState::Serving | CopyState::Closed)
-            && it.epochs.won > Epoch::UNINITIALIZED
-            && it.epochs.won.0 >= epochs.asked.0 - 1
+    let is_source = |other: &&CopyReport| {
+        matches!(other.state, CopyState::Serving | CopyState::Closed)
+            && other.epochs.won > Epoch::UNINITIALIZED
+            && other.epochs.won.0 >= epochs.asked.0 - 1
     };
     // A registry that started empty knows only the hosts that have come so far.
     let has_heard_all = cluster.seconds_listening() >= UP_SECONDS
         && awaited_hosts(cluster).all(|host| post_restore_report(cluster, host).is_some());
     Some(
-        match heard.filter(|it| it.owner == copy.copy && it.epoch > last_won) {
+        match heard.filter(|seen| seen.owner == copy.copy && seen.epoch > last_won) {
             Some(owner_epoch) => LostCasOutcome::Won(owner_epoch),
             None if copies_of_disk.iter().any(is_source) => LostCasOutcome::Moot,
             None if has_heard_all => LostCasOutcome::Unknown,

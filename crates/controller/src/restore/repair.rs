@@ -33,7 +33,8 @@ pub(crate) fn repair_records(cluster: &Cluster) -> Vec<RegistryUpdate> {
         let Some(status) = post_restore_report(cluster, host) else {
             continue;
         };
-        let (mut repairs, mut is_pending) = (Vec::new(), disputed.contains(host));
+        let mut repairs = Vec::new();
+        let mut is_pending = disputed.contains(host);
         for copy in status.copies.values() {
             if let Some(tombstone) = cluster.catalog.tombstones.get(&copy.disk) {
                 if !tombstone.covers(copy) {
@@ -68,7 +69,7 @@ pub(crate) fn repair_records(cluster: &Cluster) -> Vec<RegistryUpdate> {
             match report_trust(cluster, host, copy) {
                 ReportTrust::Believed => repairs.push(repair),
                 ReportTrust::Unfounded => {
-                    tracing::warn!(%host, disk = %copy.name, "its owner does not bear a report out");
+                    tracing::warn!(%host, disk = %copy.name, "the disk's owner does not confirm this host's report");
                     if is_named {
                         repairs.extend(keep_unfounded_winner(cluster, host, copy));
                     }

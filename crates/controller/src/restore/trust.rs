@@ -22,7 +22,7 @@ pub(crate) enum ReportTrust {
 }
 
 pub(crate) fn report_trust(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> ReportTrust {
-    let Some(record) = contested(cluster, host, copy) else {
+    let Some(record) = affected_record(cluster, host, copy) else {
         return ReportTrust::Believed;
     };
     let is_same_disk = record.id == copy.disk;
@@ -43,8 +43,8 @@ pub(crate) fn report_trust(cluster: &Cluster, host: &HostName, copy: &CopyReport
     };
     let named = record
         .copies()
-        .find(|(it, _)| it.copy == copy.copy)
-        .map(|(it, _)| &it.host);
+        .find(|(location, _)| location.copy == copy.copy)
+        .map(|(location, _)| &location.host);
     let is_named = is_same_disk && named == Some(host);
     // Only its standby can have won without a serving owner's knowing.
     let is_standby =
@@ -59,7 +59,7 @@ pub(crate) fn report_trust(cluster: &Cluster, host: &HostName, copy: &CopyReport
         && noted
             .chain(&record.possible_owners)
             .any(|candidate| candidate.copy == copy.copy && candidate.host == *host);
-    match owner.copies.get(&record.owner.copy).map(|it| it.state) {
+    match owner.copies.get(&record.owner.copy).map(|own| own.state) {
         None | Some(CopyState::Stale | CopyState::Missing) => ReportTrust::Believed,
         _ if is_standby || is_possible_owner => ReportTrust::Believed,
         _ if cluster.is_serving(record) => ReportTrust::Unfounded,
@@ -78,15 +78,15 @@ pub(crate) fn disputes<'a>(
         let copies = cluster
             .host_status(host)
             .into_iter()
-            .flat_map(|it| it.copies.values());
+            .flat_map(|status| status.copies.values());
         let disputed =
             copies.filter(move |copy| report_trust(cluster, host, copy) == ReportTrust::Disputed);
-        disputed.filter_map(move |copy| Some((contested(cluster, host, copy)?, host)))
+        disputed.filter_map(move |copy| Some((affected_record(cluster, host, copy)?, host)))
     })
 }
 
 /// The record of another host's disk that `copy` bears on, if the restore is hearsay.
-fn contested<'a>(
+fn affected_record<'a>(
     cluster: &'a Cluster,
     host: &HostName,
     copy: &CopyReport,
@@ -95,13 +95,13 @@ fn contested<'a>(
         .catalog
         .generation
         .as_ref()
-        .filter(|it| it.is_unconfirmed)?;
+        .filter(|generation| generation.is_unconfirmed)?;
     let record = cluster
         .catalog
         .disks
         .get(&copy.disk)
         .or_else(|| cluster.catalog.named(&copy.name));
     record
-        .map(|it| &it.value)
-        .filter(|it| it.owner.host != *host && !it.deleted)
+        .map(|record| &record.value)
+        .filter(|record| record.owner.host != *host && !record.deleted)
 }

@@ -42,12 +42,9 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
     let _guard = controller.alerting.lock();
     controller.state.write().fleet.notice_pause();
     let own_expiry = controller.security.expires_at();
-    let (mut firing, protected) = controller.read(|cluster| {
-        (
-            render::firing(cluster, own_expiry),
-            Vec::from_iter(cluster.catalog.index.protected.clone()),
-        )
-    });
+    let mut firing = controller.read(|cluster| render::firing(cluster, own_expiry));
+    let protected =
+        controller.read(|cluster| Vec::from_iter(cluster.catalog.index.protected.clone()));
     for disks in protected.chunks(STANDBYS_AT_ONCE) {
         controller.read(|cluster| render::check_standbys(cluster, disks, &mut firing));
     }
@@ -56,7 +53,8 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
 
 async fn push(controller: &Controller, base: &Url) {
     let base = base.as_str().trim_end_matches('/');
-    let (mut pushed, mut pushed_at) = (BTreeMap::<AlertKey, Alert>::new(), Instant::now());
+    let mut pushed = BTreeMap::<AlertKey, Alert>::new();
+    let mut pushed_at = Instant::now();
     loop {
         sleep(CHECK_INTERVAL / 2).await;
         let is_due = !pushed.is_empty() && pushed_at.elapsed() >= REPEAT_INTERVAL;
@@ -69,7 +67,10 @@ async fn push(controller: &Controller, base: &Url) {
         let resolved = pushed.iter().filter(|(key, _)| !firing.contains_key(key));
         let resolved: Vec<_> = resolved.map(|(_, alert)| alert).collect();
         match post(controller, base, firing.values(), resolved).await {
-            Ok(()) => (pushed, pushed_at) = (firing, Instant::now()),
+            Ok(()) => {
+                pushed = firing;
+                pushed_at = Instant::now();
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot push alerts");
                 sleep(PUSH_TIMEOUT).await;

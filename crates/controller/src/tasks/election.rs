@@ -16,11 +16,12 @@ pub(super) async fn run<Term: Future<Output = ()>>(
     lead: impl Fn() -> Term,
 ) {
     // A controller stands only once it could serve orders.
-    let _ = controller
+    controller
         .cached_revision
         .subscribe()
         .wait_for(Option::is_some)
-        .await;
+        .await
+        .expect("the controller holds the sender");
     loop {
         // A revoked controller can serve nobody, so it must not keep the others from leading.
         tokio::select! {
@@ -81,9 +82,9 @@ fn set_leading(controller: &Controller, leading: bool) {
         "this controller {}",
         if leading { "leads" } else { "no longer leads" }
     );
-    let mut cluster = controller.state.write();
-    cluster.fleet = cluster.fleet.renewed(&cluster.catalog);
-    cluster.leading = leading;
+    let mut state = controller.state.write();
+    state.fleet = state.fleet.renewed(&state.catalog);
+    state.leading = leading;
     controller.leader.send_replace(if leading {
         Leader::This
     } else {
@@ -96,7 +97,7 @@ async fn track_leader(controller: &Controller) {
         let elected = timeout(PROBE_TIMEOUT, controller.store.registry.leader()).await;
         let leader = match elected {
             Ok(Ok(Some(other)))
-                if other != controller.address && answers(controller, &other).await =>
+                if other != controller.address && is_reachable(controller, &other).await =>
             {
                 Leader::Other(other)
             }
@@ -109,7 +110,7 @@ async fn track_leader(controller: &Controller) {
     }
 }
 
-async fn answers(controller: &Controller, address: &str) -> bool {
+async fn is_reachable(controller: &Controller, address: &str) -> bool {
     let url = format!("{}/healthz", base_url(address, &controller.security));
     controller
         .peers

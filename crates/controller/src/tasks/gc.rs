@@ -17,7 +17,7 @@ use crate::store::{
 use crate::{assess, clock, decide};
 
 const TICK: Duration = Duration::from_millis(500);
-const TICKS_PER_WITNESS: usize = 240;
+const TICKS_PER_HIGH_WATER_MARKS: usize = 240;
 const TICKS_PER_RETENTION: usize = 4;
 const TICKS_PER_PRUNING: usize = 120;
 /// A request that is held up for longer than this could be obeyed twice.
@@ -41,11 +41,11 @@ pub(super) async fn run(controller: &Controller) {
             // A few hosts in each tick, so that the registry sees no bursts.
             // One that has fallen silent can't wait, since it won't tell the next leader itself.
             let is_due = |&(index, host): &(usize, &HostName)| {
-                index % TICKS_PER_WITNESS == tick % TICKS_PER_WITNESS
+                index % TICKS_PER_HIGH_WATER_MARKS == tick % TICKS_PER_HIGH_WATER_MARKS
                     || newly_seeded.contains(host)
                     || cluster
                         .host_status(host)
-                        .is_some_and(|it| !it.is_fresh(cluster.now))
+                        .is_some_and(|status| !status.is_fresh(cluster.now))
             };
             let due = cluster.catalog.hosts.keys().enumerate().filter(is_due);
             updates.extend(due.filter_map(|(_, host)| store_high_water_marks(cluster, host)));
@@ -58,7 +58,7 @@ pub(super) async fn run(controller: &Controller) {
             updates
         });
         if let Err(error) = controller.commit_all(updates, "controller").await {
-            tracing::warn!(%error, "cannot keep house");
+            tracing::warn!(%error, "cannot store statistics and high-water marks, or delete what has expired");
         }
     }
 }
@@ -112,8 +112,8 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
     let evacuations = catalog
         .evacuations
         .values()
-        .filter(|it| is_old(it))
-        .map(|it| it.id.as_str());
+        .filter(|evacuation| is_old(evacuation))
+        .map(|evacuation| evacuation.id.as_str());
     // An evacuation's moves go with it.
     let moves = catalog.moves.iter().filter(|(_, entry)| {
         let evacuation = entry
@@ -125,16 +125,16 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
             .ending
             .as_ref()
             .is_some_and(|ending| clock::age(ending.at) > keep)
-            && evacuation.is_none_or(|it| is_old(it))
+            && evacuation.is_none_or(|evacuation| is_old(evacuation))
     });
     let requests = catalog
         .requests
         .iter()
-        .filter(|(_, it)| clock::age(it.at) > KEEP_REQUESTS);
+        .filter(|(_, request)| clock::age(request.at) > KEEP_REQUESTS);
     let tombstones = catalog
         .tombstones
         .iter()
-        .filter(|(_, it)| clock::age(it.at) > KEEP_TOMBSTONES);
+        .filter(|(_, tombstone)| clock::age(tombstone.at) > KEEP_TOMBSTONES);
     let mut updates = deletions::<EvacuationEntry>(cluster, evacuations.collect());
     updates.extend(deletions::<MoveEntry>(
         cluster,

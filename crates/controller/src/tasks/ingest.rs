@@ -8,15 +8,25 @@ use tidewater_ownership::HostName;
 
 use crate::cluster::State;
 use crate::controller::Controller;
-use crate::inbox::IngestResult;
+use crate::inbox::{IngestResult, WaitingReport};
 
 pub(super) async fn run(controller: &Controller) {
     loop {
         controller.inbox.arrived.notified().await;
         let state = &mut *controller.state.write();
         let waiting = std::mem::take(&mut *controller.inbox.waiting.lock());
-        for (host, report, sender) in waiting {
-            let _ = sender.send(receive(controller, state, &host, report));
+        for WaitingReport {
+            host,
+            report,
+            reply,
+        } in waiting
+        {
+            if reply
+                .send(receive(controller, state, &host, report))
+                .is_err()
+            {
+                tracing::debug!(%host, "a host did not wait for the response to its report");
+            }
         }
     }
 }
@@ -37,7 +47,7 @@ fn receive(
         if catalog
             .hosts
             .get(host)
-            .is_none_or(|it| it.registration != report.registration)
+            .is_none_or(|entry| entry.registration != report.registration)
             || catalog.is_removed(host)
         {
             return IngestResult::Returned(Box::new(report));

@@ -19,10 +19,11 @@ use crate::controller::Controller;
 /// Never ends.
 pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
     // Apart, so that a long round of planning never holds up the orders that follow a swap.
-    let mut apart = tokio::task::JoinSet::new();
-    let (first, second) = (controller.clone(), controller.clone());
-    apart.spawn(async move { registry_watch::run(&first).await });
-    apart.spawn(async move { ingest::run(&second).await });
+    let mut spawned = tokio::task::JoinSet::new();
+    let for_watch = controller.clone();
+    spawned.spawn(async move { registry_watch::run(&for_watch).await });
+    let for_ingest = controller.clone();
+    spawned.spawn(async move { ingest::run(&for_ingest).await });
     election::run(controller, || async {
         tokio::join!(
             planning::run(controller),

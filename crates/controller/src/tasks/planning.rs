@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_ownership::{Change, HostName, Move};
 use tidewater_registry::Revision;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{events, reconcile};
 use crate::changes::{new_copy_on, new_move};
@@ -30,9 +30,12 @@ pub(super) async fn run(controller: &Controller) {
             tracing::warn!(%error, "cannot plan");
         }
         events::announce(&mut controller.state.write());
-        regrant(controller, &mut granted_at);
+        update_grants(controller, &mut granted_at);
         sleep(ROUND_INTERVAL_MIN).await;
-        let _ = timeout(ROUND_INTERVAL_MAX, controller.replan.notified()).await;
+        tokio::select! {
+            () = controller.replan.notified() => {}
+            () = sleep(ROUND_INTERVAL_MAX) => {}
+        }
     }
 }
 
@@ -44,7 +47,7 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
         .fleet
         .restore_evidence
         .drain()
-        .map(|(_, it)| it)
+        .map(|(_, evidence)| evidence)
         .collect();
     check_restore_evidence(controller, &restore_evidence).await?;
     controller.state.write().fleet.notice_pause();
@@ -72,13 +75,17 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
             let update = controller.read(|cluster| {
                 together
                     .iter()
-                    .try_fold(cluster.new_update(), |update, it| {
-                        carry_out(cluster, as_of, update, it)
+                    .try_fold(cluster.new_update(), |update, decision| {
+                        carry_out(cluster, as_of, update, decision)
                     })
             });
             match update {
                 Ok(update) => updates.push(update),
-                Err(why) => waiting.extend(together.iter().map(|it| (it.disk, why.to_string()))),
+                Err(why) => waiting.extend(
+                    together
+                        .iter()
+                        .map(|decision| (decision.disk, why.to_string())),
+                ),
             }
         }
     }
@@ -92,10 +99,10 @@ pub(crate) async fn check_restore_evidence(
     restore_evidence: &[RestoreEvidence],
 ) -> ApiResult<()> {
     let proof = controller.read_current(|Cluster { catalog, .. }| {
-        let standing = restore_evidence
+        let confirmed = restore_evidence
             .iter()
             .find(|evidence| evidence.still_holds(catalog));
-        Ok(standing.map(|evidence| {
+        Ok(confirmed.map(|evidence| {
             (
                 &evidence.host,
                 catalog.mark().generation.max(evidence.seen.generation),
@@ -143,7 +150,7 @@ fn carry_out(
     let evacuation = cluster
         .catalog
         .evacuation_of(&record.owner.host)
-        .filter(|it| it.version <= as_of);
+        .filter(|evacuation| evacuation.version <= as_of);
     let mut changes = Vec::new();
     let mut job_id = record.moving.as_ref().map(|job| job.id);
     for step in &decision.steps {
@@ -179,7 +186,7 @@ fn carry_out(
     decide::revise_within(cluster, update, record, &changes, None)
 }
 
-fn regrant(controller: &Controller, granted_at: &mut Instant) {
+fn update_grants(controller: &Controller, granted_at: &mut Instant) {
     let changed: Vec<HostName> = {
         let grants = controller.read(decide::rack_grants);
         let current = &mut controller.state.write().fleet.grants;

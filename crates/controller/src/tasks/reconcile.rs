@@ -18,7 +18,7 @@ pub(super) fn failed_creations(cluster: &Cluster) -> Vec<(DiskId, String)> {
         .catalog
         .records(&cluster.catalog.index.uninitialized);
     let failed = uninitialized
-        .filter(|it| cluster.catalog.freezing(it).is_none())
+        .filter(|record| cluster.catalog.freezing(record).is_none())
         .filter_map(|record| {
             let host = &record.owner.host;
             let error = cluster
@@ -69,8 +69,10 @@ pub(super) fn reconcile(
         let replacement = record
             .standby
             .as_ref()
-            .and_then(|it| it.replacement.as_ref());
-        if let Some(ready) = replacement.filter(|it| assess::is_caught_up(cluster, record, it)) {
+            .and_then(|standby| standby.replacement.as_ref());
+        if let Some(ready) =
+            replacement.filter(|location| assess::is_caught_up(cluster, record, location))
+        {
             updates.extend(decide::revise(
                 cluster,
                 record,
@@ -138,7 +140,11 @@ fn keep_replicas_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
 /// The disks whose owner is up and has lost its copy, while a standby has every write.
 fn to_rebuild<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a Versioned<DiskRecord>> {
     let hosts = cluster.fleet.hosts.values();
-    let troubled = hosts.flat_map(|host| host.troubled.iter().filter_map(|it| host.copies.get(it)));
+    let troubled = hosts.flat_map(|host| {
+        host.troubled
+            .iter()
+            .filter_map(|copy| host.copies.get(copy))
+    });
     troubled.filter_map(|copy| {
         cluster.catalog.disks.get(&copy.disk).filter(|record| {
             record.owner.copy == copy.copy
@@ -159,13 +165,13 @@ fn why_abort(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<Strin
         .catalog
         .evacuations
         .get(id)
-        .is_none_or(|it| it.state.is_final())
+        .is_none_or(|evacuation| evacuation.state.is_final())
     {
         return Some("its evacuation was cancelled".to_owned());
     }
     let mut siblings = cluster.catalog.of_vm(record.vm.as_ref()?);
-    let spared =
-        siblings.find(|it| it.moving.is_none() && assess::is_spared(cluster, id, it.id))?;
+    let spared = siblings
+        .find(|sibling| sibling.moving.is_none() && assess::is_spared(cluster, id, sibling.id))?;
     Some(format!(
         "the move of {}, a disk of the same VM, was aborted",
         spared.name
@@ -204,7 +210,8 @@ fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String
     if assess::silent_seconds(cluster, record, job) < seconds.max(1) as f64 {
         return None;
     }
-    let (from, to) = (&record.owner.host, &job.to.host);
+    let from = &record.owner.host;
+    let to = &job.to.host;
     let error = cluster
         .move_report(record, job)
         .and_then(|report| report.error.as_ref());

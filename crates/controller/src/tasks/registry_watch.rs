@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tidewater_registry::{Changes, Watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::controller::Controller;
-use crate::failure::ApiResult;
+use crate::failure::{ApiError, ApiResult};
 use crate::store::{Catalog, CatalogChange};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -17,8 +17,14 @@ pub(super) async fn run(controller: &Controller) {
         match load(controller).await {
             Ok(mut watch) => {
                 let follow = async {
-                    while let Ok(changes) = watch.next().await {
-                        apply(controller, changes);
+                    loop {
+                        match watch.next().await {
+                            Ok(changes) => apply(controller, changes),
+                            Err(error) => {
+                                tracing::debug!(%error, "the registry watch ended");
+                                break;
+                            }
+                        }
                     }
                 };
                 tokio::select! {
@@ -58,9 +64,9 @@ async fn load(controller: &Controller) -> ApiResult<Watch> {
     let revision = catalog.revision;
     revoke(controller, &catalog);
     {
-        let mut cluster = controller.state.write();
-        cluster.fleet = cluster.fleet.renewed(&catalog);
-        cluster.catalog = catalog;
+        let mut state = controller.state.write();
+        state.fleet = state.fleet.renewed(&catalog);
+        state.catalog = catalog;
     }
     *controller.confirmed_at.lock() = Some(Instant::now());
     controller.cached_revision.send_replace(Some(revision));
@@ -69,22 +75,22 @@ async fn load(controller: &Controller) -> ApiResult<Watch> {
 }
 
 fn apply(controller: &Controller, changes: Changes) {
-    let mut cluster = controller.state.write();
-    for transaction in changes.chunk_by(|one, next| one.revision == next.revision) {
+    let mut state = controller.state.write();
+    for transaction in changes.chunk_by(|change, next| change.revision == next.revision) {
         let applied = transaction.iter().filter_map(|change| {
-            cluster
+            state
                 .catalog
                 .apply(&change.key, change.value.as_deref(), change.revision)
         });
         let applied: Vec<_> = applied.collect();
         if applied
             .iter()
-            .any(|applied| matches!(applied, CatalogChange::Revocations))
+            .any(|change| matches!(change, CatalogChange::Revocations))
         {
-            revoke(controller, &cluster.catalog);
+            revoke(controller, &state.catalog);
         }
-        if cluster.leading {
-            let wakeups = super::events::apply_changes(&mut cluster, applied);
+        if state.leading {
+            let wakeups = super::events::apply_changes(&mut state, applied);
             controller.notify(&wakeups.hosts);
             if wakeups.every_host {
                 controller.notify_all();
@@ -96,7 +102,7 @@ fn apply(controller: &Controller, changes: Changes) {
     }
     controller
         .cached_revision
-        .send_replace(Some(cluster.catalog.revision));
+        .send_replace(Some(state.catalog.revision));
 }
 
 fn revoke(controller: &Controller, catalog: &Catalog) {
@@ -109,15 +115,24 @@ fn revoke(controller: &Controller, catalog: &Catalog) {
 /// A watch on a store that was put back in time just stays silent, so this has to ask.
 async fn until_restored(controller: &Controller) {
     loop {
-        let _ = timeout(CHECK_INTERVAL, controller.suspect_restore.notified()).await;
+        tokio::select! {
+            () = controller.suspect_restore.notified() => {}
+            () = sleep(CHECK_INTERVAL) => {}
+        }
         let (revision, generation) = controller
             .read(|cluster| (cluster.catalog.revision, cluster.catalog.generation.clone()));
         let (status, head) =
             tokio::join!(controller.store.registry.status(), controller.store.head());
-        let (Ok(status), Ok(head)) = (status, head) else {
-            continue;
+        let (status, head) = match (status.map_err(ApiError::from), head) {
+            (Ok(status), Ok(head)) => (status, head),
+            (Err(error), _) | (_, Err(error)) => {
+                tracing::debug!(%error, "cannot check whether the registry was restored");
+                continue;
+            }
         };
-        if head < revision || generation.is_none_or(|it| it.identity != status.identity) {
+        if head < revision
+            || generation.is_none_or(|generation| generation.identity != status.identity)
+        {
             controller.cached_revision.send_replace(None);
             return;
         }
