@@ -13,7 +13,8 @@ use crate::cluster::Cluster;
 use crate::store::{RegistryUpdate, ReportedFigures, Versioned};
 use crate::{assess, clock};
 
-/// The change that keeps `location`'s copy, whose newest writes are of the epoch `owned`.
+/// The change that keeps the copy at `location` until an operator discards it. `owned` is the epoch
+/// of its newest writes. If the copy has a role, a new copy on the same host takes that role.
 pub(crate) fn keep(location: &CopyLocation, owned: Epoch, reason: KeepReason) -> Change {
     let replacement = new_copy_on(&location.host).copy;
     Change::Keep {
@@ -24,14 +25,18 @@ pub(crate) fn keep(location: &CopyLocation, owned: Epoch, reason: KeepReason) ->
     }
 }
 
+/// How long a move may be without contact between its two hosts before it fails, unless the
+/// operator gives `--give-up`.
 pub(crate) const GIVE_UP_SECONDS: u64 = 600;
 
-/// Ids come from the system's generator, since a repeat would confuse two copies.
+/// A random id from the operating system's generator. A repeated id would confuse two copies, so a
+/// seeded generator is not good enough.
 fn random_id() -> u64 {
     let (high, low) = uuid::Uuid::new_v4().as_u64_pair();
     high ^ low.rotate_left(32)
 }
 
+/// The location of a new copy on `host`, with an id that no copy has had.
 pub(crate) fn new_copy_on(host: &HostName) -> CopyLocation {
     CopyLocation {
         host: host.clone(),
@@ -39,7 +44,8 @@ pub(crate) fn new_copy_on(host: &HostName) -> CopyLocation {
     }
 }
 
-/// An admitted move that ranks by its time of arrival. One to the standby's host uses that copy.
+/// A new move that is already admitted, and is ranked by the time of its creation. A move to the
+/// standby's host uses the standby as its destination, and so is a promotion.
 pub(crate) fn new_move(record: &DiskRecord, to: &HostName) -> Move {
     let standby = record
         .standby
@@ -61,7 +67,8 @@ pub(crate) fn new_move(record: &DiskRecord, to: &HostName) -> Move {
     }
 }
 
-/// [`RegistryUpdate::change`], with what this controller has heard of the moves.
+/// Adds `changes` to `update`, and returns the record that they make. A move that they end is
+/// stored with the statistics that this leader has received, and with `reason` if it is aborted.
 pub(crate) fn apply_to_record(
     cluster: &Cluster,
     update: RegistryUpdate,

@@ -20,6 +20,7 @@ pub(crate) struct State {
     pub catalog: Catalog,
     /// What the hosts have reported. It is empty unless this controller leads.
     pub fleet: Fleet,
+    /// Whether this controller is the leader.
     pub leading: bool,
     /// Whether guests must use TLS, which the URIs that they are given have to say.
     pub uses_tls: bool,
@@ -57,22 +58,26 @@ impl State {
 /// A read-only view of a [`State`] at one instant.
 ///
 /// Its methods are the basic look-ups. Everything else is a function that takes a `Cluster`, does
-/// no I/O, and measures ages and timeouts from [`Cluster::now`].
+/// no I/O, and measures timeouts from [`Cluster::now`]. Those functions read the wall clock only
+/// for the times that people see, for retention and for the expiry of certificates.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Cluster<'a> {
     pub catalog: &'a Catalog,
     pub fleet: &'a Fleet,
     /// The instant of this view, on the fleet's monotonic clock.
     pub now: Seconds,
+    /// Whether this controller is the leader, and so receives the hosts' reports.
     pub leading: bool,
     pub uses_tls: bool,
 }
 
 impl Cluster<'_> {
+    /// The record of the disk with this name, or an error for the operator.
     pub(crate) fn record(&self, name: &DiskName) -> ApiResult<&Versioned<DiskRecord>> {
         self.catalog.named(name).ok_or_else(|| no_such_disk(name))
     }
 
+    /// The registry's entry for a host, or an error for the operator.
     pub(crate) fn host_entry(&self, name: &HostName) -> ApiResult<&Versioned<HostEntry>> {
         self.catalog.hosts.get(name).ok_or_else(|| {
             ApiError::not_found(format!(
@@ -81,21 +86,25 @@ impl Cluster<'_> {
         })
     }
 
+    /// The latest report of `host`, however old it is.
     pub(crate) fn host_status(&self, host: &HostName) -> Option<&HostStatus> {
         self.fleet.hosts.get(host)
     }
 
+    /// Whether `host` has reported recently. A new leader knows of no host that is up, so the
+    /// opposite of this is not [`Cluster::is_known_down`].
     pub(crate) fn is_up(&self, host: &HostName) -> bool {
         self.host_status(host)
             .is_some_and(|status| status.is_up(self.now))
     }
 
-    /// How long this leader has been listening. Until a host has had time to report, its silence
-    /// means nothing.
+    /// How long this leader has been able to receive reports without interruption. Until a host has
+    /// had time to report, its silence means nothing.
     pub(crate) fn seconds_listening(&self) -> Seconds {
         self.now - self.fleet.listening_since
     }
 
+    /// Whether `host` has had time to report to this leader, and has not done so recently.
     pub(crate) fn is_known_down(&self, host: &HostName) -> bool {
         self.fleet.is_known_down(host, self.now)
     }
@@ -105,40 +114,47 @@ impl Cluster<'_> {
         self.host_status(&location.host)?.copies.get(&location.copy)
     }
 
+    /// Whether the copy's host has reported that the copy is gone or cannot be opened.
     pub(crate) fn is_missing(&self, location: &CopyLocation) -> bool {
         self.copy_report(location)
             .is_some_and(|copy| copy.state == CopyState::Missing)
     }
 
+    /// Whether the owner's host is up, and reports that the owner serves guests.
     pub(crate) fn is_serving(&self, record: &DiskRecord) -> bool {
         let state = self.copy_report(&record.owner).map(|copy| copy.state);
         self.is_up(&record.owner.host) && state == Some(CopyState::Serving)
     }
 
-    /// The wait that the owner's agent reports, and that only an order to that agent can end.
+    /// What the owner's agent reports that it is waiting for, if its host is up. To overrule this
+    /// wait, an operator's order has to reach that agent.
     pub(crate) fn reported_wait(&self, record: &DiskRecord) -> Option<&OwnerWait> {
         let wait = self.copy_report(&record.owner)?.waiting.as_ref();
         wait.filter(|_| self.is_up(&record.owner.host))
     }
 
-    /// Whether the owner can't serve, and won't by just waiting a moment.
+    /// Whether the owner's host is down, or its copy is missing or quarantined.
     pub(crate) fn is_owner_lost(&self, record: &DiskRecord) -> bool {
         let state = self.copy_report(&record.owner).map(|copy| copy.state);
         self.is_known_down(&record.owner.host)
             || matches!(state, Some(CopyState::Missing | CopyState::Quarantined))
     }
 
+    /// The space that the copy takes on its host, or zero if it has not been reported.
     pub(crate) fn allocated_bytes(&self, location: &CopyLocation) -> u64 {
         self.copy_report(location)
             .map_or(0, |copy| copy.allocated_bytes)
     }
 
-    /// The highest position at which the copy has been seen, by this leader or an earlier one.
+    /// The highest position at which the copy has been seen, by this leader or an earlier one. A
+    /// copy that comes back below it has been rolled back.
     pub(crate) fn high_water_mark(&self, location: &CopyLocation) -> Option<Position> {
         self.stored_high_water_mark(location)
             .max(self.fleet.high_water_marks.get(&location.copy).copied())
     }
 
+    /// The part of [`Cluster::high_water_mark`] that is in the registry, and so outlasts this
+    /// leader.
     pub(crate) fn stored_high_water_mark(&self, location: &CopyLocation) -> Option<Position> {
         self.catalog
             .stored_high_water_marks
@@ -148,6 +164,7 @@ impl Cluster<'_> {
             .copied()
     }
 
+    /// The registry's entry for an evacuation, or an error for the operator.
     pub(crate) fn evacuation_entry(&self, id: &str) -> ApiResult<&Versioned<EvacuationEntry>> {
         let missing = || {
             ApiError::not_found(format!(
@@ -157,6 +174,7 @@ impl Cluster<'_> {
         self.catalog.evacuations.get(id).ok_or_else(missing)
     }
 
+    /// The registry's entry for a move, or an error for the operator.
     pub(crate) fn move_entry(&self, id: MoveId) -> ApiResult<&Versioned<MoveEntry>> {
         self.catalog.moves.get(&id).ok_or_else(|| {
             ApiError::not_found(format!(
@@ -165,7 +183,7 @@ impl Cluster<'_> {
         })
     }
 
-    /// The record and its move, unless that has ended.
+    /// The disk record and the current version of the move, unless the move has ended.
     pub(crate) fn under_way(
         &self,
         entry: &MoveEntry,
@@ -180,6 +198,7 @@ impl Cluster<'_> {
         ))
     }
 
+    /// Every move that has not ended, with its disk's record. Queued moves are included.
     pub(crate) fn moves_under_way(
         &self,
     ) -> impl Iterator<Item = (&Versioned<DiskRecord>, &ownership::Move)> {
@@ -187,7 +206,8 @@ impl Cluster<'_> {
         records.filter_map(|record| Some((record, record.moving.as_ref()?)))
     }
 
-    /// The source's latest word on this try of the move, if it is up.
+    /// The source's latest report on the move, if the source is up and the report is about the
+    /// move's present destination.
     pub(crate) fn move_report(
         &self,
         record: &DiskRecord,
@@ -198,11 +218,13 @@ impl Cluster<'_> {
             .then_some(report)
     }
 
+    /// An empty registry update, which commits only in the present generation.
     pub(crate) fn new_update(&self) -> RegistryUpdate {
         RegistryUpdate::new(self.catalog.generation.as_ref())
     }
 }
 
+/// The error for a disk name that does not exist.
 pub(crate) fn no_such_disk(name: &DiskName) -> ApiError {
     ApiError::not_found(format!(
         "there is no disk {name}. `tidewater disk list` shows those there are"

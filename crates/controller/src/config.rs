@@ -1,10 +1,11 @@
-//! What a controller is started with.
+//! The controller's command-line options.
 
 use std::net::SocketAddr;
 
 use jiff::SignedDuration;
 use tidewater_api::units::parse_duration;
 
+/// The options of `tidewater controller`.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "controller_config")]
 pub struct Config {

@@ -1,5 +1,10 @@
-//! What the handlers and the duties share, and the three ways in which they use it: catch up and
-//! read, decide and commit, or wait.
+//! [`Controller`], which the HTTP handlers and the background tasks share.
+//!
+//! They use it in three ways:
+//! - To read, they call [`Controller::read`], after [`Controller::catch_up`] if the result has to
+//!   be linearizable.
+//! - To change the registry, they give [`Controller::decide`] a function that builds the update.
+//! - To wait for a condition, they call [`Controller::until`].
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -25,14 +30,26 @@ use crate::inbox::Inbox;
 use crate::store::{RegistryUpdate, RequestEntry, Store};
 use crate::{assess, decide, render};
 
+/// How long a request waits for the catalog to catch up with the registry before its client is told
+/// to try again. The value is a judgement, and was not measured.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
-/// How often a waiting request looks at soft state, which changes too often to announce.
+/// How often a waiting request polls the soft state, which changes too often for notifications. The
+/// value is a judgement: it adds no delay that an operator would notice.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
-/// Without this, every waiting request would take the lock after every transaction.
+/// The shortest time between two polls. Without it, every waiting request would take the lock after
+/// every transaction.
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(1);
+/// How often a request is decided again after a conflict before its client is told to try again.
+/// The value is only a bound, and was not tuned.
 pub(crate) const CONFLICTS_MAX: usize = 32;
+/// How many transactions one batch of updates, or all claims together, may have in flight. The
+/// value is a judgement, and was not measured.
 const COMMITS_AT_ONCE: usize = 64;
 
+/// One controller process: its configuration, its connection to the registry, and its [`State`].
+///
+/// The state's lock is never held across an `.await`. Holders must be brief, because a report that
+/// waits for the write lock makes every later reader wait too.
 #[derive(Debug)]
 pub(crate) struct Controller {
     pub config: Config,
@@ -40,46 +57,59 @@ pub(crate) struct Controller {
     /// Where the other controllers reach this one.
     pub address: String,
     pub store: Store,
+    /// The HTTP client for other controllers and for Alertmanagers.
     pub peers: reqwest::Client,
     pub state: RwLock<State>,
-    /// How far the catalog has got. `None` while it can't be trusted at all.
+    /// The revision of the registry that the catalog has reached. It is `None` before the first
+    /// load, and from when a restore is noticed until the catalog has been loaded again.
     pub cached_revision: watch::Sender<Option<Revision>>,
     /// When the registry last answered.
     pub confirmed_at: Mutex<Option<Instant>>,
+    /// Which controller leads, as far as this one knows.
     pub leader: watch::Sender<Leader>,
-    /// Rung when a host's orders may have changed.
+    /// For each host, a channel that is notified when its orders may have changed.
     order_watchers: Mutex<HashMap<HostName, watch::Sender<()>>>,
+    /// Makes the registry watch check at once whether the registry has gone backwards.
     pub suspect_restore: Notify,
+    /// Starts the next round of planning early.
     pub replan: Notify,
-    /// Held for a round of planning, so that two rounds don't spend the same budget.
+    /// Held for a round of planning, so that two rounds do not allot the same bandwidth or space.
     pub planning: tokio::sync::Mutex<()>,
-    /// Held for a check of the alerts, so that an older one never overwrites a newer.
+    /// Held for a check of the alerts, so that an older result never overwrites a newer one.
     pub alerting: Mutex<()>,
     pub inbox: Inbox,
-    /// Every disk is claimed when its agent starts. These leave the registry room for the rest.
+    /// Limits how many owners may claim an epoch at once. An agent claims all of its disks when it
+    /// starts, and the limit leaves the registry room for handoffs and operators' requests.
     pub claim_permits: Semaphore,
 }
 
+/// Which controller leads, as far as this one knows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Leader {
-    /// There is none, or it is out of reach.
+    /// No controller leads, or the leader is out of reach.
     Unknown,
+    /// This controller leads.
     This,
+    /// The controller at this address leads.
     Other(String),
 }
 
+/// Who sent a request, and how the request is recognised if it arrives again.
 #[derive(Clone, Debug)]
 pub(crate) struct Caller {
-    /// For the log.
+    /// The name that is logged with each change that the caller makes.
     pub name: String,
+    /// The id that the client gives to every attempt at the same request.
     pub request: Option<uuid::Uuid>,
+    /// Whether an earlier attempt at this request may still be in progress somewhere.
     pub is_retry: bool,
     /// The certificate that the request was made with. There is none without TLS.
     pub certificate: Option<Identity>,
 }
 
 impl Caller {
-    /// For steps that are harmless to repeat.
+    /// The same caller with no request id, for steps that are harmless to repeat and so need no
+    /// stored result.
     pub(crate) fn without_request(&self) -> Self {
         Self {
             request: None,
@@ -110,6 +140,8 @@ impl Controller {
         }
     }
 
+    /// Calls `look` with the cluster as this controller knows it now, under the read lock. The
+    /// catalog may be slightly behind the registry.
     pub(crate) fn read<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
         look(&self.state.read().current())
     }
@@ -128,6 +160,7 @@ impl Controller {
         self.reach(head).await
     }
 
+    /// Waits until the catalog has reached `revision`.
     pub(crate) async fn reach(&self, revision: Revision) -> ApiResult<()> {
         let mut cached = self.cached_revision.subscribe();
         match timeout(
@@ -143,6 +176,7 @@ impl Controller {
         }
     }
 
+    /// Catches up with the registry and then reads, so the result is linearizable.
     pub(crate) async fn read_current<T>(
         &self,
         look: impl FnOnce(&Cluster) -> ApiResult<T>,
@@ -151,9 +185,9 @@ impl Controller {
         self.read(look)
     }
 
-    /// Like [`Controller::read`], once the figures of the moves that have ended are final in the
-    /// registry. No later report and no later leader can then change what was shown. A reader that
-    /// shows a single move names it as `only`, so as not to wait for others.
+    /// Like [`Controller::read`], but first makes the statistics of ended moves final in the
+    /// registry, so that no later report or leader can change what was shown. A caller that shows a
+    /// single move names it as `only`, and then does not wait for the others.
     pub(crate) async fn read_moves<T>(
         &self,
         only: Option<MoveId>,
@@ -183,10 +217,12 @@ impl Controller {
         Err(ApiError::unavailable("too many moves ended meanwhile"))
     }
 
-    /// Commits what `decision` makes of the current state, deciding again after a conflict.
+    /// Commits the update that `decision` builds from the current state, and decides again after a
+    /// conflict.
     ///
-    /// The verdict is stored with the change, so a request that arrives again gets the same one.
-    /// That includes the refusal of a retry, which keeps an earlier try from landing afterwards.
+    /// The result is stored with the update under the request's id, so a request that arrives again
+    /// gets the same result. The refusal of a retry is stored too, which stops an earlier attempt
+    /// from taking effect after the client was told that the request had failed.
     pub(crate) async fn decide<T: Serialize + DeserializeOwned>(
         &self,
         caller: &Caller,
@@ -240,7 +276,8 @@ impl Controller {
         ))
     }
 
-    /// Commits each edit that still can be. What conflicts is for the next round to decide again.
+    /// Commits each update separately, and waits until the catalog contains them. An update that
+    /// conflicts is dropped, and the caller's next round decides it again. `by` is for the log.
     pub(crate) async fn commit_all(&self, updates: Vec<RegistryUpdate>, by: &str) -> ApiResult<()> {
         let commits: Vec<_> = updates
             .into_iter()
@@ -255,6 +292,7 @@ impl Controller {
             .await
     }
 
+    /// Polls the cluster until `look` returns something. The caller must bound the wait.
     pub(crate) async fn until<T>(&self, mut look: impl FnMut(&Cluster) -> Option<T>) -> T {
         let mut cached = self.cached_revision.subscribe();
         loop {
@@ -268,7 +306,7 @@ impl Controller {
         }
     }
 
-    /// Waits for `condition`, but for no longer than `patience`. Returns whether it holds.
+    /// Waits for `condition`, but for no longer than `limit`. Returns whether the condition holds.
     pub(crate) async fn wait_at_most(
         &self,
         limit: Duration,
@@ -282,7 +320,7 @@ impl Controller {
         .is_ok()
     }
 
-    /// Gives the hosts time to report to a fresh leader, before their absence counts against them.
+    /// Gives the hosts time to report to a new leader, before their silence counts against them.
     pub(crate) async fn await_hosts(&self) {
         self.await_reports(|cluster| {
             let is_heard = |host| cluster.is_up(host) && !cluster.catalog.awaits(host);
@@ -291,7 +329,8 @@ impl Controller {
         .await;
     }
 
-    /// Likewise, before progress and lag are shown: these need reports whose age is known.
+    /// Gives the hosts time to tell a new leader about their moves and standbys, before progress
+    /// and lag are shown.
     pub(crate) async fn await_figures(&self) {
         self.await_reports(|cluster| {
             let busy = cluster
@@ -308,13 +347,14 @@ impl Controller {
         .await;
     }
 
-    /// Likewise, before moves are shown: only their sources know what they have sent.
+    /// Gives the sources of moves time to tell a new leader what they have sent, before moves are
+    /// shown.
     pub(crate) async fn await_move_stats(&self) {
         self.await_figures().await;
         self.await_reports(assess::have_sources_reported).await;
     }
 
-    /// Gives the source of move `id` time to tell a fresh leader what the move has sent.
+    /// Gives the source of move `id` time to tell a new leader what the move has sent.
     pub(crate) async fn await_move_report(&self, id: MoveId) {
         self.await_reports(|cluster| {
             let under_way = cluster
@@ -327,7 +367,8 @@ impl Controller {
         .await;
     }
 
-    /// A disk as the catalog has it, once a swap of its roles has settled.
+    /// Returns a disk. If its owner and standby have just exchanged roles, this first gives the
+    /// former owner a moment to report as the new standby.
     pub(crate) async fn disk_after_role_change(&self, name: &DiskName) -> ApiResult<Disk> {
         self.until(|cluster| match cluster.record(name) {
             Ok(record) if assess::awaits_successor(cluster, record) => None,
@@ -336,8 +377,11 @@ impl Controller {
         .await
     }
 
+    /// Waits until `are_in` holds, or until this leader has listened for long enough that every
+    /// host which is up must have reported.
     async fn await_reports(&self, are_in: impl Fn(&Cluster) -> bool) {
-        // Nearly always, so that a request to read need not wait for every other reader.
+        // This is nearly always true. Checking it first avoids the write lock below, which would
+        // have to wait for every other reader.
         if self.read(|cluster| cluster.fleet.has_long_listened()) {
             return;
         }
@@ -348,7 +392,8 @@ impl Controller {
         self.until(|cluster| is_over(cluster).then_some(())).await;
     }
 
-    /// Only for hosts that are registered, which bounds the table.
+    /// Returns a channel that is notified when the orders of `host` may have changed. Call it only
+    /// for registered hosts, because entries are never removed.
     pub(crate) fn subscribe(&self, host: &HostName) -> watch::Receiver<()> {
         self.order_watchers
             .lock()
@@ -357,6 +402,7 @@ impl Controller {
             .subscribe()
     }
 
+    /// Wakes the requests that wait for new orders for any of `hosts`.
     pub(crate) fn notify<'a>(&self, hosts: impl IntoIterator<Item = &'a HostName>) {
         let order_watchers = self.order_watchers.lock();
         hosts
@@ -365,6 +411,7 @@ impl Controller {
             .for_each(|watcher| watcher.send_replace(()));
     }
 
+    /// Wakes every request that waits for new orders.
     pub(crate) fn notify_all(&self) {
         self.order_watchers
             .lock()

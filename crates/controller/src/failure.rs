@@ -1,33 +1,40 @@
-//! Why a request was not served.
+//! The error with which the controller refuses a request, or says that it cannot answer yet.
 
 use std::fmt::Display;
 
 use tidewater_api::{Problem, ProblemKind};
 
+/// Why a request was not served. The kind of problem decides the HTTP status, and the message is
+/// shown to the operator.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error(transparent)]
 pub(crate) struct ApiError(pub Problem);
 
+/// The result of anything that can fail a request.
 pub(crate) type ApiResult<T> = Result<T, ApiError>;
 
 impl ApiError {
+    /// The request is malformed, and would be refused in any state of the cluster.
     pub(crate) fn invalid(message: impl Display) -> Self {
         Self::new(ProblemKind::Invalid, message)
     }
 
+    /// The caller is not allowed to make this request.
     pub(crate) fn forbidden(message: impl Display) -> Self {
         Self::new(ProblemKind::Forbidden, message)
     }
 
+    /// The request names something that does not exist.
     pub(crate) fn not_found(message: impl Display) -> Self {
         Self::new(ProblemKind::NotFound, message)
     }
 
+    /// The present state of the cluster does not allow the request.
     pub(crate) fn conflict(message: impl Display) -> Self {
         Self::new(ProblemKind::Conflict, message)
     }
 
-    /// No verdict: the caller should ask again.
+    /// The controller could not decide the request, and the caller should send it again.
     pub(crate) fn unavailable(message: impl Display) -> Self {
         Self::new(ProblemKind::Unavailable, message)
     }
@@ -39,6 +46,7 @@ impl ApiError {
         })
     }
 
+    /// Whether the request was decided and refused, as opposed to not decided at all.
     pub(crate) fn is_refusal(&self) -> bool {
         self.0.kind != ProblemKind::Unavailable
     }

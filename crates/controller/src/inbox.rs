@@ -1,4 +1,5 @@
-//! The reports that wait to be heard.
+//! The queue of hosts' reports. HTTP handlers add to it, and `tasks::ingest` applies what is
+//! waiting.
 
 use parking_lot::Mutex;
 use tidewater_api::agent::{Receipt, Report};
@@ -7,12 +8,15 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::failure::{ApiError, ApiResult};
 
-/// More than a report from each host of the largest fleet.
+/// The most reports that may wait. This is many times the 2,000 hosts that the controller is
+/// designed for, so it only bounds memory.
 const WAITING_MAX: usize = 32_768;
 
+/// The reports that have arrived and have not been applied yet.
 #[derive(Debug, Default)]
 pub(crate) struct Inbox {
     pub waiting: Mutex<Vec<WaitingReport>>,
+    /// Wakes the ingest task.
     pub arrived: Notify,
 }
 
@@ -24,14 +28,17 @@ pub(crate) struct WaitingReport {
     pub reply: oneshot::Sender<IngestResult>,
 }
 
+/// What the ingest task did with a report.
 #[derive(Debug)]
 pub(crate) enum IngestResult {
+    /// The report was applied, or the receipt asks the host for a full report.
     Answered(Receipt),
-    /// Its host must register first.
+    /// The report was not applied, because its host has to be registered first.
     Returned(Box<Report>),
 }
 
 impl Inbox {
+    /// Queues a report, and waits until the ingest task has dealt with it.
     pub(crate) async fn submit(&self, host: &HostName, report: Report) -> ApiResult<IngestResult> {
         let (sender, result) = oneshot::channel();
         {

@@ -6,7 +6,8 @@
 //! those that are listed before it.
 //!
 //! - `store` reads and writes the registry's entries, and caches them in the *catalog*.
-//! - `fleet` is soft state: what the hosts have reported to the leader.
+//! - `fleet` is soft state: what the hosts have reported to the leader. It also collects the
+//!   evidence of a restore, which is its one use of a later module.
 //! - `cluster` joins the two into a read-only view at one instant.
 //! - `assess` derives facts from that view, such as the state of a move or the lag of a standby.
 //! - `changes` has the building blocks for changing a disk record.
@@ -20,6 +21,8 @@
 //!
 //! The modules from `fleet` to `render` do no I/O. Every write to the registry is a
 //! compare-and-swap.
+
+#![warn(missing_docs)]
 
 mod assess;
 mod changes;
@@ -51,22 +54,28 @@ use tidewater_registry::Registry;
 use tidewater_transport::{Role, Security};
 use tokio::net::{TcpListener, TcpSocket};
 
-/// Every agent may connect at the same moment.
+/// The length of the queue of connections that wait to be accepted. Every agent may connect at the
+/// same moment, so it is about twice the 2,000 hosts that the controller is designed for.
 const LISTEN_BACKLOG: u32 = 4096;
 
+/// Why a controller could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
+    /// The API's address could not be bound.
     #[error("cannot listen on {0}: {1}. Stop whatever uses that port, or choose another --listen")]
     Listen(SocketAddr, io::Error),
+    /// The registry could not be opened.
     #[error(transparent)]
     Store(#[from] tidewater_registry::OpenError),
+    /// The TLS certificate was issued to the named holder, which is not a controller.
     #[error(
         "the certificate is that of {0}. Issue one with `tidewater tls issue --role controller`"
     )]
     Role(String),
 }
 
-/// Serves until `shutdown` ends. Stopping at any moment is safe.
+/// Opens the registry and serves the API until `shutdown` completes. Stopping a controller at any
+/// moment is safe, because everything that must last is in the registry.
 pub async fn run(
     config: Config,
     security: Security,
@@ -84,7 +93,7 @@ pub async fn run(
     run_on(listener, registry, config, security, shutdown).await
 }
 
-/// As [`run`], for a caller that has its own socket and registry.
+/// Like [`run`], for a caller that has already bound the socket and opened the registry.
 pub async fn run_on(
     listener: TcpListener,
     registry: Arc<dyn Registry>,
@@ -125,7 +134,8 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// A controller that listens on every interface advertises the one that leads to etcd.
+/// The address to advertise to the other controllers. A controller that listens on every interface
+/// advertises the interface that leads to etcd.
 fn reachable(bound: SocketAddr, store: &str) -> SocketAddr {
     let toward_etcd = || {
         let member = store.strip_prefix("etcd://")?.split(',').next()?;

@@ -1,4 +1,5 @@
-//! What an evacuation has left to do.
+//! What an evacuation has left to do. It is worked out from the disk records each time, and not
+//! stored, so it includes disks that arrive after the evacuation began.
 
 use std::collections::BTreeMap;
 
@@ -8,15 +9,17 @@ use tidewater_ownership::{DiskId, DiskRecord};
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, Versioned};
 
+/// The disks and standbys that are still on an evacuation's hosts.
 #[derive(Debug, Default)]
 pub(crate) struct RemainingWork<'a> {
-    /// Owned by its hosts, or on their way to one.
+    /// The disks that are owned by one of the hosts, or are being moved to one.
     pub disks: BTreeMap<DiskId, &'a Versioned<DiskRecord>>,
+    /// The disks that have a standby on one of the hosts.
     pub standbys: BTreeMap<DiskId, &'a Versioned<DiskRecord>>,
 }
 
 impl RemainingWork<'_> {
-    /// Each once, even if both the disk and its standby have to leave.
+    /// Each record once, even if both the disk and its standby have to leave.
     pub(crate) fn records(&self) -> impl Iterator<Item = &Versioned<DiskRecord>> {
         let standbys = self
             .standbys
@@ -26,6 +29,7 @@ impl RemainingWork<'_> {
     }
 }
 
+/// What is still on the hosts of `evacuation`.
 pub(crate) fn remaining_work<'a>(
     cluster: &'a Cluster,
     evacuation: &EvacuationEntry,
@@ -55,7 +59,8 @@ pub(crate) fn remaining_work<'a>(
     remaining
 }
 
-/// Whether an operator aborted the evacuation's move of this disk, which then stays.
+/// Whether the evacuation's latest move of this disk was aborted. The evacuation takes that as an
+/// operator's wish to leave the disk where it is.
 pub(crate) fn is_spared(cluster: &Cluster, evacuation: &str, disk: DiskId) -> bool {
     let latest = cluster
         .catalog

@@ -1,5 +1,7 @@
-//! Moves as operators see them. The registry says whether a move has ended, and how; only the
-//! states in between come from its source's report.
+//! The state and progress of moves.
+//!
+//! The registry says whether a move is queued, and whether and how it has ended. The states in
+//! between come from the report of its source, which is the disk's owner.
 
 use tidewater_api::MoveState;
 use tidewater_api::agent::{MoveReport, Phase};
@@ -10,8 +12,8 @@ use crate::cluster::Cluster;
 use crate::fleet::{FRESH_SECONDS, Seconds};
 use crate::store::MoveEntry;
 
-/// Whether this leader admitted the record's move, or has been told of it by its source. One that
-/// has just restarted says nothing of it.
+/// Whether this leader knows the statistics of the record's move, because it admitted the move or
+/// the source has reported on it. A source that has just restarted does not report the move yet.
 pub(crate) fn is_move_reported(cluster: &Cluster, record: &DiskRecord) -> bool {
     record
         .moving
@@ -26,6 +28,8 @@ pub(crate) fn is_move_reported(cluster: &Cluster, record: &DiskRecord) -> bool {
         })
 }
 
+/// The state of a move that has not ended. Without a current report, an admitted move counts as
+/// copying, so that it is never shown as ready on old evidence.
 pub(crate) fn move_state(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -53,7 +57,8 @@ pub(crate) fn move_state(
     }
 }
 
-/// For how long the move has been without one of its ends.
+/// How long the move has been without contact, either between its source and its destination or
+/// between its source and this leader.
 pub(crate) fn silent_seconds(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -77,7 +82,8 @@ pub(crate) fn silent_seconds(
     }
 }
 
-/// The highest figures that are known of a move, unless its figures are final.
+/// The statistics of a move: the stored ones if they are final, and otherwise the highest that are
+/// known.
 pub(crate) fn move_stats(cluster: &Cluster, entry: &MoveEntry) -> MoveStats {
     let progress = cluster.fleet.progress.get(&entry.job.id);
     let heard = progress
@@ -100,6 +106,8 @@ pub(crate) fn have_sources_reported(cluster: &Cluster) -> bool {
     entries.all(|entry| cluster.host_status(&entry.from).is_some())
 }
 
+/// Whether the move's statistics may be too low, because its source had not reported them to the
+/// leader.
 pub(crate) fn is_unheard(cluster: &Cluster, entry: &MoveEntry) -> bool {
     match cluster.under_way(entry) {
         Some((record, _)) => !is_move_reported(cluster, record),
@@ -110,6 +118,8 @@ pub(crate) fn is_unheard(cluster: &Cluster, entry: &MoveEntry) -> bool {
     }
 }
 
+/// What the move has left to send. Until its source has counted that, it is the disk's allocated
+/// size.
 pub(crate) fn bytes_remaining(
     cluster: &Cluster,
     record: &DiskRecord,

@@ -1,4 +1,4 @@
-//! How short of space each host is, and what an operator should do about it.
+//! How short of space each host is.
 
 use tidewater_api::AlertKind;
 use tidewater_ownership::HostName;

@@ -1,4 +1,8 @@
-//! What two hosts' reports say about a standby.
+//! What the reports of a standby's host and of its owner say about the standby.
+//!
+//! A standby is *seeded* once it has a *recovery point*, which is a complete and consistent state
+//! of the disk. The two hosts report at different times, so these functions have to decide which of
+//! two conflicting reports is the newer.
 
 use jiff::Timestamp;
 use tidewater_api::agent::StandbyReport;
@@ -8,10 +12,11 @@ use crate::clock;
 use crate::cluster::Cluster;
 use crate::fleet::{LAG_SECONDS_MAX, ReportedPosition, UP_SECONDS, has_point};
 
-/// How long a former owner gets to report that it has become the standby.
+/// How long a former owner gets to report that it has become the standby. Agents report at least
+/// once a second, and the rest is a margin.
 const SUCCESSOR_SECONDS: f64 = 1.5;
 
-/// What the present owner says, at the present epoch.
+/// What the present owner reports about the standby, at the present epoch.
 pub(crate) fn standby_report<'a>(
     cluster: &'a Cluster,
     record: &DiskRecord,
@@ -24,6 +29,7 @@ pub(crate) fn standby_report<'a>(
     (report.epoch == record.epoch).then_some(report)
 }
 
+/// Why the standby cannot advance. Its own error comes before the one that its owner reports.
 pub(crate) fn standby_error<'a>(
     cluster: &'a Cluster,
     record: &DiskRecord,
@@ -35,7 +41,7 @@ pub(crate) fn standby_error<'a>(
     own.or_else(|| standby_report(cluster, record, standby)?.error.as_ref())
 }
 
-/// Whether it has a point. It knows best itself, unless its owner has later news.
+/// Whether the standby has a recovery point. Its own report decides, unless the owner's is newer.
 pub(crate) fn is_seeded(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
     let report = standby_report(cluster, record, standby);
     let says_owner = report.and_then(|report| report.seeded);
@@ -52,16 +58,17 @@ pub(crate) fn is_seeded(cluster: &Cluster, record: &DiskRecord, standby: &CopyLo
                 .lags
                 .get(&standby.copy)
                 .and_then(|lag| lag.caught_up_at);
-            // That news stands even if the owner has restarted since, and says nothing.
+            // The owner found the standby caught up after the standby's own report. That remains
+            // true even if the owner has restarted since, and reports nothing.
             says_owner != Some(false) && caught_up_at >= Some(own.received)
         }
-        // A standby's position is witnessed only once it has a point.
+        // A standby gets a high-water mark only once it has a recovery point.
         None => says_owner.unwrap_or_else(|| cluster.high_water_mark(standby).is_some()),
     }
 }
 
-/// Whether the standby is shown as seeding. That includes the moment after it gets its point,
-/// until its owner has had time to report the lag.
+/// Whether the standby is shown as seeding. That includes the moment after it gets its first
+/// recovery point, until its owner has had time to report the lag.
 pub(crate) fn is_seeding(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
     let seeded_at = cluster
         .fleet
@@ -93,8 +100,8 @@ fn has_reported_since_point(cluster: &Cluster, standby: &CopyLocation) -> bool {
         .is_some_and(|(reported_at, host)| host.measured_since(reported_at))
 }
 
-/// Whether the roles have just been swapped, and the former owner has yet to say if it has a
-/// point. It does unless it crashed, which only it can tell.
+/// Whether the owner and the standby have just exchanged roles, and the former owner has yet to
+/// report as the new standby. It has a recovery point unless it crashed, and only it can tell.
 pub(crate) fn awaits_successor(cluster: &Cluster, record: &DiskRecord) -> bool {
     record.standby.as_ref().is_some_and(|standby| {
         let since = cluster
@@ -117,6 +124,8 @@ fn had_point(cluster: &Cluster, standby: &CopyLocation) -> Option<bool> {
     known.or(cluster.stored_high_water_mark(standby).map(|_| true))
 }
 
+/// Whether both hosts are up, the owner has recently reported the standby as caught up, and the lag
+/// is below the level of the alert.
 pub(crate) fn is_caught_up(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
     cluster
         .host_status(&record.owner.host)
@@ -126,7 +135,8 @@ pub(crate) fn is_caught_up(cluster: &Cluster, record: &DiskRecord, standby: &Cop
         && measured_lag(cluster, record, standby).is_some_and(|lag| lag < LAG_SECONDS_MAX)
 }
 
-/// An upper bound on the standby's lag, if it has a point and a measurement holds for it.
+/// An upper bound on the standby's lag in seconds, if it has a recovery point and some measurement
+/// is still valid for it.
 pub(crate) fn measured_lag(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -145,8 +155,8 @@ pub(crate) fn measured_lag(
     is_seeded(cluster, record, standby).then_some(seconds)
 }
 
-/// Whether a new leader has heard from the hosts that can tell it the lag of the record's
-/// standby: the owner, and the standby's host too if the owner has no figure.
+/// Whether this leader has had reports from the hosts that can tell it the lag of the record's
+/// standby. That is the owner, and the standby's host too if the owner has no measurement.
 pub(crate) fn is_lag_reported(cluster: &Cluster, record: &DiskRecord) -> bool {
     let has_reported = |location: &CopyLocation| {
         let status = cluster.host_status(&location.host);
@@ -159,13 +169,13 @@ pub(crate) fn is_lag_reported(cluster: &Cluster, record: &DiskRecord) -> bool {
         })
 }
 
-/// Whether the standby is known to have a point, and the registry does not say so yet.
+/// Whether the standby is known to have a recovery point, and the registry does not say so yet.
 pub(crate) fn has_unrecorded_point(cluster: &Cluster, standby: &CopyLocation) -> bool {
     cluster.stored_high_water_mark(standby).is_none()
         && cluster.high_water_mark(standby) > Some(Position::default())
 }
 
-/// When the standby's point was taken, by its owner's wall clock.
+/// When the standby's recovery point was taken, by its owner's wall clock.
 pub(crate) fn point_taken_at(cluster: &Cluster, standby: &CopyLocation) -> Option<Timestamp> {
     cluster
         .copy_report(standby)?

@@ -1,7 +1,8 @@
-//! Checks that the names in a request exist, also where they only filter a list.
+//! Checks that a request's names exist, and that its disks and hosts can be used. Each error tells
+//! the operator what to do next.
 //!
-//! A name that does not exist is an error. An empty list would let a mistyped name pass for a host
-//! with no disks, or for a disk with no moves.
+//! A name that does not exist is an error even where it only filters a list. An empty list would
+//! let a mistyped name pass for a host with no disks, or for a disk with no moves.
 
 use tidewater_api::{DiskFilter, MoveFilter};
 use tidewater_ownership::{DiskRecord, HostName};
@@ -76,6 +77,7 @@ pub(crate) fn check_move_filter(cluster: &Cluster, filter: &MoveFilter) -> ApiRe
     Ok(())
 }
 
+/// Fails if the disk is frozen because the registry was restored. See [`crate::restore`].
 pub(crate) fn expect_unfrozen(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
     cluster.catalog.freezing(record).map_or(Ok(()), |host| {
         if !cluster.catalog.awaits(host) && cluster.is_up(host) {
@@ -95,7 +97,8 @@ pub(crate) fn expect_unfrozen(cluster: &Cluster, record: &DiskRecord) -> ApiResu
     })
 }
 
-/// For a host that an operator named. A cordon only steers placement, so it is no obstacle.
+/// Fails unless `host`, which an operator has named, can take a new copy. A cordon only steers
+/// automatic placement, so it is no obstacle.
 pub(crate) fn expect_usable(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
     cluster.host_entry(host)?;
     if let Some(evacuation) = cluster.catalog.evacuation_of(host) {
@@ -107,6 +110,7 @@ pub(crate) fn expect_usable(cluster: &Cluster, host: &HostName) -> ApiResult<()>
     expect_up(cluster, host)
 }
 
+/// Fails unless `host` has reported recently.
 pub(crate) fn expect_up(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
     if cluster.is_up(host) {
         return Ok(());

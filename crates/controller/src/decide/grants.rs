@@ -1,4 +1,5 @@
-//! Each host's share of its rack's uplink. All rates are in bytes per second.
+//! Divides each capped rack's uplink among its hosts. A host's share is its *grant*, which its
+//! agent enforces on all that it sends to other racks. All rates are in bytes per second.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -10,14 +11,16 @@ use crate::assess;
 use crate::cluster::Cluster;
 use crate::planner::{Demand, share_uplink};
 
-/// What a host that sends nothing out of its capped rack may use until the next grant.
+/// A host that has no grant, because it sends nothing out of its rack, may use this fraction of the
+/// cap until it gets one. The value is a judgement, and was not measured.
 const IDLE_GRANT_DIVISOR: u64 = 100;
 
 /// An idle forwarded guest keeps this small part of the cap, so that its next burst need not wait
 /// for a new grant. Forty such hosts in a rack cost its moves 4%.
 const FORWARDING_GRANT_DIVISOR: u64 = 1000;
 
-/// A steady stream gets half as much again as it uses, so that it can grow.
+/// The demand of a stream that is running at `rate`. It is half as much again, plus 64 KiB a
+/// second, so that the stream can speed up even from idle.
 fn steady(rate: u64) -> u64 {
     rate.saturating_add(rate / 2).saturating_add(1 << 16)
 }
@@ -100,6 +103,8 @@ fn forwarding_demand<'a>(
     known.map(|(peer, rate)| (peer, *rate))
 }
 
+/// The grant for the orders of `host`, with those of its `peers` that it applies to. It is `None`
+/// if the host's rack has no cap.
 pub(crate) fn rack_grant<'a>(
     cluster: &'a Cluster,
     host: &'a HostName,
@@ -132,6 +137,7 @@ fn capped_rack<'a>(cluster: &'a Cluster, host: &HostName) -> Option<(&'a str, u6
     ))
 }
 
+/// A move asks for all that its limit allows, unless it has caught up or has lost contact.
 fn move_demand(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Demand {
     let moves = match cluster.move_report(record, job) {
         Some(report) if report.peer_silent_seconds >= 1.0 => steady(0),
@@ -145,7 +151,8 @@ fn move_demand(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Demand {
     Demand { standbys: 0, moves }
 }
 
-/// A first seeding is bulk copy, and so counts as a move.
+/// A standby that is being seeded copies in bulk, so its demand counts as that of a move. One that
+/// has a recovery point and is behind asks for all that it can get.
 fn standby_demand(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> Demand {
     match assess::standby_report(cluster, record, standby) {
         _ if !cluster.is_up(&standby.host) => Demand {

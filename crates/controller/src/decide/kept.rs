@@ -14,7 +14,8 @@ use crate::cluster::Cluster;
 use crate::restore;
 use crate::store::Versioned;
 
-/// What the disk's owner is waiting for, unless that host has gone silent.
+/// What the disk's owner is waiting for before it serves, unless its host has gone silent. The wait
+/// is either the agent's own, or is imposed by a restored registry.
 pub(crate) fn owner_wait(cluster: &Cluster, record: &DiskRecord) -> Option<OwnerWait> {
     cluster
         .reported_wait(record)
@@ -51,9 +52,9 @@ pub(super) fn keep_awaited_replicas(
         .collect()
 }
 
-/// The changes that delete a disk. An operator who deletes a disk on a dead host has given it
-/// up for lost, and may want it if that host returns. So the newest copies on hosts that are
-/// down are kept.
+/// The changes that delete a disk. An operator who deletes a disk on a dead host has given it up
+/// for lost, and may want it if that host returns. So the newest copies on hosts that are down are
+/// kept. So is a standby that a restored registry has found to be newer than the owner.
 pub(crate) fn deletion(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
     let standbys = record
         .standby_locations()

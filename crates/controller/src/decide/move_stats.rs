@@ -14,11 +14,12 @@ use crate::cluster::Cluster;
 use crate::fleet::MoveProgress;
 use crate::store::{Ending, MoveEntry, RegistryUpdate, Versioned};
 
-/// How long a completed move is held back for its source's last report, which has the pause. The
-/// source sends that report as soon as it learns of the handoff.
+/// How long a reader of a completed move waits for the source's last report, which has the pause.
+/// The source sends that report as soon as it learns of the handoff. `journal/monitoring.md`
+/// records the decision.
 pub(crate) const LAST_REPORT_TIMEOUT: Duration = Duration::from_millis(300);
 
-/// The ended moves whose figures a host's report could still raise.
+/// The ended moves whose statistics a host's report could still raise.
 fn moves_with_open_stats<'a>(
     cluster: &'a Cluster,
 ) -> impl Iterator<Item = (&'a Versioned<MoveEntry>, &'a Ending)> {
@@ -54,7 +55,8 @@ fn store_stats(
         .replace(&entry.job.id, Some(entry), &changed)
 }
 
-/// Stores what has been heard of moves since they ended: only the source knows the pause.
+/// The updates that store what has been reported about moves since they ended. Only the source
+/// knows the pause, and it reports that after the move has ended.
 pub(crate) fn store_late_stats(cluster: &Cluster) -> Vec<RegistryUpdate> {
     let raised = moves_with_open_stats(cluster)
         .filter(|(entry, end)| assess::move_stats(cluster, entry) != end.move_stats);
@@ -63,7 +65,7 @@ pub(crate) fn store_late_stats(cluster: &Cluster) -> Vec<RegistryUpdate> {
         .collect()
 }
 
-/// Fixes the figures of the ended moves for good, or only those of the move `only`.
+/// The updates that make the statistics of all ended moves final, or only those of the move `only`.
 pub(crate) fn finalize_stats(cluster: &Cluster, only: Option<MoveId>) -> Vec<RegistryUpdate> {
     let moves = moves_with_open_stats(cluster);
     let wanted = moves.filter(|(entry, _)| only.is_none_or(|id| id == entry.job.id));

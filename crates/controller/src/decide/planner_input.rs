@@ -1,4 +1,5 @@
-//! The cluster in the planner's terms.
+//! Translates the cluster into the plain data that the [`planner`](crate::planner) works on. The
+//! planner calls a host a *site*.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +11,8 @@ use crate::cluster::Cluster;
 use crate::planner::{Disk, Job, MoveStage, Order, Site, Sites};
 use crate::store::EvacuationEntry;
 
-/// These hosts, with what is on its way to them.
+/// The planner's view of `hosts`, including the bytes that moves and seeding standbys have yet to
+/// bring them, and whether they are being evacuated.
 pub(crate) fn sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostName>) -> Sites {
     let mut sites = bare_sites(cluster, hosts);
     let mut expect = |host: &HostName, bytes: u64| {
@@ -45,6 +47,8 @@ pub(crate) fn sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostN
     sites
 }
 
+/// The planner's view of `hosts` without incoming bytes or evacuations, which is cheaper to build
+/// than [`sites`].
 pub(crate) fn bare_sites<'a>(
     cluster: &Cluster,
     hosts: impl Iterator<Item = &'a HostName>,
@@ -85,7 +89,7 @@ pub(crate) fn bare_sites<'a>(
     }
 }
 
-/// A disk by itself, with no evacuation's wishes.
+/// The planner's view of a disk, without what any evacuation wants done with it.
 pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     let reusable = || {
         record
@@ -150,6 +154,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     }
 }
 
+/// Another host that has a disk of the same VM, or is about to get one.
 fn siblings_host(cluster: &Cluster, record: &DiskRecord) -> Option<HostName> {
     let siblings = cluster
         .catalog

@@ -1,7 +1,7 @@
 //! Decides whether a standby can be promoted.
 //!
-//! `standby promote` and the `can_promote` field of a standby both come from
-//! [`Cluster::check_promotion`], so what an operator is shown is what the command will do.
+//! `standby promote` and the `can_promote` field of a standby both come from [`check_promotion`],
+//! so what an operator is shown is what the command will do.
 
 use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Mode, Refusal};
 

@@ -1,4 +1,7 @@
-//! Taking a removed host out of the records that name it, without losing what only it may hold.
+//! Takes a removed host out of the disk records that name it, without losing data that only that
+//! host may hold.
+//!
+//! Each round takes one step for each record, and the leader repeats the rounds until none is left.
 
 use tidewater_ownership::{Change, DiskRecord, Epoch, HostName, KeepReason};
 
@@ -39,6 +42,8 @@ pub(crate) fn removed_hosts<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'
     })
 }
 
+/// The changes for the first of the host's parts in `record` that is left, in this order: an
+/// attachment, the owner, a retired copy, a standby's replacement, and the standby.
 fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> Vec<Change> {
     if record.attached.contains(host) {
         return vec![Change::Detach(host.clone())];

@@ -9,6 +9,7 @@ use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{RegistryUpdate, Versioned};
 
+/// A new registry update that applies `changes` to `record`. See [`revise_within`].
 pub(crate) fn revise(
     cluster: &Cluster,
     record: &Versioned<DiskRecord>,
@@ -17,7 +18,13 @@ pub(crate) fn revise(
     revise_within(cluster, cluster.new_update(), record, changes, None)
 }
 
-/// Adds `changes` to `edit`. A move that they abort is given `reason`.
+/// Adds `changes` to `update`. A move that they abort is given `reason`.
+///
+/// This enforces the rules that need more than the record itself:
+/// - A frozen disk is not changed.
+/// - A replica that the owner is waiting for is kept, not dropped.
+/// - A new replica goes only to a registered host, and reuses a retired copy there as its seed.
+/// - A copy is not discarded while a disk is being recovered from it.
 pub(crate) fn revise_within(
     cluster: &Cluster,
     mut update: RegistryUpdate,
@@ -42,9 +49,11 @@ pub(crate) fn revise_within(
             && !after.is_rebuilding(location.copy)
     };
     for (new, _) in after.copies().filter(is_new) {
-        // A cordon that lands first makes this conflict, so no evacuation overlooks the copy.
+        // A cordon that commits first makes this update conflict, so no evacuation overlooks the
+        // new copy.
         update = update.expect(&new.host, Some(cluster.host_entry(&new.host)?));
-        // The new copy takes over these bytes as its seed, unless they may be all that is left.
+        // Discarding a retired copy lets the new copy take its files as a seed. That is not done
+        // while the retired copy may be all that is left of the disk.
         let seeds = after.retired.iter().filter(|retired| {
             retired.location.host == new.host
                 && retired.is_expendable()

@@ -1,21 +1,29 @@
-//! The latest events, for readers that follow them with a cursor.
+//! A bounded log of the latest events, which clients follow with a cursor. It is only in the
+//! leader's memory.
 
 use std::collections::VecDeque;
 
 use jiff::Timestamp;
 use tidewater_api::{Event, EventKind, Events};
 
+/// How many events are kept. The value bounds memory, and was not tuned.
 const EVENTS_KEPT: usize = 20_000;
+/// The most events in one response. The value bounds its size, and was not tuned.
 const EVENTS_PER_ANSWER: usize = 1000;
 
+/// The latest events, oldest first. A cursor is the log's id and the index of the next event to
+/// read.
 #[derive(Debug)]
 pub(crate) struct EventLog {
-    /// Tells this log's cursors from another leader's.
+    /// A random number that tells this log's cursors from those of another leader.
     id: u64,
+    /// How many events have been dropped from the front, which is the index of the first that is
+    /// left.
     dropped: usize,
     events: VecDeque<Event>,
 }
 
+/// An event that happens now, and is not yet about any particular disk, host or move.
 pub(crate) fn event(kind: EventKind, state: impl ToString, message: String) -> Event {
     Event {
         at: Timestamp::now(),
@@ -39,6 +47,7 @@ impl EventLog {
         }
     }
 
+    /// Adds an event, and drops the oldest if the log is full.
     pub(crate) fn push(&mut self, event: Event) {
         if self.events.len() == EVENTS_KEPT {
             self.events.pop_front();
@@ -54,6 +63,9 @@ impl EventLog {
         })
     }
 
+    /// The events that follow `cursor`. With no cursor, reading starts at the end. If the cursor is
+    /// too old or is another leader's, reading starts at the oldest event, and the response says
+    /// that some were missed.
     pub(crate) fn after(&self, cursor: Option<&str>) -> Events {
         let end = self.dropped + self.events.len();
         let prefix = format!("{:x}-", self.id);

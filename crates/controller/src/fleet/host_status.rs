@@ -1,4 +1,4 @@
-//! One host's latest report.
+//! One host's latest report, and the rules for how old a report may be.
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
@@ -6,21 +6,31 @@ use std::path::PathBuf;
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Report, StandbyReport};
 use tidewater_ownership::{AttachmentNumber, CopyId, DiskName, HostName, MoveId};
 
-/// On the leader's monotonic clock, since it took office.
+/// A duration, or a time on the fleet's monotonic clock. That clock starts at zero with each
+/// [`Fleet`](super::Fleet).
 pub(crate) type Seconds = f64;
 
-/// A host is up for this long after a report.
+/// A host counts as up for this long after a report arrives. Agents report at least once a second,
+/// so this allows for several lost reports. It is a judgement.
 pub(crate) const UP_SECONDS: Seconds = 5.0;
-/// A report that is older proves nothing about the present.
+/// A report that was made longer ago than this is not taken as evidence of the present state. It is
+/// a judgement, like [`UP_SECONDS`].
 pub(crate) const FRESH_SECONDS: Seconds = 3.0;
 
+/// What a host has last reported. The fields without a comment are those of its [`Report`].
 #[derive(Debug)]
 pub(crate) struct HostStatus {
+    /// When the report arrived.
     pub received: Seconds,
-    /// The report was measured no earlier than this, however long it was delayed.
+    /// The report was made no earlier than this, however long it was delayed on its way. The bound
+    /// comes from the leader's timestamp that the report echoes, so the first report to a leader
+    /// has none.
     pub measured: Option<Seconds>,
+    /// A random number that identifies one run of the agent.
     incarnation: u64,
+    /// The report's sequence number within that run.
     number: u64,
+    /// The agent's previous run, whose delayed reports must not replace this one.
     former_incarnation: Option<u64>,
     pub certificate_expires_at: Option<u64>,
     pub capacity_bytes: u64,
@@ -31,14 +41,17 @@ pub(crate) struct HostStatus {
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,
     pub forwarded_bytes_per_second: u64,
     pub forwarding_demand: BTreeMap<HostName, u64>,
+    /// All of the host's copies, including those that the latest report left out as unchanged.
     pub copies: HashMap<CopyId, CopyReport>,
-    /// The copies that may deserve an alert.
+    /// The copies that may need an alert or a repair. The list saves scanning all copies.
     pub troubled: Vec<CopyId>,
     pub moves: HashMap<MoveId, MoveReport>,
     pub standbys: HashMap<CopyId, StandbyReport>,
 }
 
 impl HostStatus {
+    /// Takes in `report`. If it lists only the copies that have changed, the rest come from
+    /// `previous`.
     pub(super) fn new(
         report: Report,
         received: Seconds,
@@ -93,7 +106,7 @@ impl HostStatus {
         }
     }
 
-    /// Whether `report` says what has changed since this one, and so needs this for the rest.
+    /// Whether `report` lists the changes since this report, so that the two together are complete.
     pub(crate) fn is_base_of(&self, report: &Report) -> bool {
         (report.incarnation, report.changed_since) == (self.incarnation, Some(self.number))
             && report
@@ -102,8 +115,9 @@ impl HostStatus {
                 .all(|copy| self.copies.contains_key(&copy.copy))
     }
 
-    /// Whether `report` was sent before this one. Incarnations have no order, so one that was
-    /// replaced counts again only on proof that it has outlived its replacement's last report.
+    /// Whether `report` was sent before this one, and so must be ignored. Incarnations have no
+    /// order, so a report from the former incarnation counts only if it was provably made after
+    /// this one arrived.
     pub(super) fn overtook(&self, report: &Report, measured: Option<Seconds>) -> bool {
         if report.incarnation == self.incarnation {
             return report.number <= self.number;
@@ -112,14 +126,17 @@ impl HostStatus {
             && measured.is_none_or(|measured| measured <= self.received)
     }
 
+    /// Whether this report arrived within [`UP_SECONDS`].
     pub(crate) fn is_up(&self, now: Seconds) -> bool {
         now - self.received < UP_SECONDS
     }
 
+    /// Whether this report is known to have been made within [`FRESH_SECONDS`].
     pub(crate) fn is_fresh(&self, now: Seconds) -> bool {
         self.measured_since(now - FRESH_SECONDS)
     }
 
+    /// Whether this report is known to have been made at `moment` or later.
     pub(crate) fn measured_since(&self, moment: Seconds) -> bool {
         self.measured.is_some_and(|measured| measured >= moment)
     }

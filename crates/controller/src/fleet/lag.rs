@@ -1,11 +1,14 @@
-//! How far a standby may be behind.
+//! How far a standby may be behind its owner.
 //!
-//! Invariant: the lag that is shown is never less than the true one. So what is kept is not a lag
-//! but a moment, before which the standby has every acknowledged write. Silence then makes the
-//! lag grow by itself. And the moment holds only of the copy that was measured: an owner goes on
-//! repeating its figure for a while after the standby has come back with an older disk.
+//! The lag that is shown must never be less than the true lag. So the leader does not store a lag.
+//! It stores a time before which the standby has every acknowledged write, and the lag then grows
+//! by itself while no reports arrive.
 //!
-//! Only monotonic clocks are used. Where they give no bound, the lag is unknown: a wall clock may
+//! A measurement is valid only for the copy as it was measured. An owner goes on repeating its
+//! measurement for a while after the standby has come back with older data, so each measurement
+//! carries the standby's position at the time.
+//!
+//! Only monotonic clocks are used. Where they give no bound, the lag is unknown. A wall clock may
 //! be wrong by any amount, so it is never used to fill the gap.
 
 use tidewater_api::agent::LagBound;
@@ -13,33 +16,39 @@ use tidewater_ownership::Position;
 
 use super::host_status::Seconds;
 
-/// Past this, an alert fires.
+/// A standby with more lag than this is shown as behind, and raises the `standby_lag` alert.
 pub(crate) const LAG_SECONDS_MAX: Seconds = 5.0;
 
-/// Where a standby has said that it stands, to its owner or to the leader.
+/// A durable position that a standby has reported, to its owner or to the leader.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReportedPosition {
+    /// A random number that changes each time that the copy is opened.
     pub open_id: u64,
     pub durable: Position,
 }
 
+/// One measurement of a standby's lag.
 #[derive(Clone, Copy, Debug)]
 struct Measurement {
+    /// The standby has every write that was acknowledged before this time.
     complete_until: Seconds,
+    /// The standby's position when it was measured.
     of: ReportedPosition,
 }
 
+/// What the leader knows about one standby's lag, and about whether it has been seeded.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Lag {
-    /// The best that an owner has reported to this leader.
+    /// The best measurement that the owner has reported to this leader.
     measurement: Option<Measurement>,
-    /// What an earlier leader knew, as the standby's host has kept it.
+    /// An earlier leader's measurement. The standby's host keeps it and reports it back, so the lag
+    /// is still known if the owner and the leader die together.
     relayed: Option<Measurement>,
-    /// Where the standby last told its owner that it stands.
+    /// The position that the standby last reported to its owner.
     told_owner: Option<ReportedPosition>,
     /// When the standby was added, or else when this leader took office.
     pub since: Seconds,
-    /// When this leader first heard that the standby has finished seeding.
+    /// When this leader first learnt that the standby has finished seeding.
     pub seeded_at: Option<Seconds>,
     /// Whether it is known to have had a point, or known never to have had one.
     pub had_point: Option<bool>,
@@ -48,12 +57,14 @@ pub(crate) struct Lag {
     /// When this leader first received the owner's report that the standby is caught up. The standby
     /// certainly had a recovery point by then, even if it never reported one itself.
     pub point_reported_at: Option<Seconds>,
-    /// When it took over from a standby that was promoted.
+    /// When this standby took the place of one that was promoted.
     pub inherited_at: Option<Seconds>,
 }
 
 impl ReportedPosition {
-    /// Within one opening a copy loses nothing, so a lower position is only older news.
+    /// Whether a standby that reports this position still has what it had when it was `measured`. A
+    /// copy loses nothing while it stays open, so with the same open id a lower position is only an
+    /// older report.
     fn confirms(self, measured: Self) -> bool {
         self.open_id == measured.open_id || self.durable >= measured.durable
     }
@@ -69,7 +80,8 @@ impl Lag {
         }
     }
 
-    /// For a former owner that becomes the standby: it has all that the old standby had.
+    /// The lag of a former owner that becomes the standby. It has all that the promoted standby
+    /// had, so it takes over that standby's measurement.
     pub(super) fn inherited(self, now: Seconds) -> Self {
         Self {
             measurement: self.measurement.or(self.relayed),
@@ -78,7 +90,7 @@ impl Lag {
         }
     }
 
-    /// The owner reports that the standby has a point, and stands at `footing`.
+    /// Records the owner's report that the standby has a recovery point, and is at `position`.
     pub(super) fn observe_position(&mut self, position: ReportedPosition, now: Seconds) {
         self.told_owner = Some(position);
         if self.had_point == Some(false) {
@@ -86,7 +98,8 @@ impl Lag {
         }
     }
 
-    /// The standby's host repeats `bound` in a report that was measured at `measured` or later.
+    /// Records the `bound` that the standby's host repeats, in a report that was made at `measured`
+    /// or later.
     pub(super) fn observe_relayed(&mut self, measured: Seconds, bound: LagBound) {
         let of = ReportedPosition {
             open_id: bound.open_id,
@@ -98,7 +111,7 @@ impl Lag {
         });
     }
 
-    /// The owner's figure, for the standby's host to keep.
+    /// The owner's measurement, in the form that the standby's host keeps for the next leader.
     pub(super) fn to_relay(self, now: Seconds) -> Option<LagBound> {
         let Measurement { complete_until, of } = self.measurement?;
         Some(LagBound {
@@ -108,7 +121,8 @@ impl Lag {
         })
     }
 
-    /// The owner measured `lag_seconds` at `measured` or later.
+    /// Records that the owner measured `lag_seconds` at `measured` or later. A better earlier
+    /// measurement is kept, unless the standby has since been rolled back.
     pub(super) fn observe(&mut self, measured: Seconds, lag_seconds: f64, of: ReportedPosition) {
         let complete_until = measured - lag_seconds.max(0.0);
         let is_better =
@@ -118,8 +132,8 @@ impl Lag {
         }
     }
 
-    /// The lag at `now`, or `None` if no measurement holds for the standby as it is now. `own` is
-    /// the standby's latest word to the leader, if there is any.
+    /// The lag at `now`, or `None` if no measurement is valid for the standby as it is now. `own`
+    /// is the position in the standby's latest report to the leader, if there is one.
     pub(crate) fn seconds(&self, now: Seconds, own: Option<ReportedPosition>) -> Option<f64> {
         let holds = |measurement: &Measurement| {
             own.iter()

@@ -1,4 +1,8 @@
-//! Soft state: what the leader has heard from the hosts. A new leader starts with none.
+//! Soft state: what the hosts have reported to the leader, and what the leader has worked out from
+//! that.
+//!
+//! None of it is written to the registry with each report, so 2,000 hosts can each report every
+//! second. A new leader starts with none, and has it back after one round of reports.
 
 mod events;
 mod host_status;
@@ -23,37 +27,57 @@ use crate::clock;
 use crate::restore::RestoreEvidence;
 use crate::store::{Catalog, Ending};
 
+/// How many reasons for failed creations are kept for the requests that wait for them. The value
+/// bounds memory, and was not tuned.
 const CREATION_FAILURES_KEPT: usize = 1024;
-/// How long a move's source has to report its final tally, to whoever leads by then.
+/// How long the source of an ended move has to report its final statistics, to whichever controller
+/// leads by then. A minute is a judgement that leaves room for an election.
 const FINAL_STATS_TIMEOUT: SignedDuration = SignedDuration::from_secs(60);
 
+/// The leader's soft state.
+///
+/// [`Fleet::apply_report`] feeds it the hosts' reports, and [`Fleet::follow`] the changes to disk
+/// records. It is replaced when leadership changes or the catalog is reloaded. A report counts only
+/// for the copies and moves that the records put on its host, so a host cannot speak for another.
 #[derive(Debug)]
 pub(crate) struct Fleet {
+    /// A random id of this fleet's monotonic clock, which tells its timestamps from another
+    /// leader's.
     clock: u64,
+    /// The zero of that clock.
     started: Instant,
-    /// Before this, no report could have been heard: silence counts only from here.
+    /// Since when this process has been able to receive reports without interruption. A host's
+    /// silence counts only from here.
     pub listening_since: Seconds,
+    /// When [`Fleet::notice_pause`] was last called.
     last_awake: Seconds,
     /// When this leader learnt of the registry's generation.
     pub generation_since: Seconds,
     pub hosts: HashMap<HostName, HostStatus>,
-    /// For the next round of planning to settle, so that no heartbeat waits for the registry.
+    /// The reports that contradict the catalog. The next round of planning checks them, so that no
+    /// report has to wait for the registry.
     pub restore_evidence: HashMap<HostName, RestoreEvidence>,
+    /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
     pub progress: HashMap<MoveId, MoveProgress>,
+    /// The lag of each standby.
     pub lags: HashMap<CopyId, Lag>,
-    /// The standbys that have yet to get a point, and their disks.
+    /// The standbys that have no recovery point yet, and their disks.
     pub seeding: HashMap<CopyId, DiskId>,
+    /// The highest durable position at which this leader has seen each copy.
     pub high_water_marks: HashMap<CopyId, Position>,
-    /// A time at which each copy was at work, as an owner that serves or as a replica.
+    /// A time at which each copy was seen active, which means serving as the owner or running as a
+    /// replica.
     active_at: HashMap<CopyId, Seconds>,
+    /// The one-off tasks in each host's orders, by their id.
     pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
-    /// Why the latest disks that could not be made were deleted.
+    /// The latest disks that were deleted because they could not be created, with the reasons.
     creation_failures: VecDeque<(DiskId, String)>,
 
     /// Each host's share of its rack's uplink, in bytes per second.
     pub grants: HashMap<HostName, u64>,
     /// Why the planner leaves a disk where it is.
     pub waiting: HashMap<DiskId, String>,
+    /// The alerts that are firing.
     pub alerts: BTreeMap<AlertKey, Alert>,
     pub events: EventLog,
     /// The hosts whose last event says that they are up.
@@ -63,38 +87,45 @@ pub(crate) struct Fleet {
 /// Identifies an alert. The kind comes first, so a sorted list has causes before their effects.
 pub(crate) type AlertKey = (AlertKind, Option<DiskName>, Option<HostName>);
 
-/// What outlasts a single report of a move.
+/// What the leader remembers about a move from one report to the next.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct MoveProgress {
-    /// Whether this leader admitted it, or has been told of it by its source.
+    /// Whether this leader admitted the move, or its source has reported on it.
     pub is_heard: bool,
-    /// The highest figures that either end has reported. The move's ending stores them.
+    /// The highest statistics that either end has reported. They are stored when the move ends.
     pub move_stats: MoveStats,
+    /// Whether the source has reported the completed handoff, which is its last report.
     pub handed_over: bool,
-    /// When it was admitted, or this leader first saw it.
+    /// When the move was admitted or redirected, or else when this leader first saw it.
     pub since: Seconds,
     /// When the source was last in touch with the destination.
     pub contact: Seconds,
-    /// When it last sent anything.
+    /// When the source last reported that it had sent more.
     pub advanced: Seconds,
-    /// When this leader learnt that it has ended.
+    /// When this leader learnt that the move has ended.
     pub ended: Option<Seconds>,
+    /// The state in the move's latest event.
     pub announced: Option<MoveState>,
 }
 
+/// A one-off task for a host, which a request is waiting for.
 #[derive(Debug)]
 pub(crate) struct PendingHostTask {
     pub host_task: HostTask,
+    /// The result, once the host has reported it.
     pub outcome: Option<Result<Verified, String>>,
 }
 
-/// Only a new leader goes by the wall clock, to choose the ended moves that it listens for.
+/// Whether a new leader should still accept statistics for a move with this ending. It has only the
+/// wall clock to go by.
 fn is_recent(ending: &Ending) -> bool {
     clock::age(ending.at) < FINAL_STATS_TIMEOUT
 }
 
+/// Whether the report of a standby shows that it has a recovery point.
 pub(crate) fn has_point(standby: &CopyReport) -> bool {
-    // A standby that has just won the disk is no replica, a moment before the mirror knows.
+    // A standby that has just won the disk reports as an owner a moment before the catalog knows of
+    // it.
     match standby.state {
         CopyState::Replica => standby.point_taken_at.is_some(),
         CopyState::Serving | CopyState::Closed => true,
@@ -103,6 +134,7 @@ pub(crate) fn has_point(standby: &CopyReport) -> bool {
 }
 
 impl Fleet {
+    /// A fleet with no reports, which expects them for the current and recent moves in `catalog`.
     pub(crate) fn new(catalog: &Catalog) -> Self {
         let clock = fastrand::u64(..);
         let moving = catalog.records(&catalog.index.moving);
@@ -144,7 +176,7 @@ impl Fleet {
         }
     }
 
-    /// Forgets all but what the moves have sent.
+    /// A new fleet that keeps only the moves' statistics, so that these never fall.
     pub(crate) fn renewed(&self, catalog: &Catalog) -> Self {
         let mut fleet = Self::new(catalog);
         for (id, progress) in &mut fleet.progress {
@@ -157,6 +189,7 @@ impl Fleet {
         fleet
     }
 
+    /// Drops the progress of the moves that ended more than [`FINAL_STATS_TIMEOUT`] ago.
     pub(crate) fn forget_ended_moves(&mut self, catalog: &Catalog) {
         let oldest_kept = self.now() - FINAL_STATS_TIMEOUT.as_secs_f64();
         self.progress.retain(|id, progress| {
@@ -164,11 +197,13 @@ impl Fleet {
         });
     }
 
+    /// The present time on this fleet's monotonic clock.
     pub(crate) fn now(&self) -> Seconds {
         self.started.elapsed().as_secs_f64()
     }
 
-    /// To be called often. A long gap means that this process was paused, and heard nothing.
+    /// Detects that this process was paused, and so received no reports. The leader's loops call it
+    /// several times a second, so a long gap between two calls means a pause.
     pub(crate) fn notice_pause(&mut self) {
         let now = self.now();
         if now - std::mem::replace(&mut self.last_awake, now) > FRESH_SECONDS {
@@ -176,18 +211,20 @@ impl Fleet {
         }
     }
 
-    /// Whether this process has run since `UP_SECONDS` ago with no pause, noticed or not.
+    /// Whether this process has run for the last [`UP_SECONDS`] with no pause, noticed or not.
     pub(crate) fn has_long_listened(&self) -> bool {
         let now = self.now();
         now - self.last_awake <= FRESH_SECONDS && now - self.listening_since >= UP_SECONDS
     }
 
-    /// Until a host has had time to report, its silence means nothing.
+    /// Whether `host` has had time to report to this leader, and has not done so recently.
     pub(crate) fn is_known_down(&self, host: &HostName, now: Seconds) -> bool {
         now - self.listening_since >= UP_SECONDS
             && self.hosts.get(host).is_none_or(|status| !status.is_up(now))
     }
 
+    /// The timestamp for a receipt. The host echoes it in its next report, which bounds that
+    /// report's age without comparing two machines' clocks.
     pub(crate) fn stamp(&self) -> MonotonicTimestamp {
         let micros = self
             .started
@@ -201,8 +238,8 @@ impl Fleet {
         }
     }
 
-    /// Takes in a report, of which only what the records let that host speak for has any effect.
-    /// Returns whether there is now something to decide.
+    /// Applies a report, unless a later one has overtaken it. Returns whether the planner has
+    /// something new to decide.
     pub(crate) fn apply_report(
         &mut self,
         catalog: &Catalog,
@@ -256,6 +293,7 @@ impl Fleet {
         changed_phase || has_failed_creation
     }
 
+    /// Raises the high-water marks of the host's live copies, and notes which standbys are seeded.
     fn apply_copy_reports(&mut self, catalog: &Catalog, host: &HostName, copies: &[CopyReport]) {
         for report in copies {
             let Some(record) = catalog.disks.get(&report.disk) else {
@@ -288,7 +326,8 @@ impl Fleet {
         }
     }
 
-    /// An owner that has yet to serve does not count, since it may have just been rolled back.
+    /// Notes which of the host's copies are active. An owner that has yet to serve does not count,
+    /// because it may have just been rolled back.
     fn note_active_copies(&mut self, catalog: &Catalog, host: &HostName, status: &HostStatus) {
         let Some(measured) = status.measured else {
             return;
@@ -318,12 +357,13 @@ impl Fleet {
         }
     }
 
-    /// Whether this leader has heard `copy` at work since it took office and last loaded the registry.
+    /// Whether this leader has seen `copy` active since it took office and last loaded the
+    /// registry.
     pub(crate) fn has_seen_active(&self, copy: CopyId) -> bool {
         self.active_at.contains_key(&copy)
     }
 
-    /// Whether this leader has heard `copy` at work, and has been listening without a pause since.
+    /// Whether this leader has seen `copy` active, and has been listening without a pause since.
     pub(crate) fn has_monitored(&self, copy: CopyId, now: Seconds) -> bool {
         let is_awake = now - self.last_awake <= FRESH_SECONDS;
         is_awake
@@ -333,7 +373,8 @@ impl Fleet {
                 .is_some_and(|heard| *heard >= self.listening_since)
     }
 
-    /// The destination's count stands in for that of a source which is out of reach.
+    /// Applies the destination's count of the bytes sent, which stands in for the count of a source
+    /// that is out of reach.
     fn apply_destination_count(&mut self, record: &DiskRecord, bytes_sent: u64) {
         let progress = record
             .moving
@@ -349,6 +390,7 @@ impl Fleet {
         }
     }
 
+    /// Applies what `host` reports, as their owner, about the standbys of its disks.
     fn apply_standby_reports(&mut self, catalog: &Catalog, host: &HostName, status: &HostStatus) {
         for report in status.standbys.values() {
             let is_from_owner = catalog.disks.get(&report.disk).is_some_and(|record| {
@@ -379,7 +421,7 @@ impl Fleet {
         }
     }
 
-    /// Takes in the lags that `host` has kept for the standbys that it holds.
+    /// Applies the lags that `host` has kept from earlier receipts, for the standbys that it holds.
     fn apply_lag_bounds(
         &mut self,
         catalog: &Catalog,
@@ -420,6 +462,7 @@ impl Fleet {
             .collect()
     }
 
+    /// Applies what `host` reports about the moves whose source it is.
     fn apply_move_reports(&mut self, catalog: &Catalog, host: &HostName, status: &HostStatus) {
         for report in status.moves.values() {
             let is_source = catalog
@@ -446,7 +489,7 @@ impl Fleet {
         *highest = position.max(*highest);
     }
 
-    /// Starts and ends the soft state of the copies and the move in a record that has changed.
+    /// Starts and ends the soft state of the copies and the move in a disk record that has changed.
     pub(crate) fn follow(&mut self, before: Option<&DiskRecord>, after: Option<&DiskRecord>) {
         let now = self.now();
         let old_job = before.and_then(|record| record.moving.as_ref());
@@ -496,11 +539,13 @@ impl Fleet {
         }
     }
 
+    /// Remembers why `disk` could not be created, for the request that is waiting for it.
     pub(crate) fn note_creation_failure(&mut self, disk: DiskId, reason: String) {
         self.creation_failures.truncate(CREATION_FAILURES_KEPT);
         self.creation_failures.push_front((disk, reason));
     }
 
+    /// Why `disk` could not be created, if that failure was recent.
     pub(crate) fn creation_failure(&self, disk: DiskId) -> Option<&str> {
         self.creation_failures
             .iter()

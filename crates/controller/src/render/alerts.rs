@@ -1,4 +1,8 @@
-//! What needs an operator's attention, and what to do about it.
+//! Works out which alerts are firing. Each message says what needs an operator's attention, and
+//! what to do about it.
+//!
+//! The alerts are computed afresh in each check. `tasks::alerting` runs the checks, and
+//! `tasks::events` compares the result with the previous one.
 
 use std::collections::BTreeMap;
 
@@ -15,8 +19,11 @@ use crate::cluster::Cluster;
 use crate::fleet::{AlertKey, LAG_SECONDS_MAX, UP_SECONDS};
 use crate::{assess, clock, decide, restore};
 
+/// How long before a certificate expires its alert starts. A month is a judgement.
 const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
 
+/// How long a move may be without contact before its alert starts. It is a judgement, and is a
+/// tenth of the default time after which the move gives up.
 const STUCK_SECONDS: f64 = 60.0;
 
 /// The alerts whose conditions hold, each with its message.
@@ -52,6 +59,8 @@ impl Firing {
     }
 }
 
+/// Tells the operator how to get the disk back when its owner's copy, which is in `state`, cannot
+/// serve. It names the newest copies that are known.
 fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyState) -> String {
     let disk = &record.name;
     let host = &record.owner.host;
@@ -81,7 +90,8 @@ fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyStat
     )
 }
 
-/// Checks all but the standbys.
+/// Checks every alert except those of [`check_standbys`]. `own_expiry` is when this controller's
+/// certificate expires.
 pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing {
     let mut firing = Firing::default();
     firing.about_certificate(None, own_expiry);
@@ -104,7 +114,8 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
     }
     check_kept_copies(cluster, &mut firing);
     check_lost_standbys(cluster, &mut firing);
-    // One that has reported may be waiting for what a silent one knows.
+    // The message names a silent host if there is one. A host that has reported may only be waiting
+    // for what a silent host knows.
     if let Some(first) = restore::awaited_hosts(cluster)
         .min_by_key(|host| restore::post_restore_report(cluster, host).is_some())
     {
@@ -127,6 +138,8 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
     firing
 }
 
+/// Checks the standbys of `disks`. This is the slowest check, so the caller does it in batches and
+/// releases the lock between them.
 pub(crate) fn check_standbys(cluster: &Cluster, disks: &[DiskId], firing: &mut Firing) {
     // In a cluster of one rack there is no better place for a standby.
     let has_several_racks = cluster.catalog.has_several_racks();
@@ -198,6 +211,7 @@ fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
 }
 
 fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
+    // A cordoned host with no live copies has probably been powered off on purpose.
     let is_expected = cluster
         .catalog
         .hosts
@@ -283,7 +297,8 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
             return firing.about_disk(AlertKind::CopyError, record, host, message);
         }
         (CopyState::Missing, _) => (AlertKind::CopyMissing, "is missing".to_owned()),
-        // Without an error it has just handed over, and the mirror is a moment behind.
+        // A stale owner that reports no error has just handed over, and the catalog is a moment
+        // behind.
         (CopyState::Stale, Some(_)) if record.owner.copy == copy.copy => {
             // Just after a restore, the copy that took over has had no time to report.
             if !restore::have_hosts_had_time(cluster) {
@@ -320,10 +335,11 @@ fn check_standby(
         );
         firing.about_disk(AlertKind::StandbyReseeding, record, host, message);
     }
-    // A first seeding is expected to take long, as long as it is under way.
+    // A first seeding is expected to take long, so it raises no alert while both hosts are up.
     let counts =
         is_seeded || has_lost_point || cluster.is_known_down(owner) || cluster.is_known_down(host);
-    // Only a lower figure ends an alert, not a fresh doubt about the present one.
+    // An alert that is firing ends only when a lower lag is measured, and not because this leader
+    // has yet to receive new reports.
     let key = (
         AlertKind::StandbyLag,
         Some(disk.clone()),
@@ -346,7 +362,8 @@ fn check_standby(
         );
         firing.about_disk(AlertKind::StandbyLag, record, host, message);
     }
-    // A connection that breaks for a moment is no news, but a standby's own trouble is.
+    // A connection that breaks for a moment deserves no alert, but an error of the standby itself
+    // does.
     let is_own = cluster
         .copy_report(standby)
         .is_some_and(|copy| copy.error.is_some());

@@ -8,6 +8,7 @@ use super::standbys::standby;
 use crate::cluster::Cluster;
 use crate::{decide, restore};
 
+/// A disk as the API shows it.
 pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     let owner = cluster.copy_report(&record.owner);
     let attachments = record.attachments();
@@ -49,6 +50,8 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     }
 }
 
+/// One of a disk's copies as the API shows it, or `None` if the copy is not listed because it holds
+/// nothing that an operator could use.
 fn copy(
     cluster: &Cluster,
     record: &DiskRecord,

@@ -13,6 +13,7 @@ use crate::planner::Wait;
 use crate::store::{EvacuationEntry, MoveEntry, Versioned};
 use crate::{assess, decide, planner};
 
+/// The latest move that the evacuation has made of each disk.
 fn latest_moves<'a>(
     cluster: &'a Cluster,
     evacuation: &str,
@@ -27,9 +28,10 @@ fn latest_moves<'a>(
     latest.filter_map(|(_, (_, id))| cluster.catalog.moves.get(id))
 }
 
+/// An evacuation as the API shows it.
 pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
     let is_active = !entry.state.is_final();
-    // One that was cancelled or has failed must not pass for having emptied its hosts.
+    // An evacuation that was cancelled or has failed must not appear to have emptied its hosts.
     let remaining = match entry.state {
         EvacuationState::Completed => RemainingWork::default(),
         _ => assess::remaining_work(cluster, entry),
@@ -68,7 +70,8 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
     }
 }
 
-/// What the planner would do first, with nothing changed.
+/// Shows what the planner would do first for an evacuation that has not been started. Nothing is
+/// changed.
 pub(crate) fn dry_run(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
     let (sites, disks) = decide::planner_input(cluster, Some(entry));
     let mut plan = planner::plan(sites.clone(), disks);
@@ -125,7 +128,8 @@ fn dry_run_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk
     })
 }
 
-/// Until it ends, these include the moves that operators have started themselves.
+/// The evacuation's moves, in the order of their rank. Until it ends, they include the moves that
+/// operators have started themselves for its disks.
 fn moves_of(cluster: &Cluster, entry: &EvacuationEntry, remaining: &RemainingWork) -> Vec<Move> {
     let mut moves: BTreeMap<_, _> = latest_moves(cluster, &entry.id)
         .map(|latest| (latest.disk, latest))
@@ -146,6 +150,7 @@ fn moves_of(cluster: &Cluster, entry: &EvacuationEntry, remaining: &RemainingWor
         .collect()
 }
 
+/// The disks that should leave and have no move, each with the reason.
 fn blocked(cluster: &Cluster, evacuation: &str, remaining: &RemainingWork) -> Vec<Blocked> {
     let unmoved = remaining.records().filter(|record| record.moving.is_none());
     let blocked = unmoved.filter_map(|record| {

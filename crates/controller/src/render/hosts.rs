@@ -9,6 +9,7 @@ use crate::cluster::Cluster;
 use crate::store::HostEntry;
 use crate::{clock, restore};
 
+/// A host as the API shows it.
 pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Host {
     let mut disks = 0;
     let mut standbys = 0;
@@ -28,7 +29,7 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
         .flat_map(|status| status.guests.values())
         .map(|count| u64::from(*count))
         .sum();
-    // An agent that has just started doesn't know yet whether its guests will be back.
+    // An agent that has just started does not know yet whether its guests will reconnect.
     let is_listening = |record: &DiskRecord| {
         status.is_some_and(|status| status.sockets.contains_key(&record.name))
     };
@@ -59,6 +60,7 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
     }
 }
 
+/// Every rack that has a host or a cap.
 pub(crate) fn racks(cluster: &Cluster) -> Vec<Rack> {
     let mut sizes: BTreeMap<_, u64> = cluster.catalog.racks.keys().map(|name| (name, 0)).collect();
     for host in cluster.catalog.hosts.values() {
@@ -76,6 +78,7 @@ pub(crate) fn racks(cluster: &Cluster) -> Vec<Rack> {
     sizes.into_iter().map(rack).collect()
 }
 
+/// The summary of the cluster. `leader` is the leading controller's address.
 pub(crate) fn status(cluster: &Cluster, leader: &str) -> Status {
     let mark = cluster.catalog.mark();
     Status {

@@ -13,6 +13,7 @@ use crate::store::MoveEntry;
 /// first 1.5 s, so this must be longer than that.
 const NO_CONTACT_SECONDS: Seconds = 2.0;
 
+/// A move as the API shows it, whether it is under way or has ended.
 pub(crate) fn show_move(cluster: &Cluster, entry: &MoveEntry) -> Move {
     let under_way = cluster.under_way(entry);
     let job = under_way.map_or(&entry.job, |(_, job)| job);
@@ -62,7 +63,8 @@ pub(crate) fn show_move(cluster: &Cluster, entry: &MoveEntry) -> Move {
     shown
 }
 
-/// An agent gives its link to one move after another, so that each is over sooner.
+/// Whether another move from the same source is more than ten times as fast. An agent gives its
+/// link to one move after another, so that each is over sooner.
 fn is_crowded_out(cluster: &Cluster, record: &DiskRecord, job: &ownership::Move) -> bool {
     let own = cluster
         .move_report(record, job)
@@ -76,6 +78,7 @@ fn is_crowded_out(cluster: &Cluster, record: &DiskRecord, job: &ownership::Move)
         })
 }
 
+/// Why the move is not advancing at full speed, in words for the operator.
 fn why_waiting(
     cluster: &Cluster,
     record: &DiskRecord,

@@ -1,4 +1,5 @@
-//! What each host is told.
+//! Builds each host's *orders*: the disk records that name it, and all else that its agent needs to
+//! know.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -9,7 +10,11 @@ use tidewater_ownership::{CopyId, HostName, Position, Role};
 use crate::cluster::Cluster;
 use crate::decide;
 
-/// The token is a hash of the contents, so it means the same to the next leader.
+/// The current orders of `host`.
+///
+/// An agent asks for orders with the token of those that it has, and waits until the token differs.
+/// The token is a hash of the contents, so it means the same to the next leader. It leaves out what
+/// changes all the time, such as the high-water marks.
 pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     let records: Vec<_> = cluster
         .catalog
@@ -26,7 +31,8 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     let (covered, spared): (Vec<_>, Vec<_>) = held
         .filter_map(|copy| Some((copy.disk, tombstones.get(&copy.disk)?.covers(copy))))
         .partition(|(_, is_covered)| *is_covered);
-    // An agent deletes all of its copies of a disk at once.
+    // An agent deletes all of its copies of a disk at once, so a disk is listed as deleted only if
+    // its tombstone covers every one of them.
     let deleted = covered.into_iter().map(|(disk, _)| disk);
     let deleted = deleted.filter(|disk| spared.iter().all(|(other, _)| other != disk));
     let owners = records.iter().map(|record| &record.owner);
@@ -79,6 +85,8 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     orders
 }
 
+/// The high-water mark of each copy on `host`. An owner's includes those of its standbys, because a
+/// standby can have only what its owner had.
 fn high_water_marks_on(cluster: &Cluster, host: &HostName) -> BTreeMap<CopyId, Position> {
     let mut marks = BTreeMap::new();
     for record in cluster.catalog.on_host(host) {

@@ -6,12 +6,15 @@ use tidewater_ownership::{CopyLocation, DiskRecord, Mode};
 use crate::cluster::Cluster;
 use crate::{assess, decide};
 
+/// How many standbys the summary lists. The limit keeps the response small in a cluster with
+/// thousands.
 const WORST_SHOWN: usize = 100;
 
 /// Shown as the lag where none was measured. The API promises a number that is an upper bound,
 /// and no disk is this old: it is over 31 years.
 const UNKNOWN_LAG_SECONDS: f64 = 1e9;
 
+/// The number of standbys in each state, and those with the largest lag.
 pub(crate) fn standbys(cluster: &Cluster) -> Standbys {
     let records = cluster.catalog.records(&cluster.catalog.index.protected);
     let mut all: Vec<_> = records
@@ -47,6 +50,7 @@ pub(crate) fn standbys(cluster: &Cluster) -> Standbys {
     }
 }
 
+/// The disk's standby as the API shows it, if there is one.
 pub(crate) fn standby(cluster: &Cluster, record: &DiskRecord) -> Option<Standby> {
     let standby = record.standby.as_ref()?;
     let location = &standby.location;
@@ -80,7 +84,8 @@ pub(crate) fn standby(cluster: &Cluster, record: &DiskRecord) -> Option<Standby>
     })
 }
 
-/// The number that is shown as [`Standby::lag_seconds`].
+/// The number that is shown as [`Standby::lag_seconds`]. A standby that is being seeded for the
+/// first time shows the time since it was added.
 pub(super) fn lag_seconds(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> f64 {
     assess::measured_lag(cluster, record, standby).unwrap_or_else(|| {
         let since = cluster

@@ -14,6 +14,11 @@ use crate::changes::{keep, new_copy_on};
 use crate::cluster::Cluster;
 use crate::store::{NameEntry, RegistryUpdate};
 
+/// The next repair that `copy` calls for, if any. In order of precedence:
+/// - A disk with no record gets one, if the copy has ever owned it.
+/// - A copy that has won a later epoch than the record becomes the owner.
+/// - The record takes over the copy's larger size, and then its newer attachments.
+/// - A copy that the record does not know is listed as retired.
 pub(super) fn adopt_copy(
     cluster: &Cluster,
     host: &HostName,
@@ -34,10 +39,12 @@ pub(super) fn adopt_copy(
     if record.keep_reason(copy.copy).is_some() {
         return None;
     }
-    // Even a copy that no longer serves: its epoch proves that the recorded owner must not.
+    // Even a stale copy becomes the owner. It cannot serve, but its epoch proves that the recorded
+    // owner must not serve either.
     if won > record.epoch && !record.deleted {
-        // A stale copy only stands in until the true owner reports, and guests are dropped on what
-        // the record says meanwhile. Nothing can serve on its word, unless it has a move to commit.
+        // A stale copy only stands in until the true owner reports. Guests are disconnected when
+        // `no_loss_since` rises, so it is left as it is, which is safe while nothing can serve
+        // under this record. The exception is a record with a move, whose destination could commit.
         let may_commit = record.owner == location && record.moving.is_some();
         let stands_in = copy.epochs.validity == Validity::Stale && !may_commit;
         let no_loss_since = if stands_in {
@@ -83,7 +90,8 @@ pub(super) fn adopt_copy(
     let note = format!("a copy on {host} that is newer than the backup is retired");
     Some(amend(cluster.new_update(), record, &note, |record| {
         record.retired.push(retired);
-        // The promotion that made this copy may yet be committed anew, and must not revive it.
+        // The promotion that made this copy may be committed again, and must then make a new copy
+        // instead of reviving this one.
         if let Some(job) = record
             .moving
             .as_mut()
@@ -94,7 +102,7 @@ pub(super) fn adopt_copy(
     }))
 }
 
-/// For a disk that was made after the backup.
+/// Rebuilds the record of a disk that was made after the backup, with `copy` as its owner.
 fn recreate(cluster: &Cluster, owner: CopyLocation, copy: &CopyReport) -> RegistryUpdate {
     let origin = origin_of(copy);
     let mut record = DiskRecord::new(copy.disk, copy.name.clone(), copy.size_bytes, origin, owner);
@@ -111,7 +119,8 @@ fn recreate(cluster: &Cluster, owner: CopyLocation, copy: &CopyReport) -> Regist
     let Some(same_name) = cluster.catalog.named(&copy.name) else {
         return cluster.new_update().create(&record);
     };
-    // The older of the two had been deleted. Its bytes are kept, under a name of its own.
+    // Two disks have the same name, so the older one must have been deleted. Its data is kept under
+    // a name of its own. Disk ids sort by their time of creation.
     let aside = |record: &DiskRecord| {
         let name: String = record.name.as_str().chars().take(80).collect();
         format!("{name}.{}", record.id.simple())

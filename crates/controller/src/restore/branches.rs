@@ -1,8 +1,10 @@
-//! Whether a former owner's writes are part of the disk, when a restored registry cannot tell.
+//! Finds and keeps the copies whose writes may be missing from the recorded owner. Such a copy is a
+//! *branch* of the disk's history.
 //!
-//! An owner with a lower epoch is usually a predecessor of the one with the higher. But a registry
-//! that had gone back may have let it win an epoch after the disk was taken from it. The later
-//! owner's own list of its predecessors tells the two cases apart.
+//! An owner with a lower epoch is usually a predecessor of the owner with the higher epoch, and
+//! then has nothing that the later one lacks. But a registry that had gone backwards may have let
+//! it win an epoch after the disk was taken from it. Each copy stores a list of its predecessors,
+//! which tells the two cases apart.
 
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
@@ -67,7 +69,7 @@ pub(crate) fn is_stranded_owner(cluster: &Cluster, record: &DiskRecord, copy: &C
     }
 }
 
-/// Whether the copy has owned the disk, and has never heard of a successor.
+/// Whether the copy has owned the disk, and has never learnt of a successor.
 fn has_last_writes(copy: &CopyReport) -> bool {
     copy.epochs.won > Epoch::UNINITIALIZED && copy.epochs.validity == Validity::Live
 }
@@ -104,8 +106,9 @@ pub(super) fn keep_copy(
     )
 }
 
-/// Keeps a listed copy whose claim to a later epoch is not believed. If the claim is true, the copy
-/// holds writes that the owner lacks. Left as it is, it would also tell of a restore again and again.
+/// Keeps a listed copy that reports a later epoch and is not trusted. If the report is true, the
+/// copy holds writes that the owner lacks. If the copy were left as it is, its reports would also
+/// start one generation after another.
 pub(super) fn keep_unfounded_winner(
     cluster: &Cluster,
     host: &HostName,

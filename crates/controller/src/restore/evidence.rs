@@ -1,21 +1,26 @@
-//! Reports that contradict the catalog.
+//! Finds the reports that show that the registry has gone backwards.
 //!
-//! Mostly the mirror is just a moment behind. But a doubt that still stands once the mirror has
-//! caught up proves that the registry has gone backwards.
+//! A report can contradict the catalog in two ways: its host has seen a later revision of the
+//! registry, or one of its copies has won an epoch that the disk record does not give it. Usually
+//! the catalog is just a moment behind. But if the contradiction remains after the catalog has
+//! caught up, the registry was restored.
 
 use tidewater_api::agent::{RegistryMark, Report};
 use tidewater_ownership::{CopyId, DiskId, Epoch, HostName, Role};
 
 use crate::store::Catalog;
 
+/// What one host has reported that contradicts the catalog.
 #[derive(Debug)]
 pub(crate) struct RestoreEvidence {
     pub host: HostName,
+    /// The latest generation and revision of the registry that the host has seen.
     pub seen: RegistryMark,
     /// The host's copies that have won an epoch which their records do not give them.
     wins: Vec<Win>,
 }
 
+/// A copy's report that it has won an epoch.
 #[derive(Debug)]
 struct Win {
     disk: DiskId,
@@ -24,7 +29,8 @@ struct Win {
 }
 
 impl Win {
-    /// Only a copy that the record puts on `host` is believed.
+    /// Whether the disk record fails to account for this win. Only a copy that the record puts on
+    /// `host` counts, so that a host cannot freeze the cluster by inventing a copy.
     fn contradicts(&self, catalog: &Catalog, host: &HostName) -> bool {
         let Some(record) = catalog.disks.get(&self.disk) else {
             return false;
@@ -49,6 +55,7 @@ impl Win {
 }
 
 impl RestoreEvidence {
+    /// The evidence in `report`, if the report contradicts the catalog.
     pub(crate) fn raised_by(catalog: &Catalog, host: &HostName, report: &Report) -> Option<Self> {
         let wins = report.copies.iter();
         let wins = wins.map(|copy| Win {
@@ -65,6 +72,8 @@ impl RestoreEvidence {
         .filter(|evidence| evidence.still_holds(catalog))
     }
 
+    /// Whether the evidence contradicts `catalog`. A win does not count while its host is awaited,
+    /// because the records are then being repaired anyway.
     pub(crate) fn still_holds(&self, catalog: &Catalog) -> bool {
         let has_won_more = self
             .wins

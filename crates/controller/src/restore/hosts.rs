@@ -6,6 +6,7 @@ use tidewater_ownership::HostName;
 use crate::cluster::Cluster;
 use crate::fleet::{HostStatus, UP_SECONDS};
 
+/// The registered hosts whose reports the records have yet to be repaired from.
 pub(crate) fn awaited_hosts<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a HostName> {
     cluster
         .catalog
@@ -14,7 +15,8 @@ pub(crate) fn awaited_hosts<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'
         .filter(|host| cluster.catalog.awaits(host))
 }
 
-/// An older report may predate an epoch that the lost registry gave out.
+/// The latest report of `host`, if it was made in this generation. An older report may lack an
+/// epoch that the lost registry gave out just before the end.
 pub(crate) fn post_restore_report<'a>(
     cluster: &'a Cluster,
     host: &HostName,

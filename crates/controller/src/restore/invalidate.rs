@@ -10,8 +10,9 @@ use crate::cluster::Cluster;
 use crate::fleet::HostStatus;
 use crate::store::{Heard, RegistryUpdate, Versioned};
 
-/// Takes back what the backup says about the disks that `host` owns, and may be untrue by now.
-/// If there is nothing to take back, ends the wait for the host by storing `heard`.
+/// The updates that withdraw what the backup says about the disks that `host` owns, where it may be
+/// untrue by now. If there is nothing to withdraw, the one update ends the wait for the host by
+/// storing `heard`.
 pub(crate) fn invalidate_restored(
     cluster: &Cluster,
     host: &HostName,
@@ -35,13 +36,16 @@ pub(crate) fn invalidate_restored(
     ]
 }
 
+/// The next update that one record needs, if any. `owner` is the latest report of its owner's host.
 fn invalidate_record(
     cluster: &Cluster,
     record: &Versioned<DiskRecord>,
     owner: Option<&HostStatus>,
 ) -> Option<RegistryUpdate> {
-    // It may have been made and moved since, to a host that nothing here names, and must not be
-    // made again. So its owner becomes a copy that is missing. Any that has moved has a later epoch.
+    // The backup caught the disk being created. It may have been created and moved since, to a host
+    // that the record does not name, so it must not be created again, empty. Its owner therefore
+    // becomes a copy that does not exist. A copy that the disk has moved to has a later epoch, and
+    // will take that place.
     if record.epoch == Epoch::UNINITIALIZED && !record.deleted {
         let lose = Change::Adopt {
             owner: new_copy_on(&record.owner.host),
@@ -83,7 +87,9 @@ fn invalidate_record(
             record.possible_owners.extend(unlisted)
         }));
     }
-    // An evacuation would take an aborted move for an operator's wish to leave the disk where it is.
+    // A move that the serving owner does not report has ended since the backup. An evacuation's
+    // move is left to start over, because an evacuation takes an aborted move for an operator's
+    // wish to leave the disk where it is.
     let job = record
         .moving
         .as_ref()

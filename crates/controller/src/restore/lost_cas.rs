@@ -1,8 +1,10 @@
-//! Swaps whose verdict was lost with the registry.
+//! Works out the outcome of a compare-and-swap whose result was lost with the registry.
 //!
-//! A replica may have won the disk and never heard so, while its source heard and went stale for
-//! good. Retiring that replica would leave no copy that can serve. But having asked proves nothing,
-//! since a destination notes that before "go". Only a record that some host has seen does.
+//! A replica may have won the disk and never received the response, while its source did learn of
+//! it and became stale for good. Retiring that replica would leave no copy that can serve. But the
+//! replica's own record of having asked for the epoch proves nothing, because a destination stores
+//! that before it receives the cutover message. The only proof is that some host has seen a disk
+//! record which names the replica as the owner.
 
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{Epoch, OwnerEpoch, Role, Validity};
@@ -11,19 +13,22 @@ use super::hosts::{awaited_hosts, post_restore_report};
 use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
 
-/// What became of a replica's bid for an epoch that the record does not have.
+/// What became of a replica's request for an epoch that the restored record does not have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LostCasOutcome {
-    /// The latest record that any host saw names it. It has never opened, so it has every write.
+    /// The latest record that any host saw names the replica as the owner. The replica has never
+    /// served, so it cannot have passed the disk on, and it has every write.
     Won(OwnerEpoch),
-    /// Its source can still serve, so it is not needed, whether or not it won.
+    /// The replica's source can still serve, so it does not matter whether the replica won.
     Moot,
     /// A host that may know has yet to report.
     Pending,
+    /// Every known host has reported, and none can tell.
     Unknown,
 }
 
-/// `None` unless `copy` has made such a bid.
+/// The outcome of the copy's request for an epoch, or `None` unless the copy is a replica that has
+/// asked for a later epoch than the record has.
 pub(crate) fn lost_cas_outcome(cluster: &Cluster, copy: &CopyReport) -> Option<LostCasOutcome> {
     let epochs = copy.epochs;
     let record = cluster.catalog.disks.get(&copy.disk);
@@ -55,7 +60,8 @@ pub(crate) fn lost_cas_outcome(cluster: &Cluster, copy: &CopyReport) -> Option<L
             && other.epochs.won > Epoch::UNINITIALIZED
             && other.epochs.won.0 >= epochs.asked.0 - 1
     };
-    // A registry that started empty knows only the hosts that have come so far.
+    // A registry that started empty knows only the hosts that have reported so far, so the others
+    // are given time as well.
     let has_heard_all = cluster.seconds_listening() >= UP_SECONDS
         && awaited_hosts(cluster).all(|host| post_restore_report(cluster, host).is_some());
     Some(
@@ -68,13 +74,13 @@ pub(crate) fn lost_cas_outcome(cluster: &Cluster, copy: &CopyReport) -> Option<L
     )
 }
 
-/// The last epoch that `copy` has won, whether or not it knows.
+/// The last epoch that `copy` has won, even if the copy never learnt that it won.
 pub(crate) fn owner_epoch(cluster: &Cluster, copy: &CopyReport) -> OwnerEpoch {
     if let Some(LostCasOutcome::Won(owner_epoch)) = lost_cas_outcome(cluster, copy) {
         return owner_epoch;
     }
     let epoch = copy.epochs.won;
-    // A later epoch than the true one would drop guests that have lost nothing.
+    // If this were later than the true value, guests that have lost nothing would be disconnected.
     let no_loss_since = copy.no_loss_since.unwrap_or(epoch).min(epoch);
     OwnerEpoch {
         owner: copy.copy,

@@ -1,8 +1,9 @@
-//! Whether another copy took a disk from its recorded owner before the registry was restored.
+//! Decides whether another copy may have taken a disk from its recorded owner before the registry
+//! was restored.
 //!
-//! An owner reports the replicas that could have done so, and the record lists them as its
-//! *rivals*. No epoch is given out until each has been ruled out, or an operator ends the wait. A
-//! copy that turns out to have served beside the owner is kept.
+//! An owner reports the replicas that could have done so, and the disk record lists them as its
+//! *possible owners*. No epoch is given out until each has been ruled out, or an operator ends the
+//! wait. A copy that turns out to have served beside the owner is kept.
 
 use std::collections::BTreeSet;
 
@@ -16,11 +17,12 @@ use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
 use crate::store::{RegistryUpdate, Versioned};
 
-/// An honest owner has at most a standby, its replacement and a move's destination, and as many
-/// again that it has yet to forget. The bound keeps a dishonest one from inflating its record.
+/// The most possible owners that a record takes from a report. An honest owner has at most a
+/// standby, its replacement and a move's destination, and as many again that it has yet to forget.
+/// The bound stops a dishonest owner from inflating its record.
 pub(crate) const POSSIBLE_OWNERS_MAX: usize = 16;
 
-/// The replicas that the owner reports as its rivals, and that cannot be ruled out yet.
+/// The possible owners that the recorded owner reports, and that cannot be ruled out yet.
 pub(crate) fn reported_possible_owners(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -36,14 +38,16 @@ pub(crate) fn reported_possible_owners(
         .collect()
 }
 
-/// Whether `rival` may have taken the disk from the recorded owner. If it has done so and still
-/// has the copy, its host's report changes the owner before that host counts as heard.
+/// Whether `candidate` may have taken the disk from the recorded owner. If it did, and its host
+/// still has the copy, that host's report changes the owner before the wait for the host ends. So a
+/// copy that is still there after that wait has not won.
 pub(crate) fn may_have_won(
     cluster: &Cluster,
     record: &DiskRecord,
     candidate: &CopyLocation,
 ) -> bool {
-    // An owner that cannot serve needs no holding back, and its disk must be free to delete.
+    // An owner that cannot serve need not be stopped, and an operator must be able to delete its
+    // disk.
     let owner_state = cluster.copy_report(&record.owner).map(|copy| copy.state);
     let is_owner_unusable = matches!(
         owner_state,
@@ -150,7 +154,7 @@ pub(crate) fn unknown_owners<'a>(
         })
 }
 
-/// Stops waiting for the rivals that are now known not to have won.
+/// Removes from the record the possible owners that are now known not to have won.
 pub(super) fn rule_out_possible_owners(
     cluster: &Cluster,
     record: &Versioned<DiskRecord>,
@@ -165,7 +169,8 @@ pub(super) fn rule_out_possible_owners(
     })
 }
 
-/// Lets the recorded owner win an epoch without the hosts that have yet to report.
+/// Lets the recorded owner win an epoch without the hosts that have yet to report. This is what
+/// `disk force-start` does after a restore.
 pub(crate) fn overrule_wait(cluster: &Cluster, record: &Versioned<DiskRecord>) -> RegistryUpdate {
     let note = "its owner no longer waits for the hosts that have not reported since the restore";
     amend(cluster.new_update(), record, note, |record| {

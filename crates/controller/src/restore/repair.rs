@@ -1,10 +1,12 @@
-//! Bringing a restored registry up to what the hosts know.
+//! One round of repairs, which brings a restored registry closer to what the hosts know.
 //!
-//! Each round mends what one host's report shows to be wrong. Once a round finds nothing, the
-//! host counts as heard, and its disks thaw. Until then no swap on them is judged.
+//! For each awaited host, a round goes through three stages, and stops at the first that finds
+//! something to do. It repairs the records from the copies that the host reports. It replaces the
+//! replicas that the host no longer has. It withdraws what the backup says about the host's own
+//! disks. If no stage finds anything, the wait for the host ends.
 //!
-//! A disk stays frozen beyond that while a replica may have taken it from its recorded owner, which
-//! `view/rivals.rs` decides.
+//! A disk stays frozen beyond that while a replica may have taken it from its recorded owner.
+//! `possible_owners` decides that.
 
 use super::adopt::adopt_copy;
 use super::branches::{keep_copy, keep_despite_deletion, keep_unfounded_winner};
@@ -19,8 +21,11 @@ use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
 use crate::store::{Heard, RegistryUpdate};
 
+/// The registry updates of one round. Several may be for the same record. Only one of those then
+/// commits, and the others are worked out again in the next round.
 pub(crate) fn repair_records(cluster: &Cluster) -> Vec<RegistryUpdate> {
-    // These wait too: if the claim is true, they must not win an epoch.
+    // The owners of disputed disks stay awaited too. If the other host is right, they must not win
+    // an epoch.
     let disputed: Vec<_> = disputes(cluster)
         .map(|(record, _)| record.owner.host.clone())
         .collect();
@@ -42,7 +47,8 @@ pub(crate) fn repair_records(cluster: &Cluster) -> Vec<RegistryUpdate> {
                 }
                 continue;
             }
-            // A kept copy may have a higher epoch than the owner, so the owner gets time to report.
+            // A kept copy may have a higher epoch than the true owner. The owner therefore gets
+            // time to report first, so that the record is not rebuilt from the kept copy.
             let is_early = copy.kept.is_some()
                 && !cluster.catalog.disks.contains_key(&copy.disk)
                 && cluster.seconds_listening() < UP_SECONDS;
@@ -50,7 +56,8 @@ pub(crate) fn repair_records(cluster: &Cluster) -> Vec<RegistryUpdate> {
                 is_pending = true;
                 continue;
             }
-            // This needs no credit: a host can put its own copy out of use in any case.
+            // A repair to a copy that the record puts on this host needs no trust, because a host
+            // can put its own copy out of use in any case.
             let kept = || keep_copy(cluster, host, copy);
             let is_named = cluster.catalog.disks.get(&copy.disk).is_some_and(|record| {
                 record

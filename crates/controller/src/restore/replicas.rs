@@ -48,9 +48,9 @@ fn replacement_id(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> Co
     CopyId(hasher.finish())
 }
 
-/// Takes a replica's part from a copy that has since owned the disk or been retired, and so will
-/// never take a stream again. A new copy on the same host takes that part, unless it is the
-/// destination of an operator's move: that move had ended.
+/// Replaces a *spent* replica: a copy that has owned the disk or been retired since the backup, and
+/// so will never accept a stream again. A new copy on the same host takes its role. If it is the
+/// destination of an operator's move, that move had ended, and is ended again instead.
 pub(super) fn replace_spent_replica(
     cluster: &Cluster,
     host: &HostName,

@@ -1,7 +1,8 @@
-//! Whom to believe after a restore that only a host has told of.
+//! Decides which reports to trust when only a host says that the registry was restored.
 //!
-//! A host could make up both a restore and a copy, to be given any disk. So on hearsay it needs the
-//! record, the disk's owner or an operator to bear it out.
+//! A host could invent both a restore and a copy, in order to be given any disk. So while the
+//! generation is unconfirmed, a report may change another host's disk only if the disk record, the
+//! disk's owner or an operator confirms it. An operator does so with `registry new-generation`.
 
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{DiskRecord, HostName};
@@ -10,17 +11,21 @@ use super::hosts::{awaited_hosts, post_restore_report};
 use super::lost_cas::owner_epoch;
 use crate::cluster::Cluster;
 
-/// Whether a reported copy may change the record of its disk, or take the name of another.
+/// Whether a reported copy may change the record of its disk, or take the name of another disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReportTrust {
+    /// The report is trusted, and the record is repaired from it.
     Believed,
+    /// The disk's owner contradicts the report, or nothing supports it, so it is ignored.
     Unfounded,
     /// The disk's owner has yet to report.
     Pending,
-    /// A stranger says that it has the disk, and the owner can't tell. Only an operator can.
+    /// A host that the record does not name says that it has the disk, and the recorded owner
+    /// cannot tell whether that is true. Both hosts stay awaited until an operator decides.
     Disputed,
 }
 
+/// How far the report of `copy` by `host` is trusted.
 pub(crate) fn report_trust(cluster: &Cluster, host: &HostName, copy: &CopyReport) -> ReportTrust {
     let Some(record) = affected_record(cluster, host, copy) else {
         return ReportTrust::Believed;
@@ -28,8 +33,9 @@ pub(crate) fn report_trust(cluster: &Cluster, host: &HostName, copy: &CopyReport
     let is_same_disk = record.id == copy.disk;
     let is_newer = owner_epoch(cluster, copy).epoch > record.epoch && copy.kept.is_none();
     let is_a_claim = is_newer || !is_same_disk;
-    // No host can make another's record vanish, so this loss was real. The record names only
-    // whoever reported first, and its owner can't vouch for the copies that it has left behind.
+    // No host can make another host's record vanish, so this registry really was lost. The rebuilt
+    // record names only the copy that reported first, which cannot confirm the old copies that the
+    // disk has left behind.
     if !is_a_claim && record.rebuilt_in == Some(cluster.catalog.mark().generation) {
         return ReportTrust::Believed;
     }
@@ -46,10 +52,10 @@ pub(crate) fn report_trust(cluster: &Cluster, host: &HostName, copy: &CopyReport
         .find(|(location, _)| location.copy == copy.copy)
         .map(|(location, _)| &location.host);
     let is_named = is_same_disk && named == Some(host);
-    // Only its standby can have won without a serving owner's knowing.
+    // Only the standby can have won the disk without the knowledge of an owner that is serving.
     let is_standby =
         owner.standbys.contains_key(&copy.copy) && (is_named || (is_same_disk && named.is_none()));
-    // The owner has also noted which replicas could have taken the disk from it.
+    // The owner has also stored which replicas could have taken the disk from it.
     let noted = owner
         .copies
         .get(&record.owner.copy)
@@ -69,8 +75,9 @@ pub(crate) fn report_trust(cluster: &Cluster, host: &HostName, copy: &CopyReport
     }
 }
 
-/// Each disk that is disputed, and the host that claims it. A claim from before this generation
-/// counts, or the owner would thaw whenever it was the first of the two to report again.
+/// Each disk that is disputed, and the host that says it has the disk. A report from before this
+/// generation counts too. Otherwise the owner would be unfrozen whenever it was the first of the
+/// two hosts to report again.
 pub(crate) fn disputes<'a>(
     cluster: &'a Cluster,
 ) -> impl Iterator<Item = (&'a DiskRecord, &'a HostName)> {
@@ -85,7 +92,8 @@ pub(crate) fn disputes<'a>(
     })
 }
 
-/// The record of another host's disk that `copy` bears on, if the restore is hearsay.
+/// The record of another host's disk that `copy` would change or take the name of. It is `None` if
+/// the restore is confirmed, because every host is then trusted.
 fn affected_record<'a>(
     cluster: &'a Cluster,
     host: &HostName,

@@ -8,6 +8,7 @@ use crate::cluster::Cluster;
 use crate::store::{RegistryUpdate, Versioned};
 use crate::{changes, clock};
 
+/// The reason that is shown for a move which a repair has ended.
 const ENDED: &str = "it had ended before the registry was restored from a backup";
 
 /// Ends a move that had ended after the backup, and would otherwise start again.
@@ -26,8 +27,11 @@ pub(super) fn end_move(
     ended.ok().map(|(update, _)| update)
 }
 
-/// The point of a standby that may have been promoted stays at hand for `disk recover`: its former
-/// owner's copy is deleted at once.
+/// The entry that lists `copy` as retired.
+///
+/// A standby that may have been promoted is listed with the epoch that it asked for, so that `disk
+/// show` and `disk recover` offer it. A promotion deletes the former owner's copy at once, so that
+/// standby may be all that is left.
 pub(super) fn retirement(
     cluster: &Cluster,
     location: CopyLocation,
@@ -51,6 +55,8 @@ pub(super) fn retirement(
     }
 }
 
+/// The origin for a rebuilt record. Only an import matters, because its image is outside the data
+/// directory.
 pub(super) fn origin_of(copy: &CopyReport) -> Origin {
     match copy.imported_path.clone() {
         Some(path) => Origin::Import {
@@ -62,6 +68,8 @@ pub(super) fn origin_of(copy: &CopyReport) -> Origin {
     }
 }
 
+/// An update that makes one change, or `None` if the record refuses it. A refusal means that the
+/// repair does not apply to the record as it is, and the next round looks again.
 pub(super) fn single_change(
     cluster: &Cluster,
     record: &Versioned<DiskRecord>,
@@ -72,7 +80,8 @@ pub(super) fn single_change(
         .map(|(update, _)| update)
 }
 
-/// For repairs that give no copy any right, and so need no [`Change`].
+/// Edits a record directly, and logs `note`. This is only for repairs that give no copy the right
+/// to serve, and so need no [`Change`].
 pub(super) fn amend(
     update: RegistryUpdate,
     read: &Versioned<DiskRecord>,

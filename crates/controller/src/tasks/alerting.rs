@@ -1,4 +1,4 @@
-//! Keeping the alerts current, and pushing them to Alertmanagers.
+//! Checks the alerts twice a second, and pushes them to each configured Alertmanager.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,14 +15,22 @@ use crate::controller::Controller;
 use crate::fleet::AlertKey;
 use crate::render;
 
+/// How often the alerts are checked. It is a judgement: a tenth of the lag at which a standby's
+/// alert fires.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// For one hold of the lock, about a millisecond. Reports wait for it, and every reader for them.
+/// How many standbys are checked in one hold of the lock, which takes about a millisecond. Checking
+/// 5,000 in one hold took 20 ms, and delayed every report and reader (`journal/scale.md`).
 const STANDBYS_AT_ONCE: usize = 256;
+/// How often unchanged alerts are pushed again. Several pushes fit into [`ALERT_LIFETIME`], so one
+/// that fails does not end an alert.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(20);
-/// An Alertmanager ends an alert by itself, unless this or the next leader repeats it in time.
+/// An Alertmanager ends an alert after this time, unless this leader or the next pushes it again.
+/// The value is a judgement that leaves room for an election.
 const ALERT_LIFETIME: Duration = Duration::from_secs(90);
+/// The timeout of a request to an Alertmanager, and the delay after one fails. It is a judgement.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Runs for as long as this controller leads.
 pub(super) async fn run(controller: &Controller) {
     let check = async {
         loop {
@@ -38,6 +46,7 @@ pub(super) async fn run(controller: &Controller) {
     tokio::join!(check, join_all(pushes));
 }
 
+/// Checks every alert now, and stores the result in the fleet.
 pub(crate) fn refresh_alerts(controller: &Controller) {
     let _guard = controller.alerting.lock();
     controller.state.write().fleet.notice_pause();
@@ -51,6 +60,8 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
     super::events::set_alerts(&mut controller.state.write(), firing);
 }
 
+/// Keeps one Alertmanager up to date. It pushes when the set of alerts changes, and at each
+/// [`REPEAT_INTERVAL`].
 async fn push(controller: &Controller, base: &Url) {
     let base = base.as_str().trim_end_matches('/');
     let mut pushed = BTreeMap::<AlertKey, Alert>::new();
@@ -115,6 +126,7 @@ fn date_of(answer: &reqwest::Response) -> Option<Timestamp> {
         .ok()
 }
 
+/// An alert in the form that Alertmanager's API takes.
 fn posting(alert: &Alert, now: Timestamp, ends_at: Timestamp) -> Value {
     let mut labels =
         json!({ "alertname": format!("tidewater_{}", alert.kind), "kind": alert.kind });

@@ -1,4 +1,4 @@
-//! Leading, or knowing who does.
+//! Stands for election as the leader, and tracks which other controller leads in the meantime.
 
 use std::time::Duration;
 
@@ -7,15 +7,20 @@ use tokio::time::{sleep, timeout};
 
 use crate::controller::{Controller, Leader};
 
+/// How often a follower checks who leads, and how often the controller's own certificate is
+/// checked. The value is a judgement, and was not measured.
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the registry or the leader may take to answer before the leader counts as unknown. The
+/// value is a judgement, and was not measured.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Runs `lead` for each term of office.
+/// Runs `lead` each time that this controller is elected, and drops it when the leadership is lost.
 pub(super) async fn run<Term: Future<Output = ()>>(
     controller: &Controller,
     lead: impl Fn() -> Term,
 ) {
-    // A controller stands only once it could serve orders.
+    // A controller stands for election only once it has loaded the registry, and so could serve
+    // orders.
     controller
         .cached_revision
         .subscribe()
@@ -44,7 +49,8 @@ enum Certificate {
     Revoked,
 }
 
-/// This polls, because a renewal is noticed only by looking at the files.
+/// Waits until this controller's certificate is in the state `wanted`. It polls, because a renewal
+/// is noticed only by looking at the files.
 async fn until_own_certificate(controller: &Controller, wanted: Certificate) {
     let security = &controller.security;
     let is_revoked = || {
@@ -57,7 +63,8 @@ async fn until_own_certificate(controller: &Controller, wanted: Certificate) {
     }
 }
 
-/// Never ends. Dropping it withdraws this controller from the election.
+/// Campaigns and leads, over and over. Dropping the future withdraws this controller from the
+/// election.
 async fn stand_for_election<Term: Future<Output = ()>>(
     controller: &Controller,
     lead: impl Fn() -> Term,
@@ -77,6 +84,7 @@ async fn stand_for_election<Term: Future<Output = ()>>(
     }
 }
 
+/// Starts or ends a term as the leader. Either way, the soft state of the previous term is dropped.
 fn set_leading(controller: &Controller, leading: bool) {
     tracing::info!(
         "this controller {}",
@@ -92,6 +100,7 @@ fn set_leading(controller: &Controller, leading: bool) {
     });
 }
 
+/// Keeps [`Controller::leader`] current while another controller leads. It never returns.
 async fn track_leader(controller: &Controller) {
     loop {
         let elected = timeout(PROBE_TIMEOUT, controller.store.registry.leader()).await;

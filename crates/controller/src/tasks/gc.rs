@@ -1,4 +1,9 @@
-//! What can wait a while: final tallies, witnessed positions, and retention.
+//! The leader's slow periodic work: it deletes what has expired, and stores the soft state that the
+//! next leader should have.
+//!
+//! It discards retired copies after their retention, and prunes old moves, evacuations, request
+//! results and tombstones. It stores the late statistics of moves, and the copies' high-water
+//! marks.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -16,30 +21,39 @@ use crate::store::{
 };
 use crate::{assess, clock, decide};
 
+/// The period of the loop. It and the multiples below are judgements, and were not measured.
 const TICK: Duration = Duration::from_millis(500);
+/// Each host's high-water marks are stored every two minutes. With 2,000 hosts, that is at most 17
+/// registry writes a second.
 const TICKS_PER_HIGH_WATER_MARKS: usize = 240;
+/// Retired copies are checked for expiry every two seconds.
 const TICKS_PER_RETENTION: usize = 4;
+/// The history is pruned once a minute, because that scans all of it.
 const TICKS_PER_PRUNING: usize = 120;
-/// A request that is held up for longer than this could be obeyed twice.
+/// How long a request's result is stored. A request that is delayed for longer could be carried out
+/// twice. A day is a judgement.
 const KEEP_REQUESTS: SignedDuration = SignedDuration::from_hours(24);
-/// A copy that a rollback brings back later than this is not known to be of a deleted disk.
+/// How long a deleted disk is remembered. A copy that a rollback brings back later than this is not
+/// known to belong to a deleted disk. Ninety days is a judgement.
 const KEEP_TOMBSTONES: SignedDuration = SignedDuration::from_hours(90 * 24);
 
+/// Runs for as long as this controller leads.
 pub(super) async fn run(controller: &Controller) {
     for tick in 1_usize.. {
         sleep(TICK).await;
         forget_ended_moves(&mut controller.state.write());
         let updates = controller.read(|cluster| {
             let mut updates = decide::store_late_stats(cluster);
-            // The next leader tells from the registry whether a standby that is down has a point.
+            // The next leader has only the registry to tell it whether a standby that is down has a
+            // recovery point, so a standby's first high-water mark is stored at once.
             let protected = cluster.catalog.records(&cluster.catalog.index.protected);
             let newly_seeded: HashSet<_> = protected
                 .flat_map(|record| record.standby_locations())
                 .filter(|standby| assess::has_unrecorded_point(cluster, standby))
                 .map(|standby| &standby.host)
                 .collect();
-            // A few hosts in each tick, so that the registry sees no bursts.
-            // One that has fallen silent can't wait, since it won't tell the next leader itself.
+            // The other hosts take turns, so that the registry sees no bursts. A host that has
+            // fallen silent is stored at once, because it will not tell the next leader itself.
             let is_due = |&(index, host): &(usize, &HostName)| {
                 index % TICKS_PER_HIGH_WATER_MARKS == tick % TICKS_PER_HIGH_WATER_MARKS
                     || newly_seeded.contains(host)
@@ -67,7 +81,8 @@ fn forget_ended_moves(State { catalog, fleet, .. }: &mut State) {
     fleet.forget_ended_moves(catalog);
 }
 
-/// Never lower than what is stored, since that is part of what was witnessed.
+/// The update that stores the high-water marks of the live copies on `host`, if they have changed.
+/// A mark never falls, because [`Cluster::high_water_mark`] includes the stored value.
 fn store_high_water_marks(cluster: &Cluster, host: &HostName) -> Option<RegistryUpdate> {
     let live = cluster.catalog.live_copies_on(host);
     let positions =
@@ -82,7 +97,8 @@ fn store_high_water_marks(cluster: &Cluster, host: &HostName) -> Option<Registry
     (!is_same).then(|| cluster.new_update().replace(host, stored, &entry))
 }
 
-/// Nothing is discarded while the owner is not serving: it may be all that is left of the disk.
+/// The updates that discard retired copies whose retention has ended. Nothing is discarded while
+/// the owner is not serving, because a retired copy may then be all that is left of the disk.
 fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<RegistryUpdate> {
     let now = clock::unix_seconds();
     let is_expired = |retired: &&Retired| {
@@ -105,6 +121,7 @@ fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<RegistryUpdate> {
     discards.collect()
 }
 
+/// The updates that delete expired entries. Moves and evacuations expire `keep` after they ended.
 fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
     let catalog = &cluster.catalog;
     let is_old =
@@ -114,7 +131,7 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
         .values()
         .filter(|evacuation| is_old(evacuation))
         .map(|evacuation| evacuation.id.as_str());
-    // An evacuation's moves go with it.
+    // An evacuation's moves are deleted only with the evacuation.
     let moves = catalog.moves.iter().filter(|(_, entry)| {
         let evacuation = entry
             .job
@@ -151,6 +168,8 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
     updates
 }
 
+/// Deletes the entries in as few transactions as fit. One operation of each is taken by the head
+/// key.
 fn deletions<T: Entry>(cluster: &Cluster, ids: Vec<&T::Id>) -> Vec<RegistryUpdate> {
     let batches = ids.chunks(Transaction::OPERATIONS_MAX - 1);
     batches

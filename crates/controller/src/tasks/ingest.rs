@@ -1,7 +1,8 @@
-//! Taking in the hosts' reports, as many as are waiting under one hold of the lock.
+//! Applies the hosts' reports, as many as are waiting in one hold of the write lock.
 //!
-//! Waiting for that lock blocks a thread. If each report did so itself, a large fleet would leave
-//! none to renew the leader's lease, and would slow down just when it has fallen behind.
+//! Waiting for that lock blocks a thread. If each report's handler took the lock itself, a large
+//! fleet would leave no thread to renew the leader's lease, and the controller would slow down just
+//! when it had fallen behind.
 
 use tidewater_api::agent::{Receipt, Report};
 use tidewater_ownership::HostName;
@@ -10,6 +11,7 @@ use crate::cluster::State;
 use crate::controller::Controller;
 use crate::inbox::{IngestResult, WaitingReport};
 
+/// Runs for as long as the controller does.
 pub(super) async fn run(controller: &Controller) {
     loop {
         controller.inbox.arrived.notified().await;
@@ -31,6 +33,7 @@ pub(super) async fn run(controller: &Controller) {
     }
 }
 
+/// Applies one report, and builds the receipt for it.
 fn receive(
     controller: &Controller,
     state: &mut State,
@@ -38,6 +41,8 @@ fn receive(
     report: Report,
 ) -> IngestResult {
     let State { catalog, fleet, .. } = state;
+    // A report may list only the copies that have changed since an earlier report. If this leader
+    // does not have that earlier report, it asks for a full one.
     let wants_every_copy = report.changed_since.is_some()
         && fleet
             .hosts

@@ -1,6 +1,11 @@
-//! What a controller does without being asked. Each mirrors the registry and stands for election;
-//! the leader does the rest. Leading is no lock: every write is conditional on what it was
-//! decided from, so a leader that was replaced without knowing it does no harm.
+//! The background tasks: what a controller does without being asked.
+//!
+//! Every controller caches the registry (`registry_watch`), applies the reports that reach it
+//! (`ingest`) and stands for election (`election`). The leader also plans and reconciles
+//! (`planning`, `reconcile`), raises alerts (`alerting`) and collects garbage (`gc`).
+//!
+//! Safety does not depend on there being only one leader. Every write is conditional on what it was
+//! decided from, so a leader that has been replaced without knowing it does no harm.
 
 mod alerting;
 mod election;
@@ -16,9 +21,10 @@ pub(crate) use planning::{check_restore_evidence, plan_once};
 
 use crate::controller::Controller;
 
-/// Never ends.
+/// Runs all background tasks. It never returns, and dropping it stops them.
 pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
-    // Apart, so that a long round of planning never holds up the orders that follow a swap.
+    // These two run as tasks of their own, so that a long round of planning never delays the orders
+    // that follow a compare-and-swap.
     let mut spawned = tokio::task::JoinSet::new();
     let for_watch = controller.clone();
     spawned.spawn(async move { registry_watch::run(&for_watch).await });

@@ -1,4 +1,8 @@
-//! The leader's main loop: look at the cluster, decide, commit.
+//! The leader's main loop. Each round looks at the cluster, decides, and commits.
+//!
+//! A round checks the evidence of a restore, repairs a restored registry (`restore`), ends what is
+//! finished or cannot go on (`reconcile`), and asks the planner for the next steps of the
+//! evacuations. Between rounds, the loop records events and updates the racks' grants.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -18,11 +22,17 @@ use crate::restore::RestoreEvidence;
 use crate::store::RegistryUpdate;
 use crate::{decide, restore};
 
+/// The longest wait for a reason to plan, after which a round runs anyway and notices timeouts. The
+/// value is a judgement, and was not measured.
 const ROUND_INTERVAL_MAX: Duration = Duration::from_millis(250);
+/// The shortest time between two rounds. A round's input took 5 ms of the lock with 40,000 disks
+/// (`journal/scale.md`), so rounds must not run back to back.
 const ROUND_INTERVAL_MIN: Duration = Duration::from_millis(25);
-/// Grants change at once by a third, this often by a tenth, and never by less.
+/// Grants are updated at once if any has changed by a third, and after this interval if any has
+/// changed by a tenth. Smaller changes are not worth new orders. These values are judgements.
 const REGRANT_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Runs for as long as this controller leads.
 pub(super) async fn run(controller: &Controller) {
     let mut granted_at = Instant::now();
     loop {
@@ -39,6 +49,7 @@ pub(super) async fn run(controller: &Controller) {
     }
 }
 
+/// Runs one round. HTTP handlers also call this, so that their response shows the first decisions.
 pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
     let _guard = controller.planning.lock().await;
     let restore_evidence: Vec<_> = controller
@@ -64,7 +75,7 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
 
     let mut waiting = HashMap::new();
     if let Some((as_of, (sites, disks))) = controller.read(planner_input_if_due) {
-        // Outside the lock, which a guest's handoff may be waiting for.
+        // The planner runs outside the lock, because a guest's handoff may be waiting for the lock.
         let plan = planner::plan(sites, disks);
         waiting.extend(
             plan.waiting
@@ -93,7 +104,9 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
     controller.commit_all(updates, "controller").await
 }
 
-/// Catches up, and begins a new generation if any of `restore_evidence`, all raised before the call, stands.
+/// Catches up with the registry, and begins a new generation if any of the evidence still holds.
+/// The evidence must have been collected before this call, or catching up would not rule out a
+/// catalog that is merely behind.
 pub(crate) async fn check_restore_evidence(
     controller: &Controller,
     restore_evidence: &[RestoreEvidence],
@@ -119,9 +132,11 @@ pub(crate) async fn check_restore_evidence(
     controller.catch_up().await
 }
 
+/// The planner's input and the revision that it was taken at, or `None` if no evacuation is active
+/// or it is too early to plan.
 fn planner_input_if_due(cluster: &Cluster) -> Option<(Revision, (Sites, Vec<Disk>))> {
     cluster.catalog.active_evacuations().next()?;
-    // A fresh leader would take hosts that have yet to report for dead ones.
+    // A new leader would take the hosts that have yet to report for dead ones.
     let knows_hosts = cluster.seconds_listening() >= FRESH_SECONDS
         || cluster.catalog.hosts.keys().all(|host| cluster.is_up(host));
     knows_hosts.then(|| {
@@ -132,6 +147,8 @@ fn planner_input_if_due(cluster: &Cluster) -> Option<(Revision, (Sites, Vec<Disk
     })
 }
 
+/// Adds one of the planner's decisions to `update`. It fails if the disk or its evacuation has
+/// changed since the revision `as_of`, which the plan was made from.
 fn carry_out(
     cluster: &Cluster,
     as_of: Revision,
@@ -143,7 +160,8 @@ fn carry_out(
     let record = record
         .filter(|record| record.version <= as_of)
         .ok_or_else(outdated)?;
-    // Replacing the replica that an owner waits for would end that wait without an operator's word.
+    // Replacing the replica that an owner waits for would end that wait, which only an operator may
+    // do.
     if let Some(wait) = cluster.reported_wait(record) {
         return Err(ApiError::conflict(format!("its owner waits {wait}")));
     }
@@ -178,7 +196,8 @@ fn carry_out(
             Step::RehomeStandby(to) => Change::RehomeStandby(Some(new_copy_on(to))),
         });
     }
-    // Nothing is started or admitted after a pause or a cancellation has been answered.
+    // This condition ensures that nothing is started or admitted after an operator has been told
+    // that the evacuation is paused or cancelled.
     let update = match evacuation {
         Some(evacuation) => update.expect(evacuation.id.as_str(), Some(evacuation)),
         None => update,
@@ -186,6 +205,8 @@ fn carry_out(
     decide::revise_within(cluster, update, record, &changes, None)
 }
 
+/// Recomputes the hosts' shares of their racks' uplinks, and sends them out if they have changed
+/// enough. See [`REGRANT_INTERVAL`].
 fn update_grants(controller: &Controller, granted_at: &mut Instant) {
     let changed: Vec<HostName> = {
         let grants = controller.read(decide::rack_grants);
@@ -199,7 +220,7 @@ fn update_grants(controller: &Controller, granted_at: &mut Instant) {
                 })
         };
         let is_due = granted_at.elapsed() >= REGRANT_INTERVAL;
-        // All change together, so that a rack's grants never add up to more than its cap.
+        // All grants change together, so that those of one rack never add up to more than its cap.
         if !differs_by(if is_due { 10 } else { 3 }) {
             return;
         }

@@ -1,5 +1,8 @@
-//! Ending what cannot go on, and finishing what is done. It depends on no request staying alive,
-//! so a controller that dies midway leaves nothing behind.
+//! Reconciliation: ends the operations that cannot go on, and finishes those that are done.
+//!
+//! The leader decides this in each round of planning, from the records and the reports alone. No
+//! operation depends on the request that started it, so a controller that dies midway leaves
+//! nothing half done. The functions here do no I/O.
 
 use jiff::Timestamp;
 use tidewater_api::EvacuationState;
@@ -10,9 +13,11 @@ use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, HostEntry, RegistryUpdate, Versioned};
 use crate::{assess, decide};
 
+/// A promotion that has sent nothing for this long is aborted, because an operator is waiting for
+/// it. The value is a judgement, and was not measured.
 const PROMOTION_STALL_SECONDS: f64 = 30.0;
 
-/// The unborn disks that will never be made, and why.
+/// The uninitialized disks whose creation has failed, each with the reason.
 pub(super) fn failed_creations(cluster: &Cluster) -> Vec<(DiskId, String)> {
     let uninitialized = cluster
         .catalog
@@ -34,13 +39,15 @@ pub(super) fn failed_creations(cluster: &Cluster) -> Vec<(DiskId, String)> {
     failed.collect()
 }
 
+/// The registry updates of one round.
 pub(super) fn reconcile(
     cluster: &Cluster,
     failed_creations: &[(DiskId, String)],
 ) -> Vec<RegistryUpdate> {
     let catalog = &cluster.catalog;
     let mut updates = Vec::new();
-    // A refusal, as for a frozen disk, only means "not in this round".
+    // `extend` skips a change that is refused, as it is for a frozen disk. That is not an error:
+    // the next round tries again.
     for record in catalog.records(failed_creations.iter().map(|(disk, _)| disk)) {
         if catalog.index.uninitialized.contains(&record.id) {
             updates.extend(decide::revise(cluster, record, &[Change::Delete]));
@@ -105,8 +112,9 @@ pub(super) fn reconcile(
     updates
 }
 
-/// Sets aside each replica that is ahead of an owner which an operator forced to start, so that a new
-/// replica can take its part. If nobody forced it, the owner stops instead, and the replica stays.
+/// Keeps each replica that is ahead of an owner which an operator forced to start, so that a new
+/// replica can take its role. If nobody forced the start, the owner stops instead, and the replica
+/// stays as it is.
 fn keep_replicas_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
     let mut updates = Vec::new();
     for (host, status) in &cluster.fleet.hosts {
@@ -137,7 +145,7 @@ fn keep_replicas_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
     updates
 }
 
-/// The disks whose owner is up and has lost its copy, while a standby has every write.
+/// The disks whose owner's host is up and has lost its copy, while a sync standby has every write.
 fn to_rebuild<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a Versioned<DiskRecord>> {
     let hosts = cluster.fleet.hosts.values();
     let troubled = hosts.flat_map(|host| {
@@ -156,6 +164,7 @@ fn to_rebuild<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a Versioned<Di
     })
 }
 
+/// Why the move has to be aborted, if it does. The disks of one VM leave together or not at all.
 fn why_abort(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
     if job.may_fail_over {
         return why_promotion_fails(cluster, record, job);
@@ -178,6 +187,7 @@ fn why_abort(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<Strin
     ))
 }
 
+/// Why a promotion cannot complete, if it cannot.
 fn why_promotion_fails(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
     let advanced = cluster
         .fleet
@@ -201,6 +211,7 @@ fn why_promotion_fails(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Op
     }
 }
 
+/// Why the move gives up, if it has been without contact for its `--give-up` time.
 fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
     // Without its destination the owner would stop waiting, and only an operator may decide that.
     if cluster.reported_wait(record).is_some() {
@@ -221,7 +232,8 @@ fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String
     ))
 }
 
-/// The cordons outlast the evacuation, since its hosts are about to be powered off.
+/// The updates that cordon the evacuation's hosts. The cordons outlast the evacuation, because its
+/// hosts are about to be powered off.
 fn cordons(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Vec<RegistryUpdate> {
     let cordon = |host| {
         let entry = cluster
@@ -245,6 +257,8 @@ fn cordons(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Vec<Re
     evacuation.hosts.iter().filter_map(cordon).collect()
 }
 
+/// The update that ends the evacuation, once nothing is left that it could move. It has failed if
+/// some disk stays because its move was aborted.
 fn conclusion(
     cluster: &Cluster,
     evacuation: &Versioned<EvacuationEntry>,

@@ -1,4 +1,7 @@
-//! Keeping the catalog equal to the registry, and noticing when the registry goes backwards.
+//! Keeps the catalog equal to the registry, and notices when the registry goes backwards.
+//!
+//! The task loads the whole registry, and then applies the changes from a watch. It starts over
+//! when the watch fails or the registry turns out to have been restored.
 
 use std::time::Duration;
 
@@ -9,9 +12,13 @@ use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Catalog, CatalogChange};
 
+/// How often the registry is asked whether it has gone backwards, which costs two small reads. The
+/// value is a judgement, and was not measured.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The delay after a failed load. The value is a judgement, and was not measured.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// Runs for as long as the controller does.
 pub(super) async fn run(controller: &Controller) {
     loop {
         match load(controller).await {
@@ -40,6 +47,9 @@ pub(super) async fn run(controller: &Controller) {
     }
 }
 
+/// Replaces the catalog with the registry's contents, and returns a watch that continues from
+/// there. If the registry is behind the old catalog, it was restored, and a new generation begins
+/// first.
 async fn load(controller: &Controller) -> ApiResult<Watch> {
     controller.store.check_generation().await?;
     let listing = controller.store.registry.list("").await?;
@@ -74,6 +84,7 @@ async fn load(controller: &Controller) -> ApiResult<Watch> {
     Ok(controller.store.registry.watch("", listing.revision))
 }
 
+/// Applies whole transactions in one hold of the lock, so that no reader sees part of one.
 fn apply(controller: &Controller, changes: Changes) {
     let mut state = controller.state.write();
     for transaction in changes.chunk_by(|change, next| change.revision == next.revision) {
@@ -105,6 +116,7 @@ fn apply(controller: &Controller, changes: Changes) {
         .send_replace(Some(state.catalog.revision));
 }
 
+/// Tells the TLS layer which certificates are revoked.
 fn revoke(controller: &Controller, catalog: &Catalog) {
     let revocations = catalog.revocations.values();
     controller
@@ -112,7 +124,8 @@ fn revoke(controller: &Controller, catalog: &Catalog) {
         .set_revoked(revocations.map(|entry| (&entry.value).into()));
 }
 
-/// A watch on a store that was put back in time just stays silent, so this has to ask.
+/// Returns once the registry is found to have been restored. A watch on a store that has gone
+/// backwards just stays silent, so this has to poll.
 async fn until_restored(controller: &Controller) {
     loop {
         tokio::select! {
