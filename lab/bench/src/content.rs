@@ -10,6 +10,7 @@ use crate::{
     units::{BLOCK, MIB, index},
 };
 
+/// Where a disk's first data lies.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub(crate) enum Layout {
@@ -18,6 +19,7 @@ pub(crate) enum Layout {
     Scattered,
 }
 
+/// The first content of one disk, which is computed and need not be stored.
 #[derive(Clone, Debug)]
 pub(crate) struct Content {
     pub(crate) size_bytes: u64,
@@ -58,7 +60,7 @@ impl Content {
             .sum()
     }
 
-    /// Past the page cache, so that whoever reads it next starts cold.
+    /// Writes the content with direct I/O, so that the next reader finds none of it cached.
     pub(crate) fn write(&self, path: &Path) -> Result<()> {
         direct::create(path, self.size_bytes, &self.ranges, |offset, buffer| {
             let offsets = (offset..).step_by(index(BLOCK));

@@ -79,7 +79,7 @@ pub(crate) fn for_each_piece(
     in_parallel(0..THREADS, |_| worker()).map(drop)
 }
 
-/// One thread for each item.
+/// Runs `work` on every item at once, with one thread for each.
 pub(crate) fn in_parallel<I: Send, T: Send>(
     items: impl IntoIterator<Item = I>,
     work: impl Fn(I) -> Result<T> + Sync,

@@ -30,7 +30,7 @@ pub(crate) struct Attachment {
     pub(crate) trims_are_hints: bool,
 }
 
-/// Options for fio.
+/// The options of one fio job, by their names in fio.
 #[derive(Clone, Debug, Deserialize)]
 pub(crate) struct Job(BTreeMap<String, Value>);
 
@@ -90,7 +90,7 @@ impl Job {
     }
 }
 
-/// fio's own account of a job.
+/// The totals that fio reports for a job, as JSON.
 #[derive(Debug)]
 pub(crate) struct Totals(Value);
 
@@ -157,7 +157,8 @@ impl Guest {
             .with("log_entries", 1 << 20)
             .with("disable_slat", 1)
             .with("disable_clat", 1)
-            // As in a real guest; and otherwise nobody could say which write should have won.
+            // Overlapping writes are never in flight together, as in a real guest. Otherwise nobody
+            // could say which write should have won.
             .with("serialize_overlap", 1);
         // A job that only reads would look for these headers in the disk's first content.
         if job
@@ -197,7 +198,7 @@ impl Guest {
     fn start(sandbox: &Sandbox, at: &Attachment, job: &Job, name: &str) -> Result<Self> {
         let directory = sandbox.path(&format!("{name}-{:x}", fastrand::u32(..)));
         fs::create_dir(&directory)?;
-        // Once its connection is lost, fio complains for ever. A full pipe ends it.
+        // Once its connection is lost, fio prints errors without end. A full pipe stops it.
         let mut fio = at.place.command("bash");
         fio.args(["-c", r#"exec "$@" 2> >(head --lines=20 >&2)"#, "guest"]);
         let (uri, certificates) = at
@@ -224,7 +225,7 @@ impl Guest {
         })
     }
 
-    /// Tells it to finish the requests under way and leave. Doesn't wait.
+    /// Tells fio to finish the requests that are in flight and exit. It does not wait for that.
     pub(crate) fn stop(&mut self) -> Result<()> {
         // At a second signal, fio would leave without its logs.
         if !std::mem::replace(&mut self.stopped, true) {
@@ -233,7 +234,8 @@ impl Guest {
         Ok(())
     }
 
-    /// Stops it, and returns as soon as its last request is answered: it then starts on its logs.
+    /// Stops fio, and returns as soon as its last request has been answered, which is when it
+    /// starts to write its logs.
     pub(crate) fn drain(&mut self) -> Result<()> {
         self.stop()?;
         wait_until("fio to drain", TIMEOUT, || {

@@ -36,17 +36,20 @@ enum Version {
     Write(u16),
 }
 
+/// The writes and trims that decide what each block of one disk may hold.
 #[derive(Debug, Default)]
 pub(crate) struct Ledger {
-    /// By offset: the last change that was acknowledged. Other blocks are as they first were.
+    /// For each offset, the last change that was acknowledged. Other blocks still have their first
+    /// content.
     acknowledged: HashMap<u64, Version>,
     /// Later changes that got an error or no answer, and may or may not have landed.
     unanswered: HashMap<u64, Vec<Version>>,
 }
 
 impl Ledger {
-    /// Overlapping requests were never in flight together and a guest stops at its first error, so
-    /// of equal requests it is the earliest that were acknowledged.
+    /// Builds the ledger from fio's logs. Overlapping requests were never in flight together, and a
+    /// guest stops at its first error. Among equal requests, the earliest are therefore the ones
+    /// that were acknowledged.
     pub(crate) fn new(issued: Vec<Request>, done: impl Iterator<Item = Request>) -> Result<Self> {
         let mut answers = HashMap::<_, u64>::new();
         for request in done.filter(|request| request.kind != Kind::Read) {
@@ -97,7 +100,7 @@ impl Ledger {
             "{}: wrong size",
             path.display()
         );
-        // All else is a hole in the image, and should be.
+        // Everything else is a hole in the image, which is correct.
         let mut ranges = image::extents(&file)?;
         ranges.extend(content.ranges.iter().cloned());
         ranges.extend(

@@ -1,4 +1,4 @@
-//! Benchmarks of Tidewater, with QEMU as a rival in the same run. See `lab/README.md`.
+//! Benchmarks of Tidewater, with QEMU measured in the same run. See `lab/README.md`.
 
 mod content;
 mod direct;

@@ -15,6 +15,7 @@ use crate::fio::Attachment;
 /// Options of the `file` driver.
 pub(crate) const DIRECT: &str = "cache.direct=on,aio=native";
 
+/// A running `qemu-storage-daemon`, and the connection to its monitor.
 #[derive(Debug)]
 pub(crate) struct Daemon {
     pub(crate) process: Process,
@@ -24,7 +25,8 @@ pub(crate) struct Daemon {
 }
 
 impl Daemon {
-    /// `number` tells it from other daemons at the same place. Its node and export are `disk`.
+    /// Starts a daemon that exports `image`. `number` tells it from other daemons at the same
+    /// place. Its block node and its export are both named `disk`.
     pub(crate) fn start(
         sandbox: &Sandbox,
         place: &Place,

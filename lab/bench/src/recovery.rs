@@ -43,7 +43,8 @@ struct Crash {
     power: Option<PowerLoss>,
 }
 
-/// Of one move. All but the wire bytes are counted from 90% on.
+/// The measurements of one move. All except the bytes on the wire are counted from 90% of the move
+/// onwards.
 #[derive(Debug)]
 struct Cost {
     wire_bytes: u64,
@@ -145,7 +146,7 @@ fn interrupted_move(
     };
     let cli = cluster.cli();
     let data_bytes = content.allocated_bytes();
-    // Held, so that the crash can't come too late.
+    // The move is held, so that it cannot complete before the crash.
     let id = cli
         .move_start("disk", &["--to", "destination", "--hold"])?
         .id;
@@ -215,7 +216,8 @@ impl Crash {
     }
 }
 
-/// Neither counter sees everything: one misses the page cache, and the other io_uring.
+/// Neither of the kernel's counters of reads sees everything: one misses the page cache, and the
+/// other misses io_uring.
 fn bytes_read(before: &Usage, node: &Node) -> Result<u64> {
     let after = node.usage()?;
     let from_storage = after.storage_read_bytes - before.storage_read_bytes;

@@ -127,7 +127,7 @@ impl Report {
         }
     }
 
-    /// Every name once, each after the one that it follows in its own run.
+    /// Lists each figure's name once, placing it after the name that it follows in its own run.
     fn names(&self) -> Vec<&str> {
         let mut names = Vec::new();
         for run in self.columns.iter().flat_map(|column| &column.runs) {

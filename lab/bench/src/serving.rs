@@ -27,7 +27,7 @@ pub(crate) struct Options {
 
 struct Pattern {
     name: &'static str,
-    /// As fio's totals name it.
+    /// The direction of the requests, as fio's totals name it.
     direction: &'static str,
     job: Job,
 }
@@ -61,7 +61,8 @@ impl Options {
     }
 }
 
-/// Both go through the page cache. Each pattern gets a fresh, full, cold disk.
+/// Compares Tidewater with QEMU, both going through the page cache. Each pattern gets a new, full
+/// disk that is not cached.
 pub(crate) fn against_qemu(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
     let patterns = options.patterns();
     let content = Content::full(setup.scaled_mib(1024.0), 0);
@@ -102,7 +103,8 @@ pub(crate) fn against_qemu(setup: &Setup, options: &Options, report: &mut Report
     Ok(())
 }
 
-/// Writes only, since reads of a nearly empty disk measure nothing.
+/// Measures what mirroring costs a guest. It runs only writes, since reads of a nearly empty disk
+/// measure nothing.
 pub(crate) fn while_mirrored(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
     let mut patterns = options.patterns();
     patterns.retain(|pattern| pattern.direction == "write");
@@ -182,7 +184,7 @@ fn mirror(cluster: &Cluster, state: Mirrored) -> Result<()> {
     }
 }
 
-/// Reports each column, with its rates over the best of the first `baselines` columns.
+/// Reports each column, and its rates as a share of the best of the first `baselines` columns.
 fn compare(
     patterns: &[Pattern],
     columns: &[(String, Vec<Totals>)],

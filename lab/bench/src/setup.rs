@@ -1,4 +1,4 @@
-//! What every benchmark is told, and how it sets Tidewater up.
+//! The options that all benchmarks share, and how they set Tidewater up.
 
 use std::path::{self, PathBuf};
 
@@ -83,7 +83,8 @@ impl Setup {
 }
 
 impl Product {
-    /// Hosts in namespaces, told of their cap (0: none) and tuned in no other way.
+    /// Describes hosts in namespaces. They are told their link's limit, where zero means none, and
+    /// are tuned in no other way.
     pub(crate) fn cluster(&self, link_mbit: u64) -> Builder {
         let builder = self.builder.clone().egress_mbit(link_mbit);
         if link_mbit == 0 || self.no_uplink {

@@ -1,4 +1,5 @@
-//! What a guest felt, from the times at which its requests completed.
+//! A guest's throughput, latency and stalls, worked out from the times at which its requests
+//! completed.
 
 use std::ops::Range;
 
@@ -8,6 +9,7 @@ use tidewater_rig::percentile;
 
 use crate::units::{highest, lowest};
 
+/// One request that succeeded.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Completion {
     /// Unix time, to the millisecond.
@@ -16,9 +18,10 @@ pub(crate) struct Completion {
     pub(crate) bytes: u64,
 }
 
+/// Every request that one guest completed.
 #[derive(Debug)]
 pub(crate) struct Timeline {
-    /// In order of time.
+    /// The completions, in order of time.
     completions: Vec<Completion>,
     /// From its first request until it was stopped or refused.
     pub(crate) life: Range<f64>,
@@ -56,7 +59,7 @@ impl Timeline {
         self.bytes(span) as f64 / (span.end - span.start)
     }
 
-    /// The rate in the worst stretch of `seconds`; in all of `span` if that is shorter.
+    /// The guest's rate in its worst period of `seconds`, or in all of `span` if that is shorter.
     pub(crate) fn worst_bytes_per_second(&self, span: &Range<f64>, seconds: f64) -> f64 {
         let last = (span.end - seconds).max(span.start);
         let starts = (0..).map(|step| span.start + f64::from(step) * 0.05);
@@ -64,8 +67,9 @@ impl Timeline {
         lowest(starts.map(|start| self.bytes_per_second(&(start..span.end.min(start + seconds)))))
     }
 
-    /// The longest time without a completion, the ends of `span` included. Latencies would
-    /// miss a frozen flush, and make little of a freeze that caught only a few requests.
+    /// The longest time without a completion, counting from and to the ends of `span`. Latencies
+    /// alone would miss a flush that hangs, and would understate a stall that caught only a few
+    /// requests.
     pub(crate) fn longest_stall_seconds(&self, span: &Range<f64>) -> f64 {
         let times = || self.during(span).iter().map(|done| done.at);
         let gaps = [span.start]

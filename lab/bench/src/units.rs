@@ -6,7 +6,7 @@ pub(crate) const BLOCK: u64 = 4096;
 pub(crate) const MIB: u64 = 1 << 20;
 pub(crate) const GIB: u64 = 1 << 30;
 
-/// Seconds of Unix time, in which fio stamps its logs.
+/// The current time in seconds of Unix time, which is the clock of fio's logs.
 pub(crate) fn now() -> f64 {
     SystemTime::UNIX_EPOCH
         .elapsed()
@@ -39,12 +39,12 @@ pub(crate) const fn index(number: u64) -> usize {
     number as usize
 }
 
-/// NaN if there are none.
+/// Returns the highest of the values, or NaN if there are none.
 pub(crate) fn highest(values: impl IntoIterator<Item = f64>) -> f64 {
     values.into_iter().fold(f64::NAN, f64::max)
 }
 
-/// NaN if there are none.
+/// Returns the lowest of the values, or NaN if there are none.
 pub(crate) fn lowest(values: impl IntoIterator<Item = f64>) -> f64 {
     values.into_iter().fold(f64::NAN, f64::min)
 }

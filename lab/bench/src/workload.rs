@@ -11,6 +11,7 @@ use crate::{
     setup::Setup,
 };
 
+/// One file of `lab/workloads`, which describes an evacuation's hosts, disks and guests.
 #[derive(Debug, Deserialize)]
 pub(crate) struct Workload {
     pub(crate) link_mbit: u64,
@@ -51,6 +52,7 @@ impl Default for QemuTuning {
     }
 }
 
+/// One disk of a workload, and where it starts.
 #[derive(Debug)]
 pub(crate) struct DiskPlan {
     pub(crate) name: String,

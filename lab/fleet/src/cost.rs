@@ -1,4 +1,4 @@
-//! What the fleet's processes use over a stretch of time.
+//! Measures what the fleet's processes use over a period.
 
 use anyhow::Result;
 use tidewater_rig::{Cluster, Node, Role, TIMEOUT, Usage, http, percentile};
@@ -8,10 +8,11 @@ use crate::figures::Figures;
 
 const MIB: f64 = (1 << 20) as f64;
 
-/// Each process's usage at the start of the stretch.
+/// Each process's usage at the start of the period.
 #[derive(Debug)]
 pub(crate) struct Baseline<'a>(Vec<(&'a Node, Usage, Instant)>);
 
+/// What one process used over the period.
 #[derive(Debug)]
 pub(crate) struct Cost {
     cores: f64,

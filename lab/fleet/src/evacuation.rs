@@ -19,11 +19,12 @@ use crate::population::{Population, TIMEOUT, Tenant, for_each, until};
 use crate::watcher::{Outset, Seen, Watcher};
 
 const WARM_UP: Duration = Duration::from_secs(3);
-/// One in this many of the protected disks that stay has a guest,
+/// Among the disks that have a standby and are not moved, one in this many has a guest.
 const PROTECTED_GUEST_STRIDE: usize = 20;
-/// which writes this share of a link.
+/// The share of a link that each of those guests writes.
 const PROTECTED_GUEST_SHARE: f64 = 0.02;
 
+/// The settings of one evacuation.
 #[derive(Debug)]
 pub(crate) struct Trial {
     pub sources: Vec<HostName>,

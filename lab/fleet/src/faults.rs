@@ -1,4 +1,4 @@
-//! What is done to the fleet, mostly in the middle of an evacuation.
+//! The faults that the fleet suffers, mostly in the middle of an evacuation.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -13,6 +13,7 @@ use crate::figures::Figures;
 use crate::population::until;
 use crate::watcher::{Watcher, is_under_way};
 
+/// Makes the faults of a trial, and measures how long the fleet takes to recover from them.
 #[derive(Debug)]
 pub(crate) struct Saboteur<'a> {
     pub cluster: &'a Cluster,

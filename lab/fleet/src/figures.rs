@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::fs;
 
+/// Prints each figure, and remembers the targets that were missed and the promises that were
+/// broken.
 #[derive(Debug, Default)]
 pub(crate) struct Figures {
     misses: Cell<usize>,

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 pub(crate) const BLOCK_BYTES: usize = 16 << 10;
 /// Data lies in islands, spread evenly over the disk.
 const ISLAND_BLOCKS: usize = 64;
-/// A guest that was held up makes up for no more than this.
+/// A guest that was delayed catches up on at most this much of its schedule.
 const ARREARS_MAX: Duration = Duration::from_millis(200);
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
@@ -139,7 +139,8 @@ impl Guest {
                         return true;
                     }
                     Err(ClientError::Device(Error::NotOwner)) if !is_in_doubt => return false,
-                    // An earlier try may have landed, so it is settled wherever the disk is now.
+                    // An earlier try may have landed, so the write is repeated wherever the disk is
+                    // now.
                     Err(ClientError::Device(Error::NotOwner)) => {
                         let (host, disk) = uri.rsplit_once('/').unwrap_or_default();
                         let follow = format!("{host}/follow/{disk}");

@@ -19,7 +19,7 @@ use crate::population::{Load, Population, for_each};
 
 /// One disk in this many has a standby.
 const STANDBY_STRIDE: usize = 8;
-/// Each host's witnessed positions are written at most once in this long.
+/// Each host's high-water marks are written to the registry at most once in this period.
 const WITNESS_SECONDS: u64 = 120;
 
 #[derive(Debug, clap::Args)]

@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::guest::{BLOCK_BYTES, Guest};
 
-/// For anything that is going to happen at all, even in a large fleet on a busy machine.
+/// How long to wait for something that must happen. It is a generous guess, meant for a large fleet
+/// on a busy machine.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(900);
 const REQUESTS_AT_ONCE: usize = 192;
 
@@ -39,6 +40,7 @@ pub(crate) struct Tenant {
     pub guest: Guest,
 }
 
+/// All of the fleet's disks.
 #[derive(Debug)]
 pub(crate) struct Population {
     pub client: Client,
@@ -168,7 +170,8 @@ impl Population {
             tenant.guest.install(&disk.attach_uri).await
         });
         filled.await?;
-        // That was faster than a link, so the standbys lag until they too read back right.
+        // The data was written faster than a link carries it, so the standbys lag for a while. This
+        // waits until they read back correctly too.
         self.verify(|_, tenant| tenant.is_protected && hosts.contains(&tenant.home))
             .await
     }

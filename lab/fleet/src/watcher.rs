@@ -1,4 +1,4 @@
-//! What an operator sees, looking all the time.
+//! Polls the cluster throughout a trial, and records what an operator would see.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -14,13 +14,14 @@ use tokio::time::{Instant, sleep};
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const SHOW_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Stops looking when it is dropped.
+/// The background tasks that poll the cluster. They stop when this is dropped.
 #[derive(Debug)]
 pub(crate) struct Watcher {
     seen: Arc<Mutex<Seen>>,
     _tasks: JoinSet<()>,
 }
 
+/// Everything that the watcher has seen so far.
 #[derive(Debug)]
 pub(crate) struct Seen {
     pub latest: Evacuation,
@@ -60,7 +61,7 @@ pub(crate) fn is_under_way(job: &Move) -> bool {
 }
 
 impl Watcher {
-    /// `disks` are those to time `disk show` on.
+    /// Starts to poll. It measures how long `disk show` takes on random ones of `disks`.
     pub(crate) fn start(
         client: &Client,
         outset: Outset,
@@ -106,7 +107,7 @@ async fn follow_evacuation(client: Client, seen: Arc<Mutex<Seen>>) {
     }
 }
 
-/// From the events, so that no brief alert slips through.
+/// Lists the alerts that have fired. It reads the events, so that it misses no brief alert.
 async fn follow_alerts(client: Client, seen: Arc<Mutex<Seen>>, mut cursor: String) {
     let lag = AlertKind::StandbyLag.to_string();
     loop {

@@ -9,7 +9,7 @@ use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position, Sequence};
 use tidewater_simulation::{Disk, Fault, new_identity};
 use tidewater_volume::{Checkpoint, RecoveryPoint, ResumeState, Runs, Volume, WriteOp};
 
-/// Its last block is short.
+/// The size of the disk, which ends in a partial block.
 pub(crate) const SIZE_BYTES: u64 = (64 << 10) + 512;
 pub(crate) const PEER: CopyId = CopyId(2);
 pub(crate) const PACE: SendAllowance = SendAllowance {
@@ -92,7 +92,7 @@ impl Copy {
         Ok(copy)
     }
 
-    /// Opens it anew, as after `kill -9`.
+    /// Opens the copy again, as an agent would after `kill -9`.
     pub(crate) fn restart(self) -> io::Result<Self> {
         let Self { disk, volume } = self;
         drop(volume);

@@ -1,4 +1,5 @@
-//! Every file of a copy: identity, state, notes, intent log, stage, journal, spill and its index.
+//! Damages every file of a copy: its identity, state, notes, intent log, staging log, journal,
+//! spill and the spill's index.
 
 use std::path::Path;
 use std::{fmt, io};
@@ -25,7 +26,7 @@ enum Beginning {
 
 #[derive(Deserialize)]
 enum Damage {
-    /// Replaces part of a slot's value, and mends the checksum.
+    /// Replaces part of a slot's value, and corrects the checksum.
     Value {
         at: u8,
         removed: u8,

@@ -17,12 +17,12 @@ use crate::{block_on, script};
 
 #[derive(Deserialize)]
 enum SenderStep {
-    /// With the payload that it calls for, less some bytes.
+    /// A frame with the payload that its message calls for, less some bytes.
     Say(Message, u8),
     Reconnect,
     RestartReceiver,
     SayWithPayload(Message, Vec<u8>),
-    /// An honest one, which chance would take long to find.
+    /// A valid step, which random input would take long to find.
     Start {
         resumes: bool,
     },

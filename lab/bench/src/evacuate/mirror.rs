@@ -1,4 +1,5 @@
-//! The rival: QEMU's `blockdev-mirror`, with a daemon for each disk at each end.
+//! The contenders that Tidewater is compared with: QEMU's `blockdev-mirror`, with a daemon for each
+//! disk at each end.
 
 use std::{fs::File, path::PathBuf};
 

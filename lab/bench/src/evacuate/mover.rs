@@ -1,4 +1,4 @@
-//! What an evacuation needs of a contender.
+//! The interface through which the benchmark drives a contender's evacuation.
 
 use std::path::PathBuf;
 
@@ -7,7 +7,8 @@ use tidewater_rig::{Place, Sandbox, Usage};
 
 use crate::{fio::Attachment, report::Figures};
 
-/// Hosts with a workload's disks on them, ready for the order. Disks go by their place in the plan.
+/// Hosts with a workload's disks on them, ready to be evacuated. A disk is identified by its
+/// position in the workload's plan.
 pub(super) trait Mover {
     fn sandbox(&self) -> &Sandbox;
 

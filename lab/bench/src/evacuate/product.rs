@@ -177,7 +177,7 @@ impl Mover for Evacuation<'_> {
     }
 
     fn poll(&mut self) -> Result<Vec<usize>> {
-        // Each question costs the controller CPU that is counted, so ask only 20 times a second.
+        // Each poll costs the controller CPU time that is counted, so there are only 20 a second.
         let command = self.command.as_mut().context("nothing was ordered")?;
         let next_question = now() + 0.05;
         while now() < next_question {

@@ -1,4 +1,5 @@
-//! One contender's evacuation: guests, the order, the figures, and the check of every byte.
+//! Runs one contender's evacuation: it starts the guests, orders the evacuation, takes the figures
+//! and checks every byte. A contender is one build of Tidewater or one configuration of QEMU.
 
 use anyhow::{Context, Result};
 use tidewater_rig::image;
