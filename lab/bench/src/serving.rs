@@ -194,16 +194,10 @@ fn compare(
 ) {
     for (label, column) in columns {
         let mut figures = Figures::default();
-        for (
-            row,
-            (
-                Pattern {
-                    name, direction, ..
-                },
-                totals,
-            ),
-        ) in patterns.iter().zip(column).enumerate()
-        {
+        for (row, (pattern, totals)) in patterns.iter().zip(column).enumerate() {
+            let Pattern {
+                name, direction, ..
+            } = pattern;
             let iops = |totals: &Totals| totals.number(&format!("/{direction}/iops"));
             let best = highest(
                 columns[..baselines]

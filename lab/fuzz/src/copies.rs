@@ -1,5 +1,6 @@
 //! Small copies on simulated disks, and honest uses of them.
 
+use std::hint::black_box;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,6 +9,8 @@ use tidewater_mirror::{Error, Inbound, Item, Outbound, ReceiverHello, SendAllowa
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position, Sequence};
 use tidewater_simulation::{Disk, Fault, new_identity};
 use tidewater_volume::{Checkpoint, RecoveryPoint, ResumeState, Runs, Volume, WriteOp};
+
+use crate::may_fail;
 
 /// The size of the disk, which ends in a partial block.
 pub(crate) const SIZE_BYTES: u64 = (64 << 10) + 512;
@@ -110,10 +113,11 @@ impl Copy {
         let volume = &self.volume;
         let (_, welcome) = Inbound::open(volume, 0)?;
         if let Some(frozen) = volume.replica().open_snapshot(1 << 20)? {
-            let _ = frozen.read(0..volume.size_bytes().min(4096));
+            may_fail(frozen.read(0..volume.size_bytes().min(4096)));
         }
         volume.replica().become_owner()?;
-        let _ = (volume.notes().get(), volume.durable_position());
+        black_box(volume.notes().get());
+        black_box(volume.durable_position());
         if volume.size_bytes() >= SIZE_BYTES {
             volume
                 .write_blocking(&data(5))

@@ -33,6 +33,10 @@ fn block_on<T>(work: impl Future<Output = T>) -> T {
     RUNTIME.block_on(work)
 }
 
+/// Marks a step that may return an error, as it should for bad input. Only a panic, a hang or a huge
+/// allocation is a failure of a target.
+fn may_fail<T, E>(_outcome: Result<T, E>) {}
+
 /// The steps that `input` begins with.
 fn script<Step: DeserializeOwned>(mut input: &[u8]) -> impl Iterator<Item = Step> {
     const STEPS_MAX: usize = 64;

@@ -8,6 +8,7 @@ use tidewater_nbd::{Client, Exports, Peer, Refusal, serve_stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::block_on;
+use crate::may_fail;
 
 /// A disk of zeroes that insists on checked requests.
 struct Strict {
@@ -57,10 +58,10 @@ impl Exports for TwoDisks {
 
 /// `input` is all that a guest sends.
 pub fn nbd_server(input: &[u8]) {
-    let _ = block_on(serve_stream(
+    may_fail(block_on(serve_stream(
         tokio::io::join(input, tokio::io::sink()),
         Arc::new(TwoDisks),
-    ));
+    )));
 }
 
 /// `input` is all that an owner answers to one request of each kind. Whatever the client takes from
@@ -96,9 +97,9 @@ pub fn nbd_client(input: &[u8]) {
             (_, Ok(reply)) => panic!("{request:?} was answered with {reply:?}"),
         };
         let answer = async {
-            let _ = far.read_u8().await;
-            let _ = far.write_all(input).await;
-            let _ = far.shutdown().await;
+            may_fail(far.read_u8().await);
+            may_fail(far.write_all(input).await);
+            may_fail(far.shutdown().await);
         };
         tokio::join!(
             futures_util::future::join_all(requests.iter().map(ask)),

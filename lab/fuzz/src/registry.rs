@@ -8,7 +8,7 @@ use tidewater_ownership::{Change, DiskRecord};
 use tidewater_registry::Transaction;
 use tidewater_transport::Security;
 
-use crate::{block_on, script};
+use crate::{block_on, may_fail, script};
 
 const FILE_NAME: &str = "registry.redb";
 
@@ -21,17 +21,17 @@ pub fn registry_entries(input: &[u8]) {
                 .map_or(record, |applied| applied.record);
         }
     }
-    let _ = serde_json::from_slice::<Report>(input);
-    let _ = serde_json::from_slice::<Orders>(input);
-    let _ = serde_json::from_slice::<CasRequest>(input);
+    may_fail(serde_json::from_slice::<Report>(input));
+    may_fail(serde_json::from_slice::<Orders>(input));
+    may_fail(serde_json::from_slice::<CasRequest>(input));
     if serde_json::from_slice::<serde_json::Value>(input).is_ok_and(|value| value["format"] == 1) {
         let directory = tempfile::tempdir().expect("a directory");
         let location = directory.path().to_string_lossy();
-        let _ = block_on(tidewater_controller::restore(
+        may_fail(block_on(tidewater_controller::restore(
             &location,
             &Security::insecure(),
             input,
-        ));
+        )));
     }
 }
 
@@ -57,7 +57,7 @@ fn open_and_use(file: &[u8]) -> Option<Vec<u8>> {
             .await
             .ok()?;
         store.list("").await.ok()?;
-        let _ = store
+        let _outcome = store
             .commit(Transaction::new().put("disk/db", "{}"))
             .await
             .ok()?;

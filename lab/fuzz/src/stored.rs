@@ -11,6 +11,7 @@ use tidewater_simulation::Disk;
 use tidewater_volume::storage::{Directory, Slot, Writer};
 
 use crate::copies::{Copy, checkpoint, data, point};
+use crate::may_fail;
 use crate::script;
 
 /// Stands for whatever value is encoded as these bytes.
@@ -54,14 +55,14 @@ pub fn volume_files(input: &[u8]) {
     let copy = begin(beginning).expect("the disk is sound");
     let files = copy.disk.list();
     for (file, damage) in script::<(u8, Damage)>(damages) {
-        let _ = inflict(
+        may_fail(inflict(
             &copy.disk,
             &files[usize::from(file) % files.len()].0,
             damage,
-        );
+        ));
     }
     if let Ok(copy) = copy.restart() {
-        let _ = copy.put_to_use();
+        may_fail(copy.put_to_use());
     }
 }
 

@@ -1,5 +1,6 @@
 //! Each end of a stream, facing a peer that says anything in well-formed frames.
 
+use std::hint::black_box;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use tidewater_ownership::{Attempt, DiskRecord, Epoch, MoveId, MoveStats};
 use tidewater_volume::{BLOCK_BYTES, Runs, WriteOp};
 
 use crate::copies::{Copy, PACE, PEER, SIZE_BYTES, data, send};
-use crate::{block_on, script};
+use crate::{block_on, may_fail, script};
 
 #[derive(Deserialize)]
 enum SenderStep {
@@ -125,13 +126,15 @@ pub fn inbound(input: &[u8]) {
                 writer.write(&message, &[payload]).await.expect("in memory");
             }
             let connection = tokio::io::join(&stream[..], tokio::io::sink());
-            let _ = receive(
-                connection,
-                &copy.volume,
-                &Unreachable,
-                std::future::pending(),
-            )
-            .await;
+            may_fail(
+                receive(
+                    connection,
+                    &copy.volume,
+                    &Unreachable,
+                    std::future::pending(),
+                )
+                .await,
+            );
         });
         if restarts {
             copy = copy
@@ -139,7 +142,7 @@ pub fn inbound(input: &[u8]) {
                 .expect("no stream leaves a copy that cannot be opened");
         }
     }
-    let _ = copy.put_to_use();
+    may_fail(copy.put_to_use());
 }
 
 /// `input` is a receiver's hello and its replies. Whatever they are, the owner's copy must open
@@ -149,11 +152,12 @@ pub fn outbound(input: &[u8]) {
         return;
     };
     let copy = Copy::owner().expect("the disk is sound");
-    let _ = hear_replies(&copy, is_standby, &welcome, steps);
-    let _ = copy
-        .restart()
-        .expect("no reply leaves a copy that cannot be opened")
-        .put_to_use();
+    may_fail(hear_replies(&copy, is_standby, &welcome, steps));
+    may_fail(
+        copy.restart()
+            .expect("no reply leaves a copy that cannot be opened")
+            .put_to_use(),
+    );
 }
 
 fn hear_replies(
@@ -200,11 +204,9 @@ fn hear_replies(
             }
         }
         send(&mut outbound, now)?;
-        let _ = (
-            outbound.backpressure_limit(now, &PACE),
-            outbound.lag_bytes(),
-            outbound.bytes_remaining(),
-        );
+        black_box(outbound.backpressure_limit(now, &PACE));
+        black_box(outbound.lag_bytes());
+        black_box(outbound.bytes_remaining());
     }
     Ok(())
 }
