@@ -16,7 +16,7 @@ use tidewater_rig::percentile;
 use crate::figures::Figures;
 use crate::guest::{Crowd, Experience};
 use crate::population::{Population, TIMEOUT, Tenant, for_each, until};
-use crate::watcher::{Outset, Seen, Watcher};
+use crate::watcher::{AlertBaseline, Seen, Watcher};
 
 const WARM_UP: Duration = Duration::from_secs(3);
 /// Among the disks that have a standby and are not moved, one in this many has a guest.
@@ -73,7 +73,7 @@ impl Trial {
         figures.note("guests write before the order, MB/s", rate / 1e6);
 
         let revision = client.status().await?.revision;
-        let outset = Outset::take(&client).await?;
+        let outset = AlertBaseline::take(&client).await?;
         let ordered_at = Instant::now();
         let evacuation = client.evacuate(&self.order).await?;
         figures.at_most(

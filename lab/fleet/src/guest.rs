@@ -17,7 +17,7 @@ pub(crate) const BLOCK_BYTES: usize = 16 << 10;
 /// Data lies in islands, spread evenly over the disk.
 const ISLAND_BLOCKS: usize = 64;
 /// A guest that was delayed catches up on at most this much of its schedule.
-const ARREARS_MAX: Duration = Duration::from_millis(200);
+const CATCH_UP_MAX: Duration = Duration::from_millis(200);
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
@@ -105,7 +105,7 @@ impl Guest {
                 break;
             }
             crowd.written_bytes.fetch_add(BLOCK_BYTES as u64, Relaxed);
-            due = (due + interval).max(Instant::now() - ARREARS_MAX);
+            due = (due + interval).max(Instant::now() - CATCH_UP_MAX);
         }
         experience
     }

@@ -20,7 +20,7 @@ use crate::population::{Load, Population, for_each};
 /// One disk in this many has a standby.
 const STANDBY_STRIDE: usize = 8;
 /// Each host's high-water marks are written to the registry at most once in this period.
-const WITNESS_SECONDS: u64 = 120;
+const HIGH_WATER_MARK_SECONDS: u64 = 120;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
@@ -159,8 +159,8 @@ impl Fleet<'_> {
         let before = client.status().await?;
         sleep(Duration::from_secs(seconds)).await;
         let writes = client.status().await?.revision - before.revision;
-        let allowed = before.hosts * (since.elapsed().as_secs() + 2) / WITNESS_SECONDS
-            + before.hosts.div_ceil(WITNESS_SECONDS);
+        let allowed = before.hosts * (since.elapsed().as_secs() + 2) / HIGH_WATER_MARK_SECONDS
+            + before.hosts.div_ceil(HIGH_WATER_MARK_SECONDS);
         figures.begin(&format!(
             "At rest: {} disks, {} standbys",
             before.disks, before.standbys

@@ -38,12 +38,12 @@ pub(crate) struct Seen {
 
 /// Where the alerts stood just before an evacuation was ordered.
 #[derive(Debug)]
-pub(crate) struct Outset {
+pub(crate) struct AlertBaseline {
     cursor: String,
     lagging: BTreeSet<DiskName>,
 }
 
-impl Outset {
+impl AlertBaseline {
     /// The cursor comes first, so that every alert is either in the list or in a later event.
     pub(crate) async fn take(client: &Client) -> Result<Self> {
         let cursor = client.events(None).await?.cursor;
@@ -64,7 +64,7 @@ impl Watcher {
     /// Starts to poll. It measures how long `disk show` takes on random ones of `disks`.
     pub(crate) fn start(
         client: &Client,
-        outset: Outset,
+        outset: AlertBaseline,
         evacuation: Evacuation,
         disks: Vec<DiskName>,
     ) -> Self {

@@ -111,9 +111,9 @@ impl Copy {
     /// Does what an agent would do with a standby, and then with an owner.
     pub(crate) fn put_to_use(&self) -> Result<(), Error> {
         let volume = &self.volume;
-        let (_, welcome) = Inbound::open(volume, 0)?;
-        if let Some(frozen) = volume.replica().open_snapshot(1 << 20)? {
-            may_fail(frozen.read(0..volume.size_bytes().min(4096)));
+        let (_, hello) = Inbound::open(volume, 0)?;
+        if let Some(snapshot) = volume.replica().open_snapshot(1 << 20)? {
+            may_fail(snapshot.read(0..volume.size_bytes().min(4096)));
         }
         volume.replica().become_owner()?;
         black_box(volume.notes().get());
@@ -138,12 +138,12 @@ impl Copy {
                 number,
                 position: Position::default(),
             });
-            let welcome = ReceiverHello {
+            let hello = ReceiverHello {
                 checkpoint,
-                ..welcome.clone()
+                ..hello.clone()
             };
             let now = Instant::now();
-            let mut outbound = Outbound::open(volume, view.peer(), true, &welcome, now)?;
+            let mut outbound = Outbound::open(volume, view.peer(), true, &hello, now)?;
             for seconds in 0..6 {
                 outbound.plan_frames(now + Duration::from_secs(seconds), 0, &PACE)?;
                 for _ in 0..send(&mut outbound, now)? {

@@ -148,11 +148,11 @@ pub fn inbound(input: &[u8]) {
 /// `input` is a receiver's hello and its replies. Whatever they are, the owner's copy must open
 /// again.
 pub fn outbound(input: &[u8]) {
-    let Ok(((is_standby, welcome), steps)) = postcard::take_from_bytes(input) else {
+    let Ok(((is_standby, hello), steps)) = postcard::take_from_bytes(input) else {
         return;
     };
     let copy = Copy::owner().expect("the disk is sound");
-    may_fail(hear_replies(&copy, is_standby, &welcome, steps));
+    may_fail(hear_replies(&copy, is_standby, &hello, steps));
     may_fail(
         copy.restart()
             .expect("no reply leaves a copy that cannot be opened")
@@ -163,12 +163,12 @@ pub fn outbound(input: &[u8]) {
 fn hear_replies(
     copy: &Copy,
     is_standby: bool,
-    welcome: &ReceiverHello,
+    hello: &ReceiverHello,
     steps: &[u8],
 ) -> Result<(), Error> {
     let volume = &copy.volume;
     let mut now = Instant::now();
-    let mut outbound = Outbound::open(volume, PEER, is_standby, welcome, now)?;
+    let mut outbound = Outbound::open(volume, PEER, is_standby, hello, now)?;
     for step in script(steps) {
         match step {
             ReceiverStep::Applied(differing) => outbound.applied(&differing, now)?,
