@@ -58,6 +58,10 @@ fn the_count_is_unknown_until_the_source_returns_and_then_goes_on() -> Result<()
             before.bytes_sent - UNSAVED_BYTES_MAX - MIB,
         )?;
         ensure!(recalled.other["is_unheard"] == false, "{recalled:?}");
+        ensure!(
+            recalled.bytes_sent < before.bytes_sent + MIB,
+            "{before:?} was counted twice: {recalled:?}"
+        );
 
         cluster.node("birch").start()?;
         shown_above(cluster, &before.id, recalled.bytes_sent)?;
