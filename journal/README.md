@@ -56,3 +56,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [newer-standbys](newer-standbys.md) | a standby that outlives both its owner and the registry is kept |
 | [names](names.md) | the code uses the field's ordinary words; a table of the old ones |
 | [confirming-a-restore](confirming-a-restore.md) | `new-generation` counts even when a host reports the restore at the same moment |
+| [narrower-excuses](narrower-excuses.md) | when the torture rig excuses a refused write or forces a start, and what the stricter rules found |

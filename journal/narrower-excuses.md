@@ -1,0 +1,29 @@
+# Narrowing what the torture rig excuses
+
+Date: 2027-01-04. Status: in force.
+
+## Errors of plain writes
+
+An audit found that once a disk had been attached, the checker excused every error of a plain write for the rest of the run.
+It now works out when an attachment may have existed, and excuses `EPERM` only then.
+
+The first version also allowed `EIO`, but only if a `disk attach` may have taken effect during the write. That guess was wrong.
+A run of 2,688 handoffs gave 49 such errors on 12 disks that were already attached. A handoff can cut off a forwarded write. When the
+second try is refused, the agent answers `EIO`, because `EPERM` would promise that the first try never landed. The interface allows that.
+The rule is now that `EIO` needs both a possible attachment and a possible handoff since the connection's previous request. It explains all 49.
+
+## Forcing a start
+
+After the registry had been lost, the rig ran `disk force-start` for any owner that waited for a host without a newer copy. That would also
+have hidden a wait that had no reason. The history must now show that the awaited replica was given up in the same round.
+
+That was not enough. In the same run, the true owner of a disk returned late and was not believed, so the registry stayed frozen and
+`disk show` did not list its copy. The rig forced the former owner to start, and the checker reported the lost writes. The rig now forces
+nothing until the registry has thawed, and `docs/backup.md` tells an operator to look at the alerts first.
+
+## A standby that lost its point in silence
+
+A stricter acceptance test waited for `standby_reseeding` after damaging a standby, and the alert never came. The standby had been shown as
+`current` on its owner's word, and was stopped before its own next report. The controller counted only the standby's own reports as proof
+that it had once had a point. It now also counts the owner's report, provided that the standby's host has reported since. Without that
+condition, an old report from the end of a first seeding could raise the alert.
