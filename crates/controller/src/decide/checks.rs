@@ -77,7 +77,7 @@ pub(crate) fn check_move_filter(cluster: &Cluster, filter: &MoveFilter) -> ApiRe
     Ok(())
 }
 
-/// Fails if the disk is frozen because the registry was restored. See [`crate::restore`].
+/// Fails if the disk is frozen because the registry was restored. See [`mod@crate::restore`].
 pub(crate) fn expect_unfrozen(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
     cluster.catalog.freezing(record).map_or(Ok(()), |host| {
         if !cluster.catalog.awaits(host) && cluster.is_up(host) {
