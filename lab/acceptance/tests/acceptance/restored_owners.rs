@@ -421,3 +421,26 @@ fn former_owner_is_not_recovered_from(cluster: &Cluster) -> Result<()> {
     assert_eq!(read_mark(cluster, "db", "birch")?, AFTER_FAILOVER);
     Ok(())
 }
+
+#[test]
+fn a_standby_that_outlives_its_owner_and_the_registry_is_offered_for_recovery() -> Result<()> {
+    const AFTER_MOVE: u8 = 4;
+    with_cluster(|cluster| {
+        create(cluster)?;
+        cluster.operate("move start db --to birch --wait")?;
+        cluster.operate("standby add db --to cedar --sync")?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        write_mark(cluster, "db", "birch", AFTER_MOVE)?;
+        cluster.node("birch").kill();
+        lose_registry(cluster)?;
+        cluster.node("controller-0").start()?;
+
+        await_alert(cluster, "copy_stale", "--from cedar")?;
+        await_alert(cluster, "copy_kept", "--from cedar")?;
+        cluster.operate("disk recover db --as db-2 --from cedar")?;
+        assert_eq!(read_mark(cluster, "db-2", "cedar")?, AFTER_MOVE);
+        Ok(())
+    })
+}
