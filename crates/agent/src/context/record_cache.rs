@@ -38,6 +38,11 @@ pub(crate) struct RecordCache {
 }
 
 impl CachedRecord {
+    /// Returns whether a controller sent this record as part of this host's orders.
+    pub(crate) fn came_in_orders(&self) -> bool {
+        self.high_water_marks.is_some()
+    }
+
     /// Orders records from old to new. The epoch comes before the version, because a record that
     /// was derived from a handoff's result may have a low version.
     fn recency(&self) -> impl Ord + use<> {
@@ -45,7 +50,7 @@ impl CachedRecord {
             self.generation,
             self.record.epoch,
             self.record.version,
-            self.high_water_marks.is_some(),
+            self.came_in_orders(),
         )
     }
 }

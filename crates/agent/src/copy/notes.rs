@@ -40,9 +40,9 @@ impl LocalCopy {
     pub(super) async fn reconcile_notes(&self, cached_record: &CachedRecord) {
         let record = Arc::clone(&cached_record.record);
         let kept = record.keep_reason(self.id());
-        // Only orders prove that a restored registry has read these notes, and only a record that
-        // came in orders has high-water marks.
-        let is_conclusive = cached_record.high_water_marks.is_some()
+        // A restored registry sends this host orders only after it has read the host's report, and
+        // with it these notes. A record that came in any other way may know nothing of them.
+        let is_conclusive = cached_record.came_in_orders()
             && self.has_opened()
             && record.owner.copy == self.id()
             && record.epoch == self.volume.epochs().won;

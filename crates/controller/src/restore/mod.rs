@@ -22,7 +22,8 @@
 //!    is conditional on the generation, so nothing that was decided earlier can commit afterwards.
 //! 2. **Disks are frozen.** Every host is now *awaited* (`hosts`). A disk is *frozen* while its
 //!    record names an awaited host: no copy wins an epoch, and operators cannot change the disk. An
-//!    owner that is already serving goes on serving, because it needs nothing from the registry.
+//!    owner that is already serving goes on serving. If it loses its sync standby, however, it
+//!    needs a new epoch to go on alone, and its guest waits until the freeze ends.
 //! 3. **The records are repaired, host by host** (`repair`). In each round of planning, the leader
 //!    compares the report of every awaited host with the records. A copy that has won a later epoch
 //!    than the record becomes the owner, a disk with no record gets a new one, and any other

@@ -30,8 +30,8 @@ pub(super) fn end_move(
 /// The entry that lists `copy` as retired.
 ///
 /// A standby that may have been promoted is listed with the epoch that it asked for, so that `disk
-/// show` and `disk recover` offer it. A promotion deletes the former owner's copy at once, so that
-/// standby may be all that is left.
+/// show` and `disk recover` offer it. A promotion discards the former owner's copy at once, and
+/// reuses its image for a new standby. So the promoted standby may be the only whole copy left.
 pub(super) fn retirement(
     cluster: &Cluster,
     location: CopyLocation,

@@ -155,7 +155,8 @@ pub enum Action {
     CompareAndSwap(Change),
     /// Open the gate and serve at this epoch. Guests no longer wait for any standby.
     Open(Epoch),
-    /// Close the gate. Raise [`Event::Drained`] once no request is inside it.
+    /// Close the gate. The handoff machine raises [`Event::Drained`] once no request is inside the
+    /// gate and every staged write is in the image.
     Drain,
     /// Open the gate again in the same epoch. That is safe because no cutover was sent.
     Resume,

@@ -31,7 +31,7 @@ impl Tracker {
         if self.this.set(Arc::downgrade(self)).is_ok() {
             let applier = Arc::clone(self);
             std::thread::Builder::new()
-                .name("commit".into())
+                .name("apply".into())
                 .spawn(move || applier.keep_applying_staged())?;
             self.sync_soon();
         }
