@@ -15,6 +15,7 @@
 #![warn(missing_docs)]
 
 mod client;
+mod error;
 mod outbox;
 mod protocol;
 mod server;

@@ -6,6 +6,8 @@ use std::io;
 use bytes::{Buf, BufMut};
 use tidewater_device::Error;
 
+use crate::error::ProtocolError;
+
 pub(crate) mod magic {
     pub(crate) const GREETING: u64 = u64::from_be_bytes(*b"NBDMAGIC");
     pub(crate) const OPTION: u64 = u64::from_be_bytes(*b"IHAVEOPT");
@@ -126,8 +128,9 @@ impl Command {
     pub(crate) const BYTES: usize = 28;
 
     pub(crate) fn decode(mut header: &[u8]) -> io::Result<Self> {
-        if header.try_get_u32()? != magic::REQUEST {
-            return Err(violation("a request has the wrong magic number"));
+        let magic = header.try_get_u32()?;
+        if magic != magic::REQUEST {
+            return Err(ProtocolError::RequestMagic { magic }.into());
         }
         Ok(Self {
             flags: header.try_get_u16()?,
@@ -167,10 +170,17 @@ impl Command {
             ESTALE => Error::Fenced,
             EINVAL => self.invalid(),
             ENOSPC => Error::NoSpace,
-            _ if message.is_empty() => Error::Io(format!("the server answered error {number}")),
+            _ if message.is_empty() => Error::Io(format!("the server replied with error {number}")),
             _ => Error::Io(message.to_owned()),
         }
     }
+}
+
+/// Which of the two forms a reply has, with the fields of its header that depend on the form.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ReplyForm {
+    Simple { error_number: u32 },
+    Chunk { kind: u16, length: usize },
 }
 
 const EPERM: u32 = 1;
@@ -192,12 +202,6 @@ pub(crate) fn error_number(error: &Error, is_for_agent: bool) -> u32 {
         Error::NoSpace => ENOSPC,
         Error::Io(_) | Error::MustDisconnect(_) => EIO,
     }
-}
-
-/// Returns the error for a peer that broke the protocol. Nothing that follows on the connection can
-/// be trusted, so the caller must close it.
-pub(crate) fn violation(what: impl Into<String>) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, what.into())
 }
 
 /// Converts the length of a message that this crate has built, and has already bounded.

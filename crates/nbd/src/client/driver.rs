@@ -14,9 +14,10 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::replies;
+use crate::error::ProtocolError;
 use crate::outbox::{Frame, Outbox};
 use crate::protocol::{
-    Command, RECEIVE_BUFFER_BYTES, REQUESTS_IN_FLIGHT_MAX, command, command_flag, violation,
+    Command, RECEIVE_BUFFER_BYTES, REQUESTS_IN_FLIGHT_MAX, command, command_flag,
 };
 
 /// The longest range of whole blocks that a command can name.
@@ -169,7 +170,9 @@ async fn receive(
             .lock()
             .get(&header.cookie)
             .map(|(command, _)| *command);
-        let command = sent.ok_or_else(|| violation("a reply answers no request"))?;
+        let command = sent.ok_or(ProtocolError::UnknownCookie {
+            cookie: header.cookie,
+        })?;
         let outcome = replies::read_body(&mut reader, header, &command, allocation_id).await?;
         if let Some((_, reply_sender)) = in_flight.calls.lock().remove(&header.cookie)
             && reply_sender.send(outcome).is_err()

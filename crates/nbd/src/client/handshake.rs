@@ -11,9 +11,10 @@ use tokio::net::{TcpStream, UnixStream};
 use url::Url;
 
 use super::replies::read_exactly;
+use crate::error::{ProtocolError, UriError};
 use crate::protocol::{
     OPTION_BYTES_MAX, allocation, export_flag, handshake_flag, info, magic, option, option_reply,
-    prefixed, violation,
+    prefixed,
 };
 
 /// The port that IANA has assigned to NBD.
@@ -33,7 +34,7 @@ pub(super) struct Export {
 }
 
 pub(super) async fn open(uri: &str, security: &Security) -> io::Result<(Connection, Export)> {
-    let uri = Url::parse(uri).map_err(|error| bad_uri(&error.to_string()))?;
+    let uri = Url::parse(uri).map_err(UriError::Malformed)?;
     let name: Vec<u8> = percent_decode_str(uri.path().trim_start_matches('/')).collect();
     let handshake = async {
         let mut connection = dial(&uri, security).await?;
@@ -50,27 +51,34 @@ pub(super) async fn open(uri: &str, security: &Security) -> io::Result<(Connecti
 
 async fn dial(uri: &Url, security: &Security) -> io::Result<Connection> {
     match uri.scheme() {
-        "nbds" if !security.is_tls() => Err(bad_uri("nbds:// needs a certificate: give --tls DIR")),
+        "nbds" if !security.is_tls() => Err(UriError::NoCertificate.into()),
         "nbd" | "nbds" => {
-            let host = uri.host_str().ok_or_else(|| bad_uri("it names no host"))?;
+            let host = uri.host_str().ok_or(UriError::NoHost)?;
             let address = format!("{host}:{}", uri.port().unwrap_or(DEFAULT_PORT));
             Ok(TcpStream::connect(address).await?.into())
         }
         "nbd+unix" => {
             let socket = uri.query_pairs().find(|(key, _)| key == "socket");
-            let (_, path) = socket.ok_or_else(|| bad_uri("it lacks ?socket=PATH"))?;
+            let (_, path) = socket.ok_or(UriError::NoSocket)?;
             Ok(UnixStream::connect(&*path).await?.into())
         }
-        _ => Err(bad_uri("use nbd://, nbds:// or nbd+unix://")),
+        scheme => {
+            let scheme = scheme.to_owned();
+            Err(UriError::UnknownScheme { scheme }.into())
+        }
     }
 }
 
 async fn greet(connection: &mut Connection) -> io::Result<()> {
-    let is_fixed_newstyle = connection.read_u64().await? == magic::GREETING
-        && connection.read_u64().await? == magic::OPTION
-        && connection.read_u16().await? & handshake_flag::FIXED_NEWSTYLE != 0;
-    if !is_fixed_newstyle {
-        return Err(violation("that is not an NBD server: check the port"));
+    for expected in [magic::GREETING, magic::OPTION] {
+        let magic = connection.read_u64().await?;
+        if magic != expected {
+            return Err(ProtocolError::GreetingMagic { magic }.into());
+        }
+    }
+    let flags = connection.read_u16().await?;
+    if flags & handshake_flag::FIXED_NEWSTYLE == 0 {
+        return Err(ProtocolError::NotFixedNewstyle { flags }.into());
     }
     connection
         .write_u32(handshake_flag::FIXED_NEWSTYLE.into())
@@ -87,6 +95,7 @@ async fn choose(connection: &mut Connection, name: &[u8]) -> io::Result<Export> 
         prefixed(allocation::NAME),
     ];
     let contexts = ask(connection, option::SET_META_CONTEXT, &one_query.concat()).await?;
+    // A reply that is too short to hold a number counts as no offer of the context.
     let allocation_id = contexts
         .first()
         .and_then(|context| context.as_slice().try_get_u32().ok());
@@ -97,7 +106,7 @@ async fn choose(connection: &mut Connection, name: &[u8]) -> io::Result<Export> 
     let export = info_replies
         .iter()
         .find_map(|reply| reply.strip_prefix(&info::EXPORT.to_be_bytes()));
-    let mut export = export.ok_or_else(|| violation("the server did not describe the export"))?;
+    let mut export = export.ok_or(ProtocolError::ExportNotDescribed)?;
     Ok(Export {
         size_bytes: export.try_get_u64()?,
         read_only: export.try_get_u16()? & export_flag::READ_ONLY != 0,
@@ -115,14 +124,7 @@ async fn ask(connection: &mut Connection, option: u32, payload: &[u8]) -> io::Re
 
     let mut replies = Vec::new();
     while replies.len() < REPLIES_PER_OPTION_MAX {
-        let answers_option = connection.read_u64().await? == magic::OPTION_REPLY
-            && connection.read_u32().await? == option;
-        let kind = connection.read_u32().await?;
-        let length = connection.read_u32().await? as usize;
-        if !answers_option || length > OPTION_BYTES_MAX {
-            break;
-        }
-        let payload = read_exactly(connection, length).await?;
+        let (kind, payload) = read_option_reply(connection, option).await?;
         let refusal = match kind {
             option_reply::ACK => return Ok(replies),
             option_reply::UNKNOWN => ErrorKind::NotFound,
@@ -135,11 +137,24 @@ async fn ask(connection: &mut Connection, option: u32, payload: &[u8]) -> io::Re
         };
         return Err(io::Error::new(refusal, String::from_utf8_lossy(&payload)));
     }
-    Err(violation(format!(
-        "the server's answer to option {option} makes no sense"
-    )))
+    let replies = replies.len();
+    Err(ProtocolError::TooManyOptionReplies { option, replies }.into())
 }
 
-fn bad_uri(why: &str) -> io::Error {
-    io::Error::new(ErrorKind::InvalidInput, why)
+/// Reads one reply to `option`, and returns its type and its payload.
+async fn read_option_reply(connection: &mut Connection, option: u32) -> io::Result<(u32, Vec<u8>)> {
+    let magic = connection.read_u64().await?;
+    if magic != magic::OPTION_REPLY {
+        return Err(ProtocolError::OptionReplyMagic { option, magic }.into());
+    }
+    let replied = connection.read_u32().await?;
+    if replied != option {
+        return Err(ProtocolError::ReplyToOtherOption { option, replied }.into());
+    }
+    let kind = connection.read_u32().await?;
+    let length = connection.read_u32().await? as usize;
+    if length > OPTION_BYTES_MAX {
+        return Err(ProtocolError::OptionReplyTooLong { option, length }.into());
+    }
+    Ok((kind, read_exactly(connection, length).await?))
 }

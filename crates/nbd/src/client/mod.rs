@@ -87,6 +87,7 @@ impl Client {
     pub async fn execute(&self, request: Request) -> Result<Reply, ClientError> {
         let (reply_sender, reply_receiver) = oneshot::channel();
         let call = Call::new(request, reply_sender)?;
+        // The queue closes only when the driver has ended, and the driver logs why it did.
         self.calls
             .send(call)
             .await

@@ -10,7 +10,8 @@ use bytes::{Buf, BufMut};
 use tidewater_device::{Error, Extent, Reply, SECTOR_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::protocol::{Command, STRING_BYTES_MAX, allocation, chunk, command, magic, violation};
+use crate::error::ProtocolError;
+use crate::protocol::{Command, ReplyForm, STRING_BYTES_MAX, allocation, chunk, command, magic};
 
 /// The longest block status reply that is accepted. This crate's server sends about 16 KiB at most.
 const STATUS_BYTES_MAX: usize = 1 << 20;
@@ -20,13 +21,7 @@ const ERROR_BYTES_MAX: usize = size_of::<u32>() + size_of::<u16>() + STRING_BYTE
 #[derive(Clone, Copy)]
 pub(super) struct Header {
     pub cookie: u64,
-    form: Form,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Form {
-    Simple { error_number: u32 },
-    Chunk { kind: u16, length: usize },
+    form: ReplyForm,
 }
 
 pub(super) async fn read_header(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Header> {
@@ -34,18 +29,20 @@ pub(super) async fn read_header(reader: &mut (impl AsyncRead + Unpin)) -> io::Re
     reader.read_exact(&mut header).await?;
     let mut header = &header[..];
     let form = match header.get_u32() {
-        magic::SIMPLE_REPLY => Form::Simple {
+        magic::SIMPLE_REPLY => ReplyForm::Simple {
             error_number: header.get_u32(),
         },
-        magic::STRUCTURED_REPLY if header.get_u16() == chunk::DONE => Form::Chunk {
-            kind: header.get_u16(),
-            length: reader.read_u32().await? as usize,
-        },
-        _ => {
-            return Err(violation(
-                "a reply is fragmented, or has the wrong magic number",
-            ));
+        magic::STRUCTURED_REPLY => {
+            let flags = header.get_u16();
+            if flags != chunk::DONE {
+                return Err(ProtocolError::ReplyFlags { flags }.into());
+            }
+            ReplyForm::Chunk {
+                kind: header.get_u16(),
+                length: reader.read_u32().await? as usize,
+            }
         }
+        magic => return Err(ProtocolError::ReplyMagic { magic }.into()),
     };
     Ok(Header {
         cookie: header.get_u64(),
@@ -64,15 +61,15 @@ pub(super) async fn read_body(
     let form = header.form;
     let expects_content = matches!(command.kind, command::READ | command::BLOCK_STATUS);
     Ok(match form {
-        Form::Simple { error_number: 0 }
-        | Form::Chunk {
+        ReplyForm::Simple { error_number: 0 }
+        | ReplyForm::Chunk {
             kind: chunk::NONE,
             length: 0,
         } if !expects_content => Ok(Reply::Done),
-        Form::Simple {
+        ReplyForm::Simple {
             error_number: number @ 1..,
         } => Err(command.error(number, "")),
-        Form::Chunk {
+        ReplyForm::Chunk {
             kind: chunk::ERROR,
             length: length @ ..=ERROR_BYTES_MAX,
         } => {
@@ -81,32 +78,40 @@ pub(super) async fn read_body(
             let _message_bytes = body.try_get_u16()?;
             Err(command.error(number, &String::from_utf8_lossy(body)))
         }
-        Form::Chunk {
+        ReplyForm::Chunk {
             kind: chunk::DATA,
             length,
         } if command.kind == command::READ
             && length == size_of::<u64>() + command.length as usize =>
         {
-            if reader.read_u64().await? != command.offset {
-                return Err(violation("a reply holds data from the wrong offset"));
+            let received = reader.read_u64().await?;
+            if received != command.offset {
+                let requested = command.offset;
+                return Err(ProtocolError::WrongOffset {
+                    requested,
+                    received,
+                }
+                .into());
             }
             Ok(Reply::Data(
                 read_exactly(reader, command.length as usize).await?.into(),
             ))
         }
-        Form::Chunk {
+        ReplyForm::Chunk {
             kind: chunk::BLOCK_STATUS,
             length: length @ ..=STATUS_BYTES_MAX,
         } if command.kind == command::BLOCK_STATUS => {
             let mut body = &read_exactly(reader, length).await?[..];
-            if Some(body.try_get_u32()?) != allocation_id {
-                return Err(violation(
-                    "a reply describes a context that was not asked for",
-                ));
+            let context = body.try_get_u32()?;
+            if Some(context) != allocation_id {
+                return Err(ProtocolError::UnrequestedContext { context }.into());
             }
             Ok(Reply::Extents(decode_extents(body, command.length)?))
         }
-        _ => return Err(violation(format!("{form:?} does not answer {command:?}"))),
+        _ => {
+            let command = *command;
+            return Err(ProtocolError::MismatchedReply { form, command }.into());
+        }
     })
 }
 
@@ -117,7 +122,7 @@ fn decode_extents(mut body: &[u8], mut uncovered: u32) -> io::Result<Vec<Extent>
         let length = body.try_get_u32()?.min(uncovered);
         let state = body.try_get_u32()?;
         if length == 0 || !u64::from(length).is_multiple_of(SECTOR_BYTES) {
-            return Err(violation(format!("an extent of {length} bytes")));
+            return Err(ProtocolError::ExtentLength { length }.into());
         }
         let hole = state & allocation::HOLE == allocation::HOLE;
         extents.push(Extent {

@@ -5,15 +5,16 @@
 
 use std::io;
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, TryGetError};
 use tidewater_device::{BlockDevice, PAYLOAD_BYTES_MAX, SECTOR_BYTES};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::exports::{Catalogue, Exports, Opened, Peer, Refusal};
 use super::reply::Dialect;
+use crate::error::ProtocolError;
 use crate::protocol::{
     OPTION_BYTES_MAX, STRING_BYTES_MAX, abridged, allocation, export_flag, handshake_flag, info,
-    magic, option, option_reply, prefixed, violation,
+    magic, option, option_reply, prefixed,
 };
 
 const PREFERRED_BLOCK_BYTES: u32 = 4096;
@@ -61,7 +62,7 @@ pub(super) async fn greet(
     stream.flush().await?;
     let flags = stream.read_u32().await?;
     if flags & !u32::from(handshake_flag::ALL) != 0 {
-        return Err(violation(format!("unknown client flags {flags:#x}")));
+        return Err(ProtocolError::UnknownClientFlags { flags }.into());
     }
     Ok(ClientFlags {
         wants_padding: flags & u32::from(handshake_flag::NO_ZEROES) == 0,
@@ -110,13 +111,14 @@ pub(super) async fn haggle<E: Exports>(
 }
 
 async fn read_option(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(u32, Vec<u8>)> {
-    if stream.read_u64().await? != magic::OPTION {
-        return Err(violation("an option has the wrong magic number"));
+    let magic = stream.read_u64().await?;
+    if magic != magic::OPTION {
+        return Err(ProtocolError::OptionMagic { magic }.into());
     }
     let option = stream.read_u32().await?;
     let length = stream.read_u32().await? as usize;
     if length > OPTION_BYTES_MAX {
-        return Err(violation(format!("option {option} claims {length} bytes")));
+        return Err(ProtocolError::OptionTooLong { option, length }.into());
     }
     let mut payload = vec![0; length];
     stream.read_exact(&mut payload).await?;
@@ -237,7 +239,7 @@ impl<E: Exports> Haggling<'_, E> {
         replies: &mut OptionReplies,
     ) -> Result<Agreement<E::Device>, Denial> {
         let name = take_string(&mut payload)?;
-        let info_requests = usize::from(payload.try_get_u16().map_err(|_| malformed())?);
+        let info_requests = usize::from(payload.try_get_u16()?);
         if payload.len() != info_requests * size_of::<u16>() {
             return Err(malformed());
         }
@@ -267,7 +269,7 @@ impl<E: Exports> Haggling<'_, E> {
             }
         }
         let name = export_name(take_string(&mut payload)?)?;
-        let queries = payload.try_get_u32().map_err(|_| malformed())?;
+        let queries = payload.try_get_u32()?;
         let mut matched = !selecting && queries == 0;
         for _ in 0..queries {
             let query = take_string(&mut payload)?;
@@ -327,9 +329,16 @@ impl From<Refusal> for Denial {
     }
 }
 
+/// An option's payload that ends in the middle of a field is malformed.
+impl From<TryGetError> for Denial {
+    fn from(_: TryGetError) -> Self {
+        malformed()
+    }
+}
+
 /// Removes a length-prefixed string from the front of `payload`.
 fn take_string<'a>(payload: &mut &'a [u8]) -> Result<&'a [u8], Denial> {
-    let length = payload.try_get_u32().map_err(|_| malformed())?;
+    let length = payload.try_get_u32()?;
     payload.split_off(..length as usize).ok_or_else(malformed)
 }
 
