@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tidewater_device::{PAYLOAD_BYTES_MAX, Request, SECTOR_BYTES};
 use virtio_bindings::virtio_blk::*;
 
-use crate::fault::{Fault, require};
+use crate::error::GuestError;
 use crate::memory::MappedMemory;
 use crate::ring::{Buffer, Chain};
 
@@ -95,24 +95,30 @@ pub(crate) fn command(
     chain: &Chain,
     memory: &MappedMemory,
     features: u64,
-) -> Result<Command, Fault> {
+) -> Result<Command, GuestError> {
     const HEADER_BYTES: u64 = 16;
+    let readable_bytes = length(&chain.readable);
+    let writable_bytes = length(&chain.writable);
     let bounded = |bytes: Option<u64>| {
         let bytes = bytes.and_then(|bytes| u32::try_from(bytes).ok());
         bytes
             .filter(|bytes| *bytes <= PAYLOAD_BYTES_MAX)
-            .ok_or(Fault::Rule("a request has a bad length"))
+            .ok_or(GuestError::RequestLength {
+                readable_bytes,
+                writable_bytes,
+            })
     };
-    let in_bytes = bounded(length(&chain.readable).checked_sub(HEADER_BYTES))?;
-    let out_bytes = bounded(length(&chain.writable).checked_sub(1))?;
+    let in_bytes = bounded(readable_bytes.checked_sub(HEADER_BYTES))?;
+    let out_bytes = bounded(writable_bytes.checked_sub(1))?;
     let read = |skip, into: &mut [u8]| {
         pieces(&chain.readable, skip, into.len())
             .try_for_each(|(address, range)| memory.read(address, &mut into[range]))
     };
     let offset_of = |sector| {
-        u64::from_le_bytes(sector)
+        let sector = u64::from_le_bytes(sector);
+        sector
             .checked_mul(SECTOR_BYTES)
-            .ok_or(Fault::Rule("no such sector"))
+            .ok_or(GuestError::SectorOutOfRange { sector })
     };
     let mut header = [0; 16];
     read(0, &mut header)?;
@@ -136,10 +142,9 @@ pub(crate) fn command(
         VIRTIO_BLK_T_FLUSH => Request::Flush,
         kind @ (VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES) => {
             let mut range = [0; 16];
-            require(
-                in_bytes as usize == range.len(),
-                "a request must have one range",
-            )?;
+            if in_bytes as usize != range.len() {
+                return Err(GuestError::NotOneRange { bytes: in_bytes });
+            }
             read(HEADER_BYTES, &mut range)?;
             let [sector @ .., n0, n1, n2, n3, f0, f1, f2, f3] = range;
             let may_unmap = u32::from(kind == VIRTIO_BLK_T_WRITE_ZEROES);
@@ -175,6 +180,7 @@ pub(crate) fn reply(writable: &[Buffer], outcome: &Outcome, memory: &MappedMemor
     let write = |skip, bytes: &[u8]| {
         pieces(writable, skip, bytes.len())
             .try_for_each(|(address, range)| memory.write(address, &bytes[range]))
+            .inspect_err(|error| tracing::debug!(%error, "cannot write to a guest's buffer"))
     };
     let (status, data_bytes) = match outcome {
         Outcome::Done(data) if data.len() as u64 <= room && write(0, data).is_ok() => (

@@ -31,7 +31,7 @@
 
 mod block;
 mod disk;
-mod fault;
+mod error;
 mod inflight;
 mod memory;
 mod outstanding;

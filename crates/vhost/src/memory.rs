@@ -14,7 +14,7 @@ use vm_memory::{
     VolatileMemory,
 };
 
-use crate::fault::Fault;
+use crate::error::{GuestError, HypervisorError};
 
 /// The memory that one bit of the dirty log covers. The vhost-user protocol fixes this size.
 const LOG_PAGE_BYTES: u64 = 4096;
@@ -37,9 +37,12 @@ pub(crate) struct MappedMemory {
 pub(crate) fn map(file: File, offset: u64, length: u64) -> io::Result<MmapRegion> {
     let metadata = file.metadata()?;
     if metadata.is_file() && offset.saturating_add(length) > metadata.len() {
-        return Err(io::Error::other(
-            "shared memory is smaller than the hypervisor says",
-        ));
+        return Err(HypervisorError::SharedMemoryTooSmall {
+            offset,
+            length,
+            file_bytes: metadata.len(),
+        }
+        .into());
     }
     let length = length.try_into().map_err(io::Error::other)?;
     MmapRegion::from_file(FileOffset::new(file, offset), length).map_err(io::Error::other)
@@ -56,8 +59,10 @@ impl MappedMemory {
         table.sort_by_key(|(region, _)| region.guest_phys_addr);
         let mapped = table.into_iter().map(|(region, file)| {
             let mapping = map(file, region.mmap_offset, region.memory_size)?;
-            GuestRegionMmap::new(mapping, GuestAddress(region.guest_phys_addr))
-                .ok_or_else(|| io::Error::other("a region wraps around"))
+            let address = region.guest_phys_addr;
+            let length = region.memory_size;
+            GuestRegionMmap::new(mapping, GuestAddress(address))
+                .ok_or_else(|| HypervisorError::RegionWraps { address, length }.into())
         });
         let mapped = mapped.collect::<io::Result<_>>()?;
         self.guest = GuestMemoryMmap::from_regions(mapped).map_err(io::Error::other)?;
@@ -73,15 +78,15 @@ impl MappedMemory {
         })
     }
 
-    pub(crate) fn read(&self, address: u64, into: &mut [u8]) -> Result<(), Fault> {
+    pub(crate) fn read(&self, address: u64, into: &mut [u8]) -> Result<(), GuestError> {
         Ok(self.guest.read_slice(into, GuestAddress(address))?)
     }
 
-    pub(crate) fn read_value<T: ByteValued>(&self, address: u64) -> Result<T, Fault> {
+    pub(crate) fn read_value<T: ByteValued>(&self, address: u64) -> Result<T, GuestError> {
         Ok(self.guest.read_obj(GuestAddress(address))?)
     }
 
-    pub(crate) fn write(&self, address: u64, bytes: &[u8]) -> Result<(), Fault> {
+    pub(crate) fn write(&self, address: u64, bytes: &[u8]) -> Result<(), GuestError> {
         self.guest.write_slice(bytes, GuestAddress(address))?;
         self.mark_dirty(address, bytes.len() as u64);
         Ok(())
@@ -89,14 +94,14 @@ impl MappedMemory {
 
     /// Atomically loads one of a ring's 16-bit fields. Whatever the guest wrote before it stored
     /// that field is visible afterwards.
-    pub(crate) fn load_index(&self, address: u64) -> Result<u16, Fault> {
+    pub(crate) fn load_index(&self, address: u64) -> Result<u16, GuestError> {
         Ok(u16::from_le(
             self.guest.load(GuestAddress(address), Ordering::Acquire)?,
         ))
     }
 
     /// Atomically stores one of a ring's 16-bit fields, ordered after every earlier store.
-    pub(crate) fn store_index(&self, address: u64, index: u16) -> Result<(), Fault> {
+    pub(crate) fn store_index(&self, address: u64, index: u16) -> Result<(), GuestError> {
         self.guest
             .store(index.to_le(), GuestAddress(address), Ordering::Release)?;
         self.mark_dirty(address, 2);
@@ -104,7 +109,7 @@ impl MappedMemory {
     }
 
     /// Atomically stores 32 bits, ordered after every earlier store.
-    pub(crate) fn store_word(&self, address: u64, word: u32) -> Result<(), Fault> {
+    pub(crate) fn store_word(&self, address: u64, word: u32) -> Result<(), GuestError> {
         self.guest
             .store(word.to_le(), GuestAddress(address), Ordering::Release)?;
         self.mark_dirty(address, 4);
@@ -120,6 +125,8 @@ impl MappedMemory {
         let end = address.saturating_add(length).div_ceil(LOG_PAGE_BYTES);
         for page in address / LOG_PAGE_BYTES..end {
             let byte = usize::try_from(page / 8).unwrap_or(usize::MAX);
+            // The hypervisor sizes the log for all the memory that it migrates, so a page beyond the
+            // log's end needs no mark.
             if let Ok(bits) = log.get_atomic_ref::<AtomicU8>(byte) {
                 bits.fetch_or(1 << (page % 8), Ordering::Release);
             }

@@ -15,7 +15,7 @@
 
 use std::collections::VecDeque;
 
-use crate::fault::{Fault, require};
+use crate::error::GuestError;
 use crate::memory::MappedMemory;
 
 /// The offsets of the used ring's index and of its first entry, in bytes.
@@ -52,14 +52,14 @@ impl Outstanding {
 
     /// Reads the list that an earlier server left. If that server died while [`Self::answer`] was
     /// exchanging two heads, this finishes the exchange.
-    pub(crate) fn load(&mut self, memory: &MappedMemory) -> Result<(), Fault> {
+    pub(crate) fn load(&mut self, memory: &MappedMemory) -> Result<(), GuestError> {
         let count = memory
             .load_index(self.taken_address())?
             .wrapping_sub(self.next_used);
-        require(
-            count <= self.ring_size,
-            "more requests are unanswered than the ring holds",
-        )?;
+        if count > self.ring_size {
+            let ring_size = self.ring_size;
+            return Err(GuestError::TooManyOutstanding { count, ring_size });
+        }
         let heads =
             (0..count.into()).map(|position| memory.load_index(self.entry_address(position)));
         let mut heads = heads.collect::<Result<VecDeque<_>, _>>()?;
@@ -80,16 +80,23 @@ impl Outstanding {
             }
             memory.store_word(self.entry_address(0), first.into())?;
         }
-        require(
-            heads.iter().all(|head| *head < self.ring_size),
-            "a request is outside its ring",
-        )?;
+        for &head in &heads {
+            self.check_in_ring(head)?;
+        }
         self.heads = heads;
         Ok(())
     }
 
+    fn check_in_ring(&self, head: u16) -> Result<(), GuestError> {
+        let ring_size = self.ring_size;
+        if head >= ring_size {
+            return Err(GuestError::HeadOutsideRing { head, ring_size });
+        }
+        Ok(())
+    }
+
     /// Writes the whole list to the guest's memory.
-    pub(crate) fn store(&self, memory: &MappedMemory) -> Result<(), Fault> {
+    pub(crate) fn store(&self, memory: &MappedMemory) -> Result<(), GuestError> {
         for (position, head) in self.heads.iter().enumerate() {
             memory.store_word(self.entry_address(position), (*head).into())?;
         }
@@ -116,12 +123,11 @@ impl Outstanding {
 
     /// Adds the next request of the available ring to the list. The head is stored before the
     /// count, so a successor never counts an entry that was not written.
-    pub(crate) fn take(&mut self, head: u16, memory: &MappedMemory) -> Result<(), Fault> {
-        require(head < self.ring_size, "a request starts outside its ring")?;
-        require(
-            !self.heads.contains(&head),
-            "a request was made again before its answer",
-        )?;
+    pub(crate) fn take(&mut self, head: u16, memory: &MappedMemory) -> Result<(), GuestError> {
+        self.check_in_ring(head)?;
+        if self.heads.contains(&head) {
+            return Err(GuestError::HeadInUse { head });
+        }
         memory.store_word(self.entry_address(self.heads.len()), head.into())?;
         memory.store_index(self.taken_address(), self.taken().wrapping_add(1))?;
         self.heads.push_back(head);
@@ -135,9 +141,9 @@ impl Outstanding {
         head: u16,
         written_bytes: u32,
         memory: &MappedMemory,
-    ) -> Result<(), Fault> {
+    ) -> Result<(), GuestError> {
         let position = self.heads.iter().position(|listed| *listed == head);
-        let position = position.ok_or(Fault::Rule("an answered request was never taken"))?;
+        let position = position.ok_or(GuestError::NotOutstanding { head })?;
         let first = self.entry_address(0);
         if position > 0 {
             // The completion must be in the first entry, so the two heads are exchanged. Until the

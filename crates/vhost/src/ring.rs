@@ -19,7 +19,7 @@ use virtio_bindings::virtio_ring::{
     VRING_AVAIL_F_NO_INTERRUPT, VRING_DESC_F_INDIRECT, VRING_DESC_F_NEXT, VRING_DESC_F_WRITE,
 };
 
-use crate::fault::{Fault, require};
+use crate::error::GuestError;
 use crate::inflight::{InflightQueue, RING_SIZE_MAX, SessionState};
 use crate::memory::MappedMemory;
 use crate::outstanding::Outstanding;
@@ -121,7 +121,8 @@ pub(crate) struct Chain {
 }
 
 impl Ring {
-    /// Starts the ring, and recovers the requests that the last server left outstanding.
+    /// Starts the ring, and recovers the requests that the last server left outstanding. The ring
+    /// must have been given a size.
     ///
     /// `is_new_here` says that the inflight region was blank. A ring that is nevertheless marked as
     /// in use must then have come from another host.
@@ -131,8 +132,7 @@ impl Ring {
         memory: &MappedMemory,
         inflight: InflightQueue<'_>,
         is_new_here: bool,
-    ) -> Result<(), Fault> {
-        require(self.size > 0, "a ring has no size")?;
+    ) -> Result<(), GuestError> {
         let used = self.layout.used;
         let next_used = memory.load_index(used.wrapping_add(INDEX))?;
         let flags = memory.load_index(used)?;
@@ -147,8 +147,8 @@ impl Ring {
                 self.outstanding = Outstanding::new(used, self.size, next_used, heads);
             }
             Some(_) => {
-                if let Err(fault) = self.outstanding.load(memory) {
-                    tracing::warn!(%fault, "a guest has damaged the list of its unanswered requests");
+                if let Err(error) = self.outstanding.load(memory) {
+                    tracing::warn!(%error, "a guest has damaged the list of its unanswered requests");
                     self.inherited = Some(WriteSessionCode::UNUSABLE);
                 }
             }
@@ -160,7 +160,11 @@ impl Ring {
 
     /// Marks the ring as in use under `code`. A successor trusts the list of outstanding requests
     /// only in a marked ring, so the list is stored first.
-    fn mark_in_use(&mut self, code: WriteSessionCode, memory: &MappedMemory) -> Result<(), Fault> {
+    fn mark_in_use(
+        &mut self,
+        code: WriteSessionCode,
+        memory: &MappedMemory,
+    ) -> Result<(), GuestError> {
         if self.code != Some(code) {
             if self
                 .code
@@ -176,7 +180,7 @@ impl Ring {
 
     /// Clears the in-use mark, so that the guest can continue under any write session. Call this
     /// only when every request has been completed and every write is durable.
-    pub(crate) fn mark_quiesced(&mut self, memory: &MappedMemory) -> Result<(), Fault> {
+    pub(crate) fn mark_quiesced(&mut self, memory: &MappedMemory) -> Result<(), GuestError> {
         if self.is_started() && self.code.is_some() {
             memory.store_index(self.layout.used, 0)?;
             self.code = None;
@@ -216,7 +220,8 @@ impl Ring {
         }
     }
 
-    /// Whether the ring is running and the guest has offered a request that was not yet taken.
+    /// Whether the ring is running and the guest has offered a request that was not yet taken. A
+    /// ring whose index lies outside the guest's memory offers none.
     pub(crate) fn has_requests(&self, memory: &MappedMemory) -> bool {
         let index = || memory.load_index(self.layout.available.wrapping_add(INDEX));
         self.is_started()
@@ -235,7 +240,7 @@ impl Ring {
         &mut self,
         memory: &MappedMemory,
         code: WriteSessionCode,
-    ) -> Result<Option<u16>, Fault> {
+    ) -> Result<Option<u16>, GuestError> {
         if self.is_enabled && !self.replay.is_empty() {
             return Ok(self.take_again());
         } else if !self.has_requests(memory) {
@@ -250,22 +255,26 @@ impl Ring {
 
     /// Follows the descriptors from `head`, through at most one indirect table. The number of steps
     /// is bounded, because the guest can link descriptors in a cycle.
-    pub(crate) fn chain(&self, head: u16, memory: &MappedMemory) -> Result<Chain, Fault> {
+    pub(crate) fn chain(&self, head: u16, memory: &MappedMemory) -> Result<Chain, GuestError> {
         let mut table = self.layout.descriptors;
         let mut entries = u32::from(self.size);
         let mut next = head;
         let mut is_indirect = false;
         let mut chain = Chain::default();
         for _ in 0..=RING_SIZE_MAX {
-            require(
-                u32::from(next) < entries,
-                "a descriptor is outside its table",
-            )?;
+            if u32::from(next) >= entries {
+                return Err(GuestError::DescriptorOutsideTable {
+                    index: next,
+                    entries,
+                });
+            }
             let place = table.wrapping_add(u64::from(next) * u64::from(DESCRIPTOR_BYTES));
             let descriptor = Descriptor::decode(memory.read_value(place)?);
             let Descriptor { buffer, flags, .. } = descriptor;
             if flags & VRING_DESC_F_INDIRECT != 0 {
-                require(!is_indirect, "indirect tables are nested")?;
+                if is_indirect {
+                    return Err(GuestError::NestedIndirectTable { head });
+                }
                 table = buffer.address;
                 entries = buffer.length / DESCRIPTOR_BYTES;
                 next = 0;
@@ -273,19 +282,17 @@ impl Ring {
                 continue;
             } else if flags & VRING_DESC_F_WRITE != 0 {
                 chain.writable.push(buffer);
-            } else {
-                require(
-                    chain.writable.is_empty(),
-                    "a readable buffer follows a writable one",
-                )?;
+            } else if chain.writable.is_empty() {
                 chain.readable.push(buffer);
+            } else {
+                return Err(GuestError::ReadableAfterWritable { head });
             }
             if flags & VRING_DESC_F_NEXT == 0 {
                 return Ok(chain);
             }
             next = descriptor.next;
         }
-        Err(Fault::Rule("a chain of descriptors has no end"))
+        Err(GuestError::ChainTooLong { head })
     }
 
     /// Completes a request in the used ring. The interrupt is left to [`Self::call_if_due`].
@@ -295,7 +302,7 @@ impl Ring {
         written_bytes: u32,
         memory: &MappedMemory,
         code: WriteSessionCode,
-    ) -> Result<(), Fault> {
+    ) -> Result<(), GuestError> {
         self.mark_in_use(code, memory)?;
         self.outstanding.answer(head, written_bytes, memory)?;
         self.is_call_due = true;
@@ -310,6 +317,7 @@ impl Ring {
             // completions and then reads the flags. The fence makes at least one see the other's
             // store.
             fence(Ordering::SeqCst);
+            // If the flags cannot be read, the guest is interrupted, which is always safe.
             let flags = memory.load_index(self.layout.available).unwrap_or_default();
             if u32::from(flags) & VRING_AVAIL_F_NO_INTERRUPT == 0 {
                 self.interrupt();

@@ -24,7 +24,7 @@ use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
 
 use crate::block::{self, Command, Outcome};
 use crate::disk::{Disk, WriteSessionId};
-use crate::fault::Fault;
+use crate::error::GuestError;
 use crate::inflight::SessionState;
 use crate::ring::{Buffer, WriteSessionCode};
 use crate::setup::{Setup, watch};
@@ -177,7 +177,7 @@ impl<'a, D: Disk> Session<'a, D> {
                     empty_rings = 0;
                 }
                 Ok(None) => {}
-                Err(fault) => disable_broken_ring(setup, self.last_ring, &fault),
+                Err(error) => disable_broken_ring(setup, self.last_ring, &error),
             }
         }
         false
@@ -188,10 +188,10 @@ impl<'a, D: Disk> Session<'a, D> {
     fn start(&mut self, setup: &Setup, ring: usize, head: u16) {
         let chain = setup.rings[ring]
             .chain(head, &setup.memory)
-            .inspect_err(|fault| tracing::debug!(%fault, "a guest's descriptors are malformed"))
+            .inspect_err(|error| tracing::debug!(%error, "a guest's descriptors are malformed"))
             .unwrap_or_default();
         let command = block::command(&chain, &setup.memory, setup.features)
-            .inspect_err(|fault| tracing::debug!(%fault, "a guest's request is malformed"));
+            .inspect_err(|error| tracing::debug!(%error, "a guest's request is malformed"));
         let held_bytes = size_of_val(&*chain.writable)
             + match &command {
                 Ok(Command::Disk(Request::Write { data, .. })) => data.len(),
@@ -246,8 +246,8 @@ impl<'a, D: Disk> Session<'a, D> {
             let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
             let code = WriteSessionCode::of(setup.session_state());
             let ring = &mut setup.rings[job.ring];
-            if let Err(fault) = ring.answer(job.head, written_bytes, &setup.memory, code) {
-                disable_broken_ring(setup, job.ring, &fault);
+            if let Err(error) = ring.answer(job.head, written_bytes, &setup.memory, code) {
+                disable_broken_ring(setup, job.ring, &error);
             }
         }
         for ring in &mut setup.rings {
@@ -332,8 +332,8 @@ fn mark_writes_lost(setup: &Setup, lost: &WritesLost) -> Outcome {
 }
 
 /// Stops taking requests from a ring that the guest has corrupted, until it is enabled again.
-fn disable_broken_ring(setup: &mut Setup, ring: usize, fault: &Fault) {
+fn disable_broken_ring(setup: &mut Setup, ring: usize, error: &GuestError) {
     if std::mem::take(&mut setup.rings[ring].is_enabled) {
-        tracing::warn!(ring, %fault, "a guest has broken its ring, which waits for a reset");
+        tracing::warn!(ring, %error, "a guest has broken its ring, which waits for a reset");
     }
 }

@@ -16,6 +16,7 @@ use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
 
 use crate::block;
+use crate::error::HypervisorError;
 use crate::inflight::{InflightRegion, RING_SIZE_MAX, SessionState};
 use crate::memory::{self, MappedMemory};
 use crate::ring::{Layout, Ring};
@@ -83,10 +84,10 @@ impl Setup {
 
     /// Validates a ring's number, extends `rings` to include it, and returns it as an index.
     fn ring_index(&mut self, index: u32) -> Result<usize> {
-        let index = index as usize;
         if index >= block::RINGS_MAX.into() {
-            return Err(Error::InvalidParam);
+            return Err(HypervisorError::NoSuchRing { ring: index }.into());
         }
+        let index = index as usize;
         self.rings
             .resize_with(self.rings.len().max(index + 1), Ring::default);
         Ok(index)
@@ -100,7 +101,7 @@ impl Setup {
     fn stopped_ring(&mut self, index: u32) -> Result<&mut Ring> {
         let ring = self.ring(index)?;
         if ring.is_started() {
-            Err(Error::InvalidOperation("the ring is running"))
+            Err(HypervisorError::RingRunning { ring: index }.into())
         } else {
             Ok(ring)
         }
@@ -108,7 +109,7 @@ impl Setup {
 
     fn expect_idle(&self) -> Result<()> {
         if self.is_busy {
-            Err(Error::InvalidOperation("requests are running"))
+            Err(HypervisorError::RequestsRunning.into())
         } else {
             Ok(())
         }
@@ -150,11 +151,11 @@ impl VhostUserBackendReqHandlerMut for Setup {
 
     fn get_config(&mut self, offset: u32, size: u32, _: VhostUserConfigFlags) -> Result<Vec<u8>> {
         let space = block::configuration(self.size_bytes);
-        let offset = offset as usize;
+        let start = offset as usize;
         space
-            .get(offset..offset + size as usize)
+            .get(start..start + size as usize)
             .map(Vec::from)
-            .ok_or(Error::InvalidParam)
+            .ok_or_else(|| HypervisorError::OutsideConfiguration { offset, size }.into())
     }
 
     /// Ignores the message, because no field of the configuration space is writable.
@@ -201,10 +202,11 @@ impl VhostUserBackendReqHandlerMut for Setup {
     }
 
     fn set_vring_num(&mut self, index: u32, size: u32) -> Result<()> {
-        let size = u16::try_from(size)
+        let valid_size = u16::try_from(size)
             .ok()
             .filter(|size| size.is_power_of_two() && *size <= RING_SIZE_MAX);
-        self.stopped_ring(index)?.size = size.ok_or(Error::InvalidParam)?;
+        self.stopped_ring(index)?.size =
+            valid_size.ok_or(HypervisorError::RingSize { ring: index, size })?;
         Ok(())
     }
 
@@ -217,7 +219,11 @@ impl VhostUserBackendReqHandlerMut for Setup {
         available: u64,
         _log: u64,
     ) -> Result<()> {
-        let translate = |address| self.memory.translate(address).ok_or(Error::InvalidParam);
+        let translate = |address| {
+            self.memory
+                .translate(address)
+                .ok_or(HypervisorError::AddressNotShared { address })
+        };
         let descriptors = translate(descriptors)?;
         let available = translate(available)?;
         self.ring(index)?.layout = Layout {
@@ -237,13 +243,19 @@ impl VhostUserBackendReqHandlerMut for Setup {
     /// Starts the ring. In vhost-user, giving a ring its kick eventfd is what starts it.
     fn set_vring_kick(&mut self, index: u8, kick: Option<File>) -> Result<()> {
         self.stopped_ring(index.into())?;
-        let kick = kick.ok_or(Error::InvalidOperation("rings are not polled"))?;
+        let kick = kick.ok_or(HypervisorError::NoKick { ring: index })?;
         let kick = watch(kick.into()).map_err(failed)?;
-        let inflight = self.inflight.as_ref().ok_or(Error::InvalidOperation(
-            "the hypervisor keeps no inflight memory, so a restart of the agent could lose requests",
-        ))?;
+        let inflight = self
+            .inflight
+            .as_ref()
+            .ok_or(HypervisorError::NoInflightRegion)?;
         let ring = &mut self.rings[usize::from(index)];
-        let inflight_queue = inflight.ring(index.into()).ok_or(Error::InvalidParam)?;
+        let inflight_queue = inflight
+            .ring(index.into())
+            .ok_or(HypervisorError::RingNotInInflightRegion { ring: index })?;
+        if ring.size == 0 {
+            return Err(HypervisorError::RingWithoutSize { ring: index }.into());
+        }
         ring.start(kick, &self.memory, inflight_queue, self.is_new_here)
             .map_err(failed)
     }
