@@ -117,7 +117,7 @@ fn standby(standby: &Standby) -> String {
         "async"
     };
     let progress = match standby.state {
-        StandbyState::Seeding => "no point yet".to_owned(),
+        StandbyState::Seeding => "no recovery point yet".to_owned(),
         _ if standby.lag_is_known => format!("lag {}", show_seconds(standby.lag_seconds)),
         _ => "lag unknown".to_owned(),
     };
