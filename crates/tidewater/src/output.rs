@@ -48,7 +48,7 @@ impl Output {
         }
     }
 
-    /// Prints one value of a stream. Returns false once stdout no longer accepts output.
+    /// Prints one value of a stream. Returns false once the reader of stdout has closed its pipe.
     pub(crate) fn stream(&self, value: &(impl Serialize + ForPeople)) -> anyhow::Result<bool> {
         self.answered.set(true);
         let line = if self.json {
@@ -56,7 +56,11 @@ impl Output {
         } else {
             value.for_people()
         };
-        Ok(writeln!(io::stdout(), "{line}").is_ok())
+        match writeln!(io::stdout(), "{line}") {
+            Ok(()) => Ok(true),
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+            Err(error) => Err(anyhow::Error::new(error).context("cannot write to stdout")),
+        }
     }
 
     /// With `--json`, prints the error as the command's one value, unless a result has been
