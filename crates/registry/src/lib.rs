@@ -33,6 +33,7 @@ pub async fn open(
     let malformed = || OpenError::Location(location.to_owned());
     match location.split_once("://") {
         Some(("etcd", addresses)) => {
+            // A parse error says only "invalid syntax", and `OpenError` shows the expected form.
             let addresses: Result<Vec<_>, _> = addresses.split(',').map(str::parse).collect();
             Ok(Arc::new(etcd::Etcd::new(
                 &addresses.map_err(|_| malformed())?,

@@ -46,7 +46,10 @@ async fn connect_socket(
     peer: SocketAddr,
     short_round_trip: Duration,
 ) -> io::Result<TcpStream> {
-    let is_replaced = uses(&socket, PACED) && set_tcp_congestion(&socket, UNPACED).is_ok();
+    let is_replaced = uses(&socket, PACED)
+        && set_tcp_congestion(&socket, UNPACED)
+            .inspect_err(|error| tracing::debug!(%error, "cannot switch a socket to Reno"))
+            .is_ok();
     let stream = socket.connect(peer).await?;
     let is_short = || tcp::round_trip(stream.as_fd()).is_ok_and(|time| time < short_round_trip);
     // If the route names an algorithm, the kernel has applied it by now, and it is left alone.

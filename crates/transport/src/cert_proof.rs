@@ -65,6 +65,7 @@ impl ClientCertProof {
             .client_verifier
             .verify_client_cert(own, intermediates, moment)?;
 
+        // The verifier has just parsed this certificate, so no error is expected here.
         let key = EndEntityCert::try_from(own).map_err(|_| CertificateError::BadEncoding)?;
         let is_signed = PROVIDER
             .signature_verification_algorithms

@@ -111,6 +111,7 @@ impl Directory {
 
 fn fingerprint(directory: &Path) -> Fingerprint {
     [AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| {
+        // A file that cannot be examined has no fingerprint. Reading it reports the error.
         let file = directory.join(name).metadata().ok()?;
         Some((file.ino(), file.size(), file.ctime(), file.ctime_nsec()))
     })

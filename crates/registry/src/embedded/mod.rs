@@ -109,6 +109,7 @@ impl Registry for Embedded {
         const STOPPED: &str = "its disk failed a write; repair that, and restart the controller";
         transaction.validate()?;
         let (reply, outcome) = oneshot::channel();
+        // The channels close only when the writer has stopped, and it has logged the cause.
         let queued = self.requests.send((transaction, reply)).await;
         queued.map_err(|_| Error::Unavailable(STOPPED.into()))?;
         outcome
@@ -126,9 +127,19 @@ impl Registry for Embedded {
                 // `file` is present only for the first item. If the store has not reached the
                 // caller's revision, that revision is from before a restore, and the watch ends.
                 if let Some(file) = file {
-                    let status = blocking(move || file.upgrade()?.status().ok()).await;
-                    status.filter(|status| status.revision >= seen)?;
+                    let status = blocking(move || file.upgrade().map(|file| file.status())).await?;
+                    match status {
+                        Ok(status) if status.revision >= seen => {}
+                        Ok(_) => return None,
+                        Err(error) => {
+                            tracing::warn!(%error, "cannot read the registry to start a watch");
+                            return None;
+                        }
+                    }
                 }
+                // Neither error below carries a cause. The first means that the history no longer
+                // reaches back to `seen`, and the second that the writer has stopped. Both end the
+                // stream, which `Watch` reports as `Relist`.
                 loop {
                     let changes = history
                         .borrow_and_update()

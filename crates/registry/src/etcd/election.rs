@@ -66,7 +66,12 @@ impl Candidate {
         let mut term_end = None;
         loop {
             term_end = match term_end {
-                Some(end) => timeout_at(end, self.renew()).await.ok().flatten(),
+                Some(end) => timeout_at(end, self.renew())
+                    .await
+                    .unwrap_or_else(|_elapsed| {
+                        tracing::warn!("the leader's term ended before etcd renewed its lease");
+                        None
+                    }),
                 None => self.poll().await.unwrap_or_else(|error| {
                     tracing::debug!(%error, "cannot take part in the election");
                     None

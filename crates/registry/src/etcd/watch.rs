@@ -32,7 +32,11 @@ pub(super) fn watch(cluster: Arc<Cluster>, prefix: String, after: Revision) -> W
         source: None,
     };
     Watch::new(stream::unfold(watcher, |mut watcher| async {
-        Some((watcher.next().await.ok()?, watcher))
+        match watcher.next().await {
+            Ok(changes) => Some((changes, watcher)),
+            // `Watch` reports the end of its stream as `Relist`.
+            Err(Relist) => None,
+        }
     }))
 }
 
@@ -96,10 +100,12 @@ impl Watcher {
             start_revision: self.seen.0.max(1),
         };
         let responses = timeout(MEMBER_TIMEOUT, member.watch(WatchRequest { create })).await;
-        Ok(responses
-            .ok()
-            .and_then(Result::ok)
-            .map(|responses| (member, responses)))
+        match responses {
+            Ok(Ok(responses)) => return Ok(Some((member, responses))),
+            Ok(Err(error)) => tracing::debug!(?error, "a member of etcd refused a watch"),
+            Err(error) => tracing::debug!(%error, "a member of etcd did not start a watch in time"),
+        }
+        Ok(None)
     }
 
     /// Waits for the member's next events. Returns `None` if the member has failed.
@@ -111,8 +117,10 @@ impl Watcher {
             loop {
                 sleep(SILENCE_MAX).await;
                 let probe = timeout(MEMBER_TIMEOUT, member.call(leader_request())).await;
-                if !matches!(probe, Ok(Ok(_))) {
-                    break;
+                match probe {
+                    Ok(Ok(_)) => {}
+                    Ok(Err(error)) => break tracing::debug!(?error, "a watched member has failed"),
+                    Err(error) => break tracing::debug!(%error, "a watched member is silent"),
                 }
             }
         };

@@ -101,6 +101,7 @@ impl Cluster {
                     bail!("{name} did not start ({status})");
                 }
             }
+            // The request fails until the controller listens, which counts as no host being up.
             let hosts = client
                 .hosts(&HostFilter::default())
                 .await
@@ -139,7 +140,8 @@ impl Cluster {
     /// Returns the last lines of each process's log, to show before the files are removed.
     pub(super) fn log_tails(&self) -> String {
         let tail = |Process { name, log, .. }: &Process| {
-            let log = fs::read_to_string(log).unwrap_or_default();
+            let log = fs::read_to_string(log)
+                .unwrap_or_else(|error| format!("cannot read {}: {error}", log.display()));
             let lines: Vec<_> = log.lines().collect();
             let tail = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
             format!("--- {name}\n{}\n", tail.join("\n"))

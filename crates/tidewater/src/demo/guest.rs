@@ -105,6 +105,7 @@ impl Guest {
                 match attach_uri.has_changed() {
                     Ok(false) => {}
                     Ok(true) => break,
+                    // The demo drops the sender to tell the guest to stop.
                     Err(_) => return Ok(()),
                 }
             }

@@ -83,6 +83,8 @@ pub(crate) async fn until_ended<J: Job>(
 async fn listen(client: &Client, job: &impl Job, changed: &Notify) -> Infallible {
     let mut cursor = None;
     loop {
+        // Events only make the next poll come sooner, so a failure here is retried and not
+        // reported. The polls go to the same controllers, and report any failure that matters.
         let Ok(batch) = client.events(cursor.as_deref()).await else {
             sleep(REFRESH).await;
             continue;
