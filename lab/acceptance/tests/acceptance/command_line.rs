@@ -1,5 +1,6 @@
 //! What scripts and service managers rely on.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
@@ -147,6 +148,25 @@ fn events_tell_of_a_move_from_a_cursor_on() -> Result<()> {
             stream.wait()?.success(),
             "it must end quietly when its reader does"
         );
+        Ok(())
+    })
+}
+
+#[test]
+fn events_that_cannot_be_written_are_an_error() -> Result<()> {
+    with_cluster(|cluster| {
+        let before = cluster.operate("events --once")?;
+        cluster.small_disk("db", "ash")?;
+        cluster.move_to("db", "birch")?;
+
+        let cursor = before["cursor"].as_str().context("a cursor")?;
+        let outcome = cluster
+            .cli()
+            .command(&words(&format!("events --json --after {cursor}")))
+            .stdout(File::options().write(true).open("/dev/full")?)
+            .output()?;
+        ensure!(outcome.status.code() == Some(1), "{outcome:?}");
+        ensure!(String::from_utf8(outcome.stderr)?.contains("cannot write to stdout"));
         Ok(())
     })
 }
