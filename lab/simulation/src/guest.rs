@@ -44,8 +44,31 @@ pub(crate) fn stamped(sectors: Range<u64>, blank: &Range<u64>) -> WriteOp {
     }
 }
 
+/// Returns a write to a disk of `total` sectors. It may be aligned or not, and short or long. It
+/// often hits the same few sectors, and is sometimes a trim.
+pub(crate) fn random_write(total: u64) -> WriteOp {
+    let start = fastrand::u64(
+        ..if fastrand::u8(..4) == 0 {
+            total.min(16)
+        } else {
+            total
+        },
+    );
+    let (start, length) = match fastrand::u8(..16) {
+        0 => (start, fastrand::u64(1..=total)),
+        1..8 => (start, fastrand::u64(1..20)),
+        _ => (start / 8 * 8, 8 * fastrand::u64(1..3)),
+    };
+    let sectors = start..total.min(start + length);
+    match fastrand::u8(..10) {
+        0..3 => WriteOp::zero(sectors.start * SECTOR_BYTES..sectors.end * SECTOR_BYTES),
+        3 => stamped(sectors, &(start + fastrand::u64(..4)..start + 24)),
+        _ => stamped(sectors, &(0..0)),
+    }
+}
+
 /// The sectors that `edit` changes, and what to.
-fn changes(edit: &WriteOp) -> impl Iterator<Item = (usize, u64)> {
+pub(crate) fn changes(edit: &WriteOp) -> impl Iterator<Item = (usize, u64)> {
     let Range { start, end } = edit.bytes();
     let stamps = stamps_of(edit.payload())
         .into_iter()
@@ -95,27 +118,9 @@ impl Guest {
         disks.for_each(|stamps| stamps.resize(sectors, 0));
     }
 
-    /// Aligned or not, short or long, often on the same few sectors, and sometimes a trim.
+    /// Returns a [`random_write`] to this disk.
     pub(crate) fn random_edit(&self) -> WriteOp {
-        let total = self.current.len() as u64;
-        let start = fastrand::u64(
-            ..if fastrand::u8(..4) == 0 {
-                total.min(16)
-            } else {
-                total
-            },
-        );
-        let (start, length) = match fastrand::u8(..16) {
-            0 => (start, fastrand::u64(1..=total)),
-            1..8 => (start, fastrand::u64(1..20)),
-            _ => (start / 8 * 8, 8 * fastrand::u64(1..3)),
-        };
-        let sectors = start..total.min(start + length);
-        match fastrand::u8(..10) {
-            0..3 => WriteOp::zero(sectors.start * SECTOR_BYTES..sectors.end * SECTOR_BYTES),
-            3 => stamped(sectors, &(start + fastrand::u64(..4)..start + 24)),
-            _ => stamped(sectors, &(0..0)),
-        }
+        random_write(self.current.len() as u64)
     }
 
     /// Whether `edit` is a trim, or a write only to sectors that are known to hold data.

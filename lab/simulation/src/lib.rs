@@ -18,6 +18,7 @@ static IS_TRACED: std::sync::LazyLock<bool> =
 
 mod agent;
 mod disk;
+mod failover;
 mod guest;
 mod host;
 mod random;
@@ -26,6 +27,7 @@ mod stream;
 mod world;
 
 pub use disk::{Disk, Fault, interleaved};
+pub use failover::explore_failover;
 pub use host::new_identity;
 pub use random::{explore, explore_growth, explore_owner_rollback, seeds};
 pub use world::{Peer, Snapshot, World};

@@ -147,9 +147,9 @@ fn explore_with(more: &[Action]) {
     world.borrow_mut().finish();
 }
 
-/// A world with random limits, and the actions to draw from, which include `more`.
-fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
-    let limits = Limits {
+/// Returns limits that are often so small that a short history reaches them.
+pub(crate) fn random_limits() -> Limits {
+    Limits {
         batch_bytes: any(&[8 << 10, 64 << 10, 8 << 20]),
         mirror_queue_bytes: any(&[16 << 10, 128 << 10, 64 << 20]),
         log_step_bytes: 16 << 10,
@@ -157,7 +157,12 @@ fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
         slice_blocks: any(&[1, 8, 1 << 17]),
         unapplied_bytes: any(&[8 << 10, 32 << 20]),
         segment_bytes: any(&[1 << 10, 32 << 10, 32 << 20]),
-    };
+    }
+}
+
+/// A world with random limits, and the actions to draw from, which include `more`.
+fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
+    let limits = random_limits();
     let sectors = fastrand::u64(1..any(&[40, 200, 400]));
     let garbage = fastrand::u64(..sectors)..any(&[0, sectors]);
     let mut world = World::new(sectors, garbage, limits);
@@ -200,7 +205,8 @@ fn take_steps(shared: &Rc<RefCell<World>>, actions: &[Action], steps: usize) {
     }
 }
 
-fn any<T: Copy>(choices: &[T]) -> T {
+/// Returns one of `choices` at random.
+pub(crate) fn any<T: Copy>(choices: &[T]) -> T {
     choices[fastrand::usize(..choices.len())]
 }
 

@@ -75,7 +75,7 @@ impl Registry {
     }
 
     /// Starts a move to `copy`, which is a promotion if that copy is the standby.
-    pub(crate) fn start_move(&mut self, copy: CopyId, successor: CopyId) {
+    pub(crate) fn start_move(&mut self, copy: CopyId, successor: CopyId, may_fail_over: bool) {
         let standby = self
             .record
             .standby_locations()
@@ -86,7 +86,7 @@ impl Registry {
             successor,
             admitted: true,
             held: false,
-            may_fail_over: false,
+            may_fail_over,
             limit_bytes_per_second: None,
             give_up_seconds: u64::MAX,
             evacuation: None,

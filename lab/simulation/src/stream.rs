@@ -11,7 +11,7 @@ use tidewater_mirror::{
     Content, Cutover, Error, Frame, Inbound, Item, Message, Outbound, Reply, SendAllowance, Step,
     StepReader,
 };
-use tidewater_ownership::{Epoch, MoveId, MoveStats};
+use tidewater_ownership::{Epoch, MoveId, MoveStats, Position};
 use tidewater_volume::{ByteRange, Checkpoint, CopyBatch, Runs, Volume};
 
 /// What one of a handoff's operations asks of the stream's thread.
@@ -60,6 +60,8 @@ pub(crate) struct Stream {
     pub unhashed: Option<StepReader>,
     /// The bytes that have been sent as data or as hashes.
     pub copied: Vec<ByteRange>,
+    /// The durable position in the last reply that the sender has received.
+    pub reported_position: Position,
 }
 
 impl Stream {
@@ -88,6 +90,7 @@ impl Stream {
             is_verifying: false,
             unhashed: None,
             copied: Vec::new(),
+            reported_position: welcome.durable,
         })
     }
 
@@ -249,12 +252,17 @@ impl Stream {
     pub(crate) fn hear(&mut self, count: usize, now: Instant) {
         for reply in self.replies.drain(..count.min(self.replies.len())) {
             match reply {
-                Reply::Applied { differing, .. } => {
+                Reply::Applied { differing, durable } => {
+                    self.reported_position = durable;
                     self.outbound
                         .applied(&differing, now)
                         .expect("an honest reply is taken");
                 }
-                Reply::Saved { checkpoint, .. } => {
+                Reply::Saved {
+                    checkpoint,
+                    durable,
+                } => {
+                    self.reported_position = durable;
                     self.outbound.saved(checkpoint);
                     self.unsettled = Some(checkpoint);
                 }

@@ -1,6 +1,8 @@
 //! Random histories. `TIDEWATER_SEEDS=0..1000000` runs more of them.
 
-use tidewater_simulation::{explore, explore_growth, explore_owner_rollback, seeds};
+use tidewater_simulation::{
+    explore, explore_failover, explore_growth, explore_owner_rollback, seeds,
+};
 
 #[test]
 fn every_promise_holds_through_random_faults() {
@@ -15,4 +17,9 @@ fn a_disk_that_grows_amid_faults_keeps_every_promise() {
 #[test]
 fn an_owner_whose_device_is_reverted_to_any_moment_is_noticed() {
     seeds(0..2000, explore_owner_rollback);
+}
+
+#[test]
+fn a_sync_standby_takes_over_with_every_write_that_it_promised() {
+    seeds(0..1500, explore_failover);
 }

@@ -74,7 +74,7 @@ impl World {
         let moving = self.registry.record().moving.as_ref();
         if self.winner().is_none() && moving.is_none_or(|job| job.to.copy != copy) {
             self.registry.abort_move();
-            self.registry.start_move(copy, new_copy());
+            self.registry.start_move(copy, new_copy(), false);
             self.send(None, Event::RecordReceived(self.registry.record().clone()));
         }
     }
