@@ -157,6 +157,9 @@ impl Cluster {
     }
 
     fn step_machine(&mut self, node: usize, input: Input) {
+        if self.is_down(node) {
+            return;
+        }
         let no_loss_since = match &input {
             Input::Ownership(Event::CasResult { record, .. }) => Some(record.no_loss_since),
             _ => None,
@@ -173,6 +176,9 @@ impl Cluster {
     /// Shows the machine of `node` the record and the state of the stream, both of which may be out
     /// of date.
     fn observe(&mut self, node: usize) {
+        if self.is_down(node) {
+            return;
+        }
         let streams = [(self.copy(STANDBY), self.reported_stream)];
         let is_controller_in_touch = self.can_reach_registry(node);
         let is_current_standby = self.is_current_standby(node);

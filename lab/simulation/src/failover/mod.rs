@@ -40,7 +40,10 @@ const STANDBY: usize = 1;
 
 /// How many steps a history takes while the faults last. This is a judgement: it leaves time for
 /// the standby to be enrolled and lost several times.
-const STEPS: usize = 900;
+const STEPS: usize = 1500;
+/// How many steps the last failover gets before the standby's device is repaired. Most failovers
+/// need fewer.
+const FAULTY_FAILOVER_STEPS: usize = 300;
 /// How many steps without faults a history may take to reach a state that it must reach.
 const CALM_STEPS_MAX: usize = 50_000;
 
@@ -92,7 +95,7 @@ const CALM_STEPS: [(Step, usize); 13] = [
 /// The faults and the operator's commands, with their weights.
 const DISTURBANCES: [(Step, usize); 10] = [
     (Step::Attach, 2),
-    (Step::Promote, 2),
+    (Step::Promote, 3),
     (Step::AbortPromotion, 1),
     (Step::TimeOutEnrollment, 2),
     (Step::MisreportStream, 2),
@@ -276,9 +279,16 @@ impl Cluster {
             .start_move(self.copy(STANDBY), CopyId(3), true);
         if self.is_stormy && fastrand::bool() {
             self.is_owner_isolated = true;
-            let disk = &self.nodes[STANDBY].host.disk;
-            disk.arm(random_fault(), fastrand::u32(..any(&[2, 8, 30])));
+            self.arm_standby();
         }
+    }
+
+    /// Makes one of the standby's next few storage operations meet a fault. An error is the most
+    /// likely one, because a failed sync loses writes while the process goes on.
+    fn arm_standby(&self) {
+        let fault = any(&[Fault::Error, random_fault()]);
+        let disk = &self.nodes[STANDBY].host.disk;
+        disk.arm(fault, fastrand::u32(..any(&[2, 8, 30])));
     }
 
     /// Repairs the device of `node`, and restarts the process if the device's faults have harmed it.
@@ -349,6 +359,13 @@ impl Cluster {
             self.nodes[FIRST_OWNER].host.disk.crash(Fault::PowerCut);
         }
         self.promote();
+        if !self.has_failed_over() && fastrand::bool() {
+            self.arm_standby();
+            for _ in 0..FAULTY_FAILOVER_STEPS {
+                self.take_step(any(calm));
+            }
+            self.mend(STANDBY);
+        }
         self.run_until(calm, "a standby that is in sync takes over", |cluster| {
             cluster.nodes[STANDBY].has_opened
         });
