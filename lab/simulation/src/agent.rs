@@ -4,10 +4,10 @@
 use std::collections::VecDeque;
 use std::io;
 
-use tidewater_mirror::StandbySeed;
+use tidewater_mirror::{Cutover, StandbySeed, export_standby_state};
 use tidewater_ownership::{
-    Action, CopyMachine, DurableEpochs, Effect, Event, HandoffEvent, HandoffOperation, Input,
-    OwnershipMachine, Timing,
+    Action, Attempt, CopyMachine, DiskRecord, DurableEpochs, Effect, Event, HandoffAbort,
+    HandoffEvent, HandoffOperation, Input, MoveStats, OwnershipMachine, Timing,
 };
 use tidewater_volume::Volume;
 
@@ -42,6 +42,28 @@ pub(crate) struct Operation {
     pub id: u64,
     pub work: HandoffOperation,
     pub has_started: bool,
+}
+
+impl Operation {
+    /// Makes an operation that has not started.
+    pub(crate) fn new(work: HandoffOperation, id: u64) -> Self {
+        Self {
+            id,
+            work,
+            has_started: false,
+        }
+    }
+
+    /// Returns the reason with which this operation fails when it times out, if it can.
+    pub(crate) fn timeout_reason(&self) -> Option<HandoffAbort> {
+        Some(match self.work {
+            HandoffOperation::Prepare(_) => HandoffAbort::NoController("timed out".into()),
+            HandoffOperation::Throttle(_) => HandoffAbort::StreamEnded,
+            HandoffOperation::Drain { timeout } => HandoffAbort::DrainTimedOut(timeout),
+            HandoffOperation::CutOver { timeout, .. } => HandoffAbort::CommitTimedOut(timeout),
+            HandoffOperation::BackOff(_) => return None,
+        })
+    }
 }
 
 impl Agent {
@@ -93,6 +115,25 @@ impl Agent {
         );
         Ok(agent)
     }
+}
+
+/// Builds the cutover for `attempt`. If the move is a promotion, this also returns what the
+/// source's image will be as a standby.
+pub(crate) fn cutover_for(
+    volume: &Volume,
+    record: &DiskRecord,
+    attempt: Attempt,
+) -> Result<(Cutover, Option<StandbySeed>), HandoffAbort> {
+    let job = attempt.move_in(record).ok_or(HandoffAbort::Superseded)?;
+    let successor = record.is_promotion(job).then_some(job.successor);
+    let (standbys, standby_seed) =
+        export_standby_state(volume, attempt.to, successor, 0).ok_or(HandoffAbort::StreamEnded)?;
+    let cutover = Cutover {
+        attempt,
+        move_stats: MoveStats::default(),
+        standbys,
+    };
+    Ok((cutover, standby_seed))
 }
 
 /// Carries out [`Action::Persist`].

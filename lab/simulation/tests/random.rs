@@ -21,5 +21,5 @@ fn an_owner_whose_device_is_reverted_to_any_moment_is_noticed() {
 
 #[test]
 fn a_sync_standby_takes_over_with_every_write_that_it_promised() {
-    seeds(0..1500, explore_failover);
+    seeds(0..3000, explore_failover);
 }

@@ -13,7 +13,7 @@ use tidewater_ownership::{
 use tidewater_volume::Volume;
 
 use super::{Cluster, FIRST_OWNER, STANDBY};
-use crate::agent::{Message, open};
+use crate::agent::{Message, Operation, open};
 use crate::disk::Fault;
 use crate::registry::Request;
 
@@ -74,8 +74,16 @@ impl Cluster {
 
     /// Gives the machine of `node` the oldest message in its queue.
     pub(super) fn deliver_message(&mut self, node: usize) {
-        if let Some(Message::Ownership(event)) = self.nodes[node].host.agent.inbox.pop_front() {
-            self.raise(node, *event);
+        let agent = &mut self.nodes[node].host.agent;
+        match agent.inbox.pop_front() {
+            Some(Message::Ownership(event)) => self.raise(node, *event),
+            Some(Message::Result(id, event)) => {
+                let current = agent.operation.take_if(|operation| operation.id == id);
+                if current.is_some() {
+                    self.step_machine(node, Input::Handoff(event));
+                }
+            }
+            None => {}
         }
         self.observe(node);
     }
@@ -263,11 +271,17 @@ impl Cluster {
                     }
                 });
             }
-            // The owner's preparation for a handoff never ends here, so a promotion must fail over.
-            Effect::Handoff(_) | Effect::HandoffEnded { .. } => {}
-            Effect::Ownership(Action::Drain | Action::Resume) | Effect::Announce(_) => {
-                unreachable!("no handoff gets past its preparation")
+            Effect::Handoff(work) => {
+                let operation = work.map(|work| Operation::new(work, fastrand::u64(..)));
+                self.nodes[node].host.agent.operation = operation;
             }
+            Effect::Ownership(Action::Drain) => volume.gate().close(),
+            Effect::Ownership(Action::Resume) => volume.gate().open(),
+            Effect::HandoffEnded { result, .. } => assert!(
+                result.is_err() || self.has_standby_won(),
+                "a handoff that is reported has happened"
+            ),
+            Effect::Announce(_) => unreachable!("the response to a cutover is always lost"),
         }
     }
 

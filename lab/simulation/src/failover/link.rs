@@ -1,13 +1,13 @@
 //! The stream from the first owner to its standby.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_mirror::{Error, SendAllowance};
-use tidewater_ownership::{Epoch, Event, StreamState};
+use tidewater_ownership::{Epoch, Event, HandoffAbort, HandoffEvent, StreamState};
 use tidewater_volume::BLOCK_BYTES;
 
 use super::{Cluster, FIRST_OWNER, STANDBY};
-use crate::stream::Stream;
+use crate::stream::{ReceiverCall, Stream};
 
 const ALLOWANCE: SendAllowance = SendAllowance {
     frame_bytes: 8 * BLOCK_BYTES,
@@ -18,7 +18,7 @@ const ALLOWANCE: SendAllowance = SendAllowance {
 
 /// One connection. Each end can go on for a while after the other has stopped.
 pub(super) struct Link {
-    stream: Stream,
+    pub stream: Stream,
     /// The owner's epoch when it connected. A fence above it stops the receiver.
     pub epoch: Epoch,
     /// Whether the standby still applies frames. Replies that it sent earlier can arrive after it
@@ -96,9 +96,18 @@ impl Cluster {
                 }
                 Ok(())
             }
-            1 if is_owner_up => plan_and_send(stream, self.now),
+            1 if is_owner_up => plan_and_send(stream, self.now).map(|declined| {
+                if let Some(operation) = declined {
+                    let event = HandoffEvent::Failed(HandoffAbort::StreamEnded);
+                    self.finish_operation(operation, event);
+                }
+            }),
             2 if is_standby_up && link.is_receiving && !self.is_owner_isolated => {
-                link.is_receiving = receive(stream).is_ok();
+                match receive(stream) {
+                    Ok(Some(call)) => self.handle_call(call),
+                    Ok(None) => {}
+                    Err(_) => link.is_receiving = false,
+                }
                 Ok(())
             }
             3 if is_owner_up => {
@@ -114,16 +123,24 @@ impl Cluster {
     }
 }
 
-fn plan_and_send(stream: &mut Stream, now: std::time::Instant) -> Result<(), Error> {
-    stream.outbound.plan_frames(now, 0, &ALLOWANCE)?;
+/// Takes one command, and sends what is due. Returns the operation whose command was declined.
+fn plan_and_send(stream: &mut Stream, now: Instant) -> Result<Option<u64>, Error> {
+    let declined = stream.obey(now, &ALLOWANCE)?;
+    if !stream.has_sent_cutover() {
+        stream.outbound.plan_frames(now, 0, &ALLOWANCE)?;
+    }
     while stream.read_claim()? {}
     stream.send(now);
-    Ok(())
+    Ok(declined)
 }
 
-fn receive(stream: &mut Stream) -> Result<(), Error> {
+/// Applies some frames, and stops at one that asks something of the standby's task.
+fn receive(stream: &mut Stream) -> Result<Option<ReceiverCall>, Error> {
     for _ in 0..fastrand::u8(1..20) {
-        stream.receive()?;
+        if let Some(call) = stream.receive()? {
+            return Ok(Some(call));
+        }
     }
-    stream.save()
+    stream.save()?;
+    Ok(None)
 }

@@ -1,16 +1,19 @@
-//! A random history of a sync standby: its enrollment, its loss, and a failover to it.
+//! A random history of a sync standby: its enrollment, its loss, and its promotion by a
+//! failover or a handoff.
 //!
 //! There are two hosts, and neither is told anything except through its own queues. So the first
 //! owner can go on running, and taking its guests' requests, after the standby has won the disk.
 //! Requests pass the real gate and wait for the real standby's acknowledgement.
 //!
 //! - [`driver`] carries out the effects of each host's `CopyMachine`.
+//! - [`handoff`] runs the operations of a handoff.
 //! - [`link`] is the stream between the hosts.
 //! - [`requests`] submits the guests' requests, and checks the replies against a [`ledger`].
 //! - [`blocking`] keeps the requests' blocking work deterministic.
 
 mod blocking;
 mod driver;
+mod handoff;
 mod ledger;
 mod link;
 mod requests;
@@ -35,8 +38,10 @@ use crate::registry::{Registry, location};
 
 /// The index of the host that owns the disk at first.
 const FIRST_OWNER: usize = 0;
-/// The index of the host that is the standby at first, and the owner after the failover.
+/// The index of the host that is the standby at first, and the owner once it has been promoted.
 const STANDBY: usize = 1;
+/// The copy that the record names as the next standby. It is never created.
+const SUCCESSOR: CopyId = CopyId(3);
 
 /// How many steps a history takes while the faults last. This is a judgement: it leaves time for
 /// the standby to be enrolled and lost several times.
@@ -61,10 +66,13 @@ enum Step {
     DeliverMessage,
     AdvanceEnrollment,
     AdvanceFailover,
+    AdvanceHandoff,
+    TimeOutHandoff,
     EnforceAttachments,
 
     Attach,
     Promote,
+    StartHandoff,
     AbortPromotion,
     TimeOutEnrollment,
     MisreportStream,
@@ -76,7 +84,7 @@ enum Step {
 }
 
 /// The steps that keep the system going, with their weights.
-const CALM_STEPS: [(Step, usize); 13] = [
+const CALM_STEPS: [(Step, usize); 15] = [
     (Step::Submit, 40),
     (Step::PollRequest, 100),
     (Step::RunBlockingWork, 12),
@@ -89,13 +97,16 @@ const CALM_STEPS: [(Step, usize); 13] = [
     (Step::DeliverMessage, 40),
     (Step::AdvanceEnrollment, 24),
     (Step::AdvanceFailover, 16),
+    (Step::AdvanceHandoff, 30),
+    (Step::TimeOutHandoff, 1),
     (Step::EnforceAttachments, 8),
 ];
 
 /// The faults and the operator's commands, with their weights.
-const DISTURBANCES: [(Step, usize); 10] = [
+const DISTURBANCES: [(Step, usize); 11] = [
     (Step::Attach, 2),
     (Step::Promote, 3),
+    (Step::StartHandoff, 1),
     (Step::AbortPromotion, 1),
     (Step::TimeOutEnrollment, 2),
     (Step::MisreportStream, 2),
@@ -149,7 +160,7 @@ struct Cluster {
     newest_writer: Option<AttachmentNumber>,
 }
 
-/// Runs one random history that ends in a failover. The caller seeds `fastrand` first.
+/// Runs one random history in which the standby comes to own the disk. The caller seeds `fastrand` first.
 pub fn explore_failover() {
     let mut cluster = Cluster::new();
     let calm = CALM_STEPS.map(|(step, weight)| vec![step; weight]).concat();
@@ -162,14 +173,18 @@ pub fn explore_failover() {
     });
 
     // Each history makes some queues slower than others, and leaves some disturbances out.
-    let slowed = CALM_STEPS.map(|(step, weight)| vec![step; weight * any(&[1, 4, 4, 8]) / 4]);
+    let slowed =
+        CALM_STEPS.map(|(step, weight)| vec![step; (weight * any(&[1, 4, 4, 8])).div_ceil(4)]);
     let disturbances = DISTURBANCES.map(|(step, weight)| vec![step; weight * any(&[0, 1, 1, 3])]);
     let stormy = [slowed.concat(), disturbances.concat()].concat();
     cluster.is_stormy = true;
     for _ in 0..STEPS {
         cluster.take_step(any(&stormy));
     }
-    trace!("the faults end; failed over: {}", cluster.has_failed_over());
+    trace!(
+        "the faults end; the standby has won: {}",
+        cluster.has_standby_won()
+    );
     cluster.finish(&calm);
 }
 
@@ -224,7 +239,7 @@ impl Cluster {
         self.nodes[node].host.disk.is_down()
     }
 
-    fn has_failed_over(&self) -> bool {
+    fn has_standby_won(&self) -> bool {
         self.registry.record().owner.copy == self.copy(STANDBY)
     }
 
@@ -248,6 +263,9 @@ impl Cluster {
             Step::AdvanceFailover => self.advance_failover(),
             Step::EnforceAttachments => self.enforce_attachments(node),
             Step::Attach => self.attach(),
+            Step::AdvanceHandoff => self.advance_handoff(),
+            Step::TimeOutHandoff => self.time_out_handoff(),
+            Step::StartHandoff => self.start_handoff(),
             Step::Promote => self.promote(),
             Step::AbortPromotion => self.registry.abort_move(),
             Step::TimeOutEnrollment => self.advance_enrollment(true),
@@ -268,15 +286,25 @@ impl Cluster {
         }
     }
 
+    /// Starts a move to the standby that only a handoff can complete.
+    fn start_handoff(&mut self) {
+        if self.registry.record().moving.is_none() && !self.has_standby_won() {
+            self.registry
+                .start_move(self.copy(STANDBY), SUCCESSOR, false);
+        }
+    }
+
     /// Asks for a promotion, as an operator would, if the record lists the standby as in sync. The
     /// standby's device is often about to fail, so that faults strike the failover itself.
     fn promote(&mut self) {
         let record = self.registry.record();
-        if record.in_sync().is_none() || record.moving.is_some() {
+        let has_begun = record.moving.as_ref().is_some_and(|job| job.may_fail_over);
+        if record.in_sync().is_none() || has_begun {
             return;
         }
+        self.registry.abort_move();
         self.registry
-            .start_move(self.copy(STANDBY), CopyId(3), true);
+            .start_move(self.copy(STANDBY), SUCCESSOR, true);
         if self.is_stormy && fastrand::bool() {
             self.is_owner_isolated = true;
             self.arm_standby();
@@ -329,8 +357,25 @@ impl Cluster {
         panic!("{promise}, but that has not happened in {CALM_STEPS_MAX} steps");
     }
 
+    /// Cuts the first owner off or cuts its power, and asks for a promotion. The standby's device
+    /// may fail during the failover.
+    fn lose_owner(&mut self, calm: &[Step]) {
+        self.is_owner_isolated = true;
+        if fastrand::bool() {
+            self.nodes[FIRST_OWNER].host.disk.crash(Fault::PowerCut);
+        }
+        self.promote();
+        if !self.has_standby_won() && fastrand::bool() {
+            self.arm_standby();
+            for _ in 0..FAULTY_FAILOVER_STEPS {
+                self.take_step(any(calm));
+            }
+            self.mend(STANDBY);
+        }
+    }
+
     /// Stops the faults. If the standby does not own the disk yet, it must come to be in sync, and
-    /// must then take the disk from an owner that is dead or silent.
+    /// must then take the disk, by a handoff or from an owner that is dead or silent.
     fn finish(&mut self, calm: &[Step]) {
         self.is_stormy = false;
         self.is_owner_isolated = false;
@@ -345,26 +390,21 @@ impl Cluster {
             let is_in_sync = cluster.registry.record().in_sync().is_some()
                 && cluster.nodes[STANDBY].host.volume.epochs().fence
                     <= cluster.registry.record().epoch;
-            is_in_sync || cluster.has_failed_over()
+            is_in_sync || cluster.has_standby_won()
         });
         for _ in 0..fastrand::u8(..100) {
             self.take_step(any(calm));
         }
         self.run_until(calm, "a sound standby stays in sync", |cluster| {
-            cluster.registry.record().in_sync().is_some() || cluster.has_failed_over()
+            cluster.registry.record().in_sync().is_some() || cluster.has_standby_won()
         });
 
-        self.is_owner_isolated = true;
-        if fastrand::bool() {
-            self.nodes[FIRST_OWNER].host.disk.crash(Fault::PowerCut);
-        }
-        self.promote();
-        if !self.has_failed_over() && fastrand::bool() {
-            self.arm_standby();
-            for _ in 0..FAULTY_FAILOVER_STEPS {
-                self.take_step(any(calm));
-            }
-            self.mend(STANDBY);
+        // Guests keep migrating and being fenced while the disk changes hands.
+        let calm = &[calm, &[Step::Attach]].concat();
+        if fastrand::u8(..3) == 0 {
+            self.start_handoff();
+        } else {
+            self.lose_owner(calm);
         }
         self.run_until(calm, "a standby that is in sync takes over", |cluster| {
             cluster.nodes[STANDBY].has_opened

@@ -5,7 +5,7 @@ use std::task::Poll;
 
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use tidewater_device::{Error, Reply, Request};
+use tidewater_device::{Error, Reply, Request, SECTOR_BYTES};
 use tidewater_ownership::{AttachMode, AttachmentNumber, Change, Epoch, Requester};
 use tidewater_volume::{Volume, WriteOp};
 
@@ -26,7 +26,7 @@ pub(super) struct PendingRequest {
     /// Whether a later attachment had written before this request was submitted.
     is_superseded: bool,
     /// Whether the registry had already given the disk to the other host.
-    is_after_failover: bool,
+    is_after_promotion: bool,
     reply: LocalBoxFuture<'static, Result<Reply, Error>>,
 }
 
@@ -51,7 +51,7 @@ fn read_all(volume: &Volume) -> Request {
 impl Cluster {
     /// Submits a random request to `node`, if that host has begun to serve since it started.
     pub(super) fn submit(&mut self, node: usize) {
-        let is_after_failover = node == FIRST_OWNER && self.has_failed_over();
+        let is_after_promotion = node == FIRST_OWNER && self.has_standby_won();
         let attachment = self.random_attachment();
         let target = &mut self.nodes[node];
         if !target.has_opened || target.requests.len() >= REQUESTS_IN_PROGRESS_MAX {
@@ -69,7 +69,7 @@ impl Cluster {
                     .iter()
                     .filter(|pending| matches!(pending.kind, Kind::Write { .. }))
                     .flat_map(|pending| &pending.versions)
-                    .any(|(sector, _)| write.bytes().contains(&(*sector as u64 * 512)));
+                    .any(|(sector, _)| write.bytes().contains(&(*sector as u64 * SECTOR_BYTES)));
                 if overlaps {
                     return;
                 }
@@ -96,7 +96,7 @@ impl Cluster {
             versions,
             attachment,
             is_superseded: attachment < self.newest_writer,
-            is_after_failover,
+            is_after_promotion,
             reply: reply.boxed_local(),
         });
     }
@@ -127,8 +127,8 @@ impl Cluster {
 
     fn check_reply(&mut self, node: usize, request: &PendingRequest, reply: Reply) {
         assert!(
-            !request.is_after_failover,
-            "the old owner acknowledges nothing after the failover"
+            !request.is_after_promotion,
+            "the old owner acknowledges nothing after a promotion"
         );
         let ledger = &mut self.ledgers[node];
         match (request.kind, reply) {

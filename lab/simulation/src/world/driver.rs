@@ -240,11 +240,7 @@ impl World {
             Effect::Ownership(Action::Refuse) => volume.refuse(),
             Effect::Handoff(work) => {
                 let id = fastrand::u64(..);
-                agent.operation = work.map(|work| Operation {
-                    id,
-                    work,
-                    has_started: false,
-                });
+                agent.operation = work.map(|work| Operation::new(work, id));
             }
             Effect::Announce(record) => {
                 let owner = &self.registry.record().owner;

@@ -1,12 +1,9 @@
 //! Runs the operations that the source's machine asks for, and gives the orders that start a move.
 
-use tidewater_mirror::{Cutover, export_standby_state};
-use tidewater_ownership::{
-    Attempt, CopyId, Event, HandoffAbort, HandoffEvent, HandoffOperation, MoveStats,
-};
+use tidewater_ownership::{Attempt, CopyId, Event, HandoffAbort, HandoffEvent, HandoffOperation};
 
 use super::{PEERS, Peer, World, new_copy};
-use crate::agent::{Message, Operation};
+use crate::agent::{Message, Operation, cutover_for};
 use crate::stream::Command;
 
 /// A caught-up stream is prepared after a few exchanges. This leaves room for a pause and a retry.
@@ -87,17 +84,11 @@ impl World {
 
     /// Makes the source's operation time out or fail, whatever it has done so far.
     pub(crate) fn time_out(&mut self) {
-        let Some(Operation { id, work, .. }) = self.operation() else {
-            return;
-        };
-        let reason = match work {
-            HandoffOperation::Prepare(_) => HandoffAbort::NoController("timed out".into()),
-            HandoffOperation::Throttle(_) => HandoffAbort::StreamEnded,
-            HandoffOperation::Drain { timeout } => HandoffAbort::DrainTimedOut(timeout),
-            HandoffOperation::CutOver { timeout, .. } => HandoffAbort::CommitTimedOut(timeout),
-            HandoffOperation::BackOff(_) => return,
-        };
-        self.finish_operation(id, HandoffEvent::Failed(reason));
+        if let Some(operation) = self.operation()
+            && let Some(reason) = operation.timeout_reason()
+        {
+            self.finish_operation(operation.id, HandoffEvent::Failed(reason));
+        }
     }
 
     /// Lets the stream's thread take one command.
@@ -196,19 +187,8 @@ impl World {
     }
 
     fn order_cutover(&mut self, operation: u64, attempt: Attempt) -> Result<(), HandoffAbort> {
-        let job = attempt
-            .move_in(&self.known_record)
-            .ok_or(HandoffAbort::Superseded)?;
-        let successor = self.known_record.is_promotion(job).then_some(job.successor);
-        let (standbys, standby_seed) =
-            export_standby_state(&self.owner.volume, attempt.to, successor, 0)
-                .ok_or(HandoffAbort::StreamEnded)?;
+        let (cutover, standby_seed) = cutover_for(&self.owner.volume, &self.known_record, attempt)?;
         self.owner.agent.standby_seed = standby_seed;
-        let cutover = Cutover {
-            attempt,
-            move_stats: MoveStats::default(),
-            standbys,
-        };
         self.queue_command(attempt, Command::CutOver { operation, cutover })
     }
 
