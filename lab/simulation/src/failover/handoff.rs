@@ -70,10 +70,16 @@ impl Cluster {
         }
     }
 
-    /// Queues the result of the operation `id` for the first owner's machine.
+    /// Queues the result of the operation `id` for the first owner's machine. An operation has only
+    /// one result, so any later one is dropped.
     pub(super) fn finish_operation(&mut self, id: u64, event: HandoffEvent) {
         let inbox = &mut self.nodes[FIRST_OWNER].host.agent.inbox;
-        inbox.push_back(Message::Result(id, event));
+        let has_ended = inbox
+            .iter()
+            .any(|message| matches!(message, Message::Result(ended, _) if *ended == id));
+        if !has_ended {
+            inbox.push_back(Message::Result(id, event));
+        }
     }
 
     /// Passes on what the stream's receiver asks of the standby's task.
