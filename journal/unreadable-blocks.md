@@ -21,5 +21,9 @@ has it sent again.
 **What was run.** The simulation's `a_move_onto_a_stale_image_rewrites_the_blocks_that_cannot_be_read` did not converge before the change.
 The change was not tried on a real ext4 file system. That a rewrite cures such a block is torture's earlier observation.
 
+**A miss.** The change did not work at first for a standby that had a recovery point. There a failed read counted as a failed step of the
+stream, so every later frame was refused, and the blocks were not rewritten. A failed read of the image now leaves the staging area usable.
+`a_verification_rewrites_a_block_that_the_standby_cannot_read` failed before that.
+
 **What remains.** A copy whose state file or journal cannot be read stays down until the file system is mounted again, so recovery within
 30 s does not hold for it. The [runbook](../docs/runbook.md#a-quarantined-copy) gives the cure.

@@ -19,6 +19,7 @@ const DISK_BYTES: u64 = 8 * MIB;
 struct Pair {
     owner: Arc<Volume>,
     standby: Arc<Volume>,
+    standby_disk: Disk,
     outbound: Outbound,
     inbound: Inbound,
     pace: SendAllowance,
@@ -28,13 +29,12 @@ struct Pair {
 impl Pair {
     /// A full disk whose guests wait for a standby. The standby's first block is damaged.
     fn with_damaged_standby() -> Self {
-        let copy = |id| {
-            Arc::new(
-                Volume::create(Arc::new(Disk::default()), &new_identity(id), DISK_BYTES).unwrap(),
-            )
+        let copy = |id, disk| {
+            Arc::new(Volume::create(Arc::new(disk), &new_identity(id), DISK_BYTES).unwrap())
         };
-        let owner = copy(CopyId(1));
-        let standby = copy(STANDBY);
+        let standby_disk = Disk::default();
+        let owner = copy(CopyId(1), Disk::default());
+        let standby = copy(STANDBY, standby_disk.clone());
         for offset in (0..DISK_BYTES).step_by(1 << 20) {
             owner
                 .write_blocking(&WriteOp::Data {
@@ -55,6 +55,7 @@ impl Pair {
         let mut pair = Self {
             owner,
             standby,
+            standby_disk,
             outbound,
             inbound,
             pace,
@@ -131,6 +132,19 @@ fn a_block_that_differs_is_repaired_while_the_verification_is_still_under_way() 
     (0..3).for_each(|_| pair.exchange());
     assert!(request.now_or_never().is_some(), "the guest still waits");
     assert!(!pair.outbound.is_sync_wait_overdue());
+}
+
+#[test]
+fn a_verification_rewrites_a_block_that_the_standby_cannot_read() {
+    let mut pair = Pair::with_damaged_standby();
+    let bad_sector = 3 * MIB / 512;
+    pair.standby_disk.make_unreadable([bad_sector].into_iter());
+
+    while pair.advance_verification().is_none() || !pair.outbound.is_caught_up() {
+        pair.exchange();
+    }
+    let repaired = pair.standby.image().read(0..DISK_BYTES).unwrap();
+    assert!(repaired.iter().all(|byte| *byte == 1));
 }
 
 #[test]

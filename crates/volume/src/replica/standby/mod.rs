@@ -222,6 +222,8 @@ impl Replica {
 
     /// Reads the disk as the stream has made it so far, including a staged catch-up. Writes in the
     /// journal are seen only once they have been sealed.
+    ///
+    /// A failure to read the image changes nothing, so the stream may go on and rewrite the blocks.
     pub fn read(&self, bytes: ByteRange) -> io::Result<Bytes> {
         if self.point().is_none() {
             // Nothing is staged, so several threads can read at once.
@@ -232,12 +234,17 @@ impl Replica {
         }
         self.run_step(|inner| {
             self.apply_to_image(inner)?;
-            let mut buffer = self.image.read(bytes.clone())?;
+            // This error is the step's result. As the step's own error, it would fail every later
+            // step of the stream.
+            let mut buffer = match self.image.read(bytes.clone()) {
+                Ok(buffer) => buffer,
+                Err(unreadable) => return Ok(Err(unreadable)),
+            };
             if let StagingArea::Spill(spill) = &inner.area {
                 spill.overlay(&mut buffer, bytes.start)?;
             }
-            Ok(buffer.into())
-        })
+            Ok(Ok(buffer.into()))
+        })?
     }
 
     pub(crate) fn set_seed(&self, seed: &Arc<Image>) {
