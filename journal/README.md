@@ -57,3 +57,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [names](names.md) | the code uses the field's ordinary words; a table of the old ones |
 | [confirming-a-restore](confirming-a-restore.md) | `new-generation` counts even when a host reports the restore at the same moment |
 | [narrower-excuses](narrower-excuses.md) | when the torture rig excuses a refused write or forces a start, and what the stricter rules found |
+| [forced-starts-and-claims](forced-starts-and-claims.md) | `disk force-start` is refused while another host claims a later epoch |

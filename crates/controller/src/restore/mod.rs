@@ -78,4 +78,4 @@ pub(crate) use invalidate::invalidate_restored;
 pub(crate) use newer_standbys::{keep_newer_standbys, newer_standbys};
 pub(crate) use possible_owners::{overrule_wait, unknown_owners, wait_after_restore};
 pub(crate) use repair::repair_records;
-pub(crate) use trust::disputes;
+pub(crate) use trust::{disputes, later_claim};

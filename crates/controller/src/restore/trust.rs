@@ -5,7 +5,7 @@
 //! disk's owner or an operator confirms it. An operator does so with `registry new-generation`.
 
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_ownership::{DiskRecord, HostName};
+use tidewater_ownership::{DiskRecord, Epoch, HostName};
 
 use super::hosts::{awaited_hosts, post_restore_report};
 use super::lost_cas::owner_epoch;
@@ -90,6 +90,34 @@ pub(crate) fn disputes<'a>(
             copies.filter(move |copy| report_trust(cluster, host, copy) == ReportTrust::Disputed);
         disputed.filter_map(move |copy| Some((affected_record(cluster, host, copy)?, host)))
     })
+}
+
+/// A host whose copy of the disk has won a later epoch than `record` knows, and that epoch. Such a
+/// claim stands until the record adopts the copy or keeps it, or an operator removes the host. It
+/// does not matter whether the claim is trusted, or whether its host is still up.
+///
+/// This reads every copy of every host, so it suits only an operator's command.
+pub(crate) fn later_claim<'a>(
+    cluster: &'a Cluster,
+    record: &DiskRecord,
+) -> Option<(&'a HostName, Epoch)> {
+    let is_other_copy_in_use = |copy: &&CopyReport| {
+        copy.disk == record.id
+            && copy.copy != record.owner.copy
+            && copy.kept.is_none()
+            && record.keep_reason(copy.copy).is_none()
+    };
+    let claims = cluster.catalog.hosts.keys().flat_map(|host| {
+        cluster
+            .host_status(host)
+            .into_iter()
+            .flat_map(|status| status.copies.values())
+            .filter(is_other_copy_in_use)
+            .map(move |copy| (host, owner_epoch(cluster, copy).epoch))
+    });
+    claims
+        .filter(|(_, epoch)| *epoch > record.epoch)
+        .max_by_key(|(_, epoch)| *epoch)
 }
 
 /// The record of another host's disk that `copy` would change or take the name of. It is `None` if

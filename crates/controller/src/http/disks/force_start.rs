@@ -40,6 +40,16 @@ async fn force_start_disk(
                  be wrong",
             ));
         }
+        // The operator accepts the loss of writes that are out of reach. These are not.
+        if let Some((claimant, epoch)) = restore::later_claim(cluster, record) {
+            return Err(refuse(&format!(
+                "{claimant} has reported a copy that won epoch {epoch}, and the owner {} has only \
+                 epoch {}, so flushed writes would be lost. To confirm that claim, run `tidewater \
+                 registry new-generation`. To reject it, stop or revoke {claimant}, and run \
+                 `tidewater host remove {claimant}`",
+                record.owner.host, record.epoch
+            )));
+        }
         // The registry itself holds an owner back after a restore. Any other wait is the agent's.
         let edit = match restore::wait_after_restore(cluster, record) {
             Some(_) => overrule_wait(cluster, record),
