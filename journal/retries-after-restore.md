@@ -30,7 +30,27 @@ the new registry, where it still serves to keep later tries from taking effect.
 A mark from a controller that is a moment behind can only turn a refusal into an unknown outcome, which is
 safe. The cost of the extra round trip was not measured.
 
+## A retry that would succeed
+
+The first version looked only at refusals, on the wrong guess that a retry which succeeds is harmless. In a
+torture run, `disk attach --force` made attachment 6 in the lost registry. Its retry made attachment 5 in the
+new one, and exited 0. Five seconds later a late host reported attachment 6, which fenced the running guest.
+
+So a retry with no stored result is no longer carried out if the mark says that results may be lost. The
+check is in `Controller::decide`, under the same generation as the transaction. We considered guarding only
+`disk attach`, but a repeated promotion or creation has the same fault, and a new command would be unsafe by
+default. Guarding everything would make harmless commands exit 3 just when an operator needs them. Commands
+about hosts, racks and revocations are therefore exempt, and all others are guarded. The price is exit 3 for a
+command whose first try did nothing, if a generation began between its tries.
+
+A fresh `disk attach` can be fenced by a late host in the same way. It could wait for every host, but one dead
+host among 2,000 would then stop every failover, and a registry that started empty does not know which hosts to
+wait for. Merging attachments never revives a fenced one, so the cost is a stopped guest and not a second
+writer. docs/backup.md states this limit.
+
 ## What remains
+
+A first try that is delayed until after the replacement is not marked as a retry, and is carried out.
 
 A store that is rolled back in place keeps its generation until a controller or a host notices. Until then
 the check works only if the revision has fallen below the client's mark.

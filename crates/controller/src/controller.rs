@@ -15,6 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api::Disk;
+use tidewater_api::agent::RegistryMark;
 use tidewater_ownership::{DiskName, HostName, MoveId};
 use tidewater_registry::Revision;
 use tidewater_transport::{Identity, Security};
@@ -103,6 +104,10 @@ pub(crate) struct Caller {
     pub request: Option<uuid::Uuid>,
     /// Whether an earlier attempt at this request may still be in progress somewhere.
     pub is_retry: bool,
+    /// Whether the request may be carried out again when the result of an earlier attempt is lost.
+    pub is_idempotent: bool,
+    /// Where the registry stood before the first attempt, if the client says so.
+    pub first_mark: Option<RegistryMark>,
     /// The certificate that the request was made with. There is none without TLS.
     pub certificate: Option<Identity>,
 }
@@ -223,6 +228,9 @@ impl Controller {
     /// The result is stored with the update under the request's id, so a request that arrives again
     /// gets the same result. The refusal of a retry is stored too, which stops an earlier attempt
     /// from taking effect after the client was told that the request had failed.
+    ///
+    /// If the result may have been lost with the registry, only an idempotent request is carried out
+    /// again. The outcome of any other is unknown.
     pub(crate) async fn decide<T: Serialize + DeserializeOwned>(
         &self,
         caller: &Caller,
@@ -241,6 +249,15 @@ impl Controller {
                         .map_err(|_| {
                             ApiError::invalid("this request id was used for another request")
                         });
+                }
+                if caller.is_retry
+                    && !caller.is_idempotent
+                    && cluster.catalog.may_have_lost_results(caller.first_mark)
+                {
+                    return Err(ApiError::unavailable(
+                        "the registry was restored, and has no record of whether an earlier try \
+                         took effect, so the request is not carried out again",
+                    ));
                 }
                 match decision(&cluster) {
                     Ok((update, result)) => (update, Ok(result)),

@@ -39,6 +39,18 @@ pub(super) fn is_operator_change(method: &Method, path: &str) -> bool {
     !method.is_safe() && !matches!(segments(path)[..], ["v1", "agents", ..])
 }
 
+/// Whether carrying the request out twice does no more than carrying it out once, even if the
+/// registry has forgotten the first time. That holds for agents' calls, which state the epoch that
+/// they expect, and for settings. It does not hold for a change to a disk, a move or an evacuation:
+/// hosts remember what the first time made, such as an attachment, and report it later.
+pub(super) fn is_idempotent(method: &Method, path: &str) -> bool {
+    !is_operator_change(method, path)
+        || matches!(
+            segments(path)[..],
+            ["v1", "hosts" | "racks" | "revocations", ..]
+        )
+}
+
 /// Whether a certificate with this role and name allows the request. Any method other than `GET` is
 /// treated as a change.
 pub(super) fn allows(role: Role, name: &str, method: &Method, path: &str) -> bool {

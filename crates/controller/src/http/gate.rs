@@ -108,10 +108,7 @@ pub(super) async fn admit(
     refuse_if_revoked(&controller, &parts, &caller).await?;
     let is_retried_change =
         caller.is_retry && access::is_operator_change(&parts.method, parts.uri.path());
-    let first_mark = header(&parts.headers, FIRST_MARK_HEADER)
-        .map(serde_json::from_str)
-        .transpose()
-        .map_err(|error| ApiError::invalid(format!("cannot read {FIRST_MARK_HEADER}: {error}")))?;
+    let first_mark = caller.first_mark;
     parts.extensions.insert(caller);
     // A leader's soft state is dropped when its term ends. A response is therefore valid only if
     // the term outlasts the handler.
@@ -225,10 +222,16 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
         // one.
         None => uuid::Uuid::new_v4(),
     };
+    let first_mark = header(&parts.headers, FIRST_MARK_HEADER)
+        .map(serde_json::from_str)
+        .transpose()
+        .map_err(|error| ApiError::invalid(format!("cannot read {FIRST_MARK_HEADER}: {error}")))?;
     Ok(Caller {
         name,
         request: Some(request),
         is_retry: parts.headers.contains_key(RETRY_HEADER),
+        is_idempotent: access::is_idempotent(method, path),
+        first_mark,
         certificate,
     })
 }

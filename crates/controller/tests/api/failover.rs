@@ -4,20 +4,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use reqwest::{Method, StatusCode};
-use tidewater_api::wire::{REQUEST_ID_HEADER, RETRY_HEADER};
+use tidewater_api::wire::{FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER};
 use tidewater_api::*;
 use tidewater_transport::Security;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
-use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently};
+use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently, until};
 
 on_both_registries! {
     a_client_gets_past_dead_and_paused_controllers,
     a_request_that_arrives_twice_is_applied_once,
     a_refused_retry_keeps_the_first_try_from_landing_later,
     a_repeated_detach_is_not_refused_because_a_guest_has_come_since,
+    a_replaced_registry_repeats_a_retried_change_only_if_it_is_idempotent,
 }
 
 async fn a_client_gets_past_dead_and_paused_controllers(mut cluster: Cluster) {
@@ -107,6 +108,38 @@ async fn a_repeated_detach_is_not_refused_because_a_guest_has_come_since(mut clu
         report.guests.insert(name("db"), 1);
     });
     assert_eq!(retry.send().await.unwrap().status(), StatusCode::OK);
+}
+
+async fn a_replaced_registry_repeats_a_retried_change_only_if_it_is_idempotent(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    let response = cluster.request(Method::GET, "/v1/registry/mark").send();
+    let first_mark = response.await.unwrap().text().await.unwrap();
+    // The first tries went to the lost registry, and no host that is up has heard of them.
+    cluster.restore(None).await;
+    until(async || {
+        cluster.client.disk(&name("db")).await.ok()?;
+        let status = cluster.client.status().await.ok()?;
+        let hosts = cluster.client.hosts(&HostFilter::default()).await.ok()?;
+        (status.awaited_hosts.is_empty() && hosts.len() == cluster.agents.len()).then_some(())
+    })
+    .await;
+    let retry = async |method, path| {
+        let request = cluster
+            .request(method, path)
+            .header(REQUEST_ID_HEADER, uuid::Uuid::new_v4().to_string())
+            .header(RETRY_HEADER, "1")
+            .header(FIRST_MARK_HEADER, &first_mark);
+        request.send().await.unwrap().status()
+    };
+
+    let status = retry(Method::PUT, "/v1/disks/db/attachments/birch?mode=force").await;
+    let attachments = cluster.record("db").await.attachments();
+    assert!(attachments.is_unused(), "{attachments:?}");
+    assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
+    let status = retry(Method::POST, "/v1/hosts/birch/cordon").await;
+    assert_eq!(status, StatusCode::OK);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
