@@ -79,7 +79,7 @@ pub(crate) fn changes(edit: &WriteOp) -> impl Iterator<Item = (usize, u64)> {
 #[track_caller]
 pub(crate) fn expect_equal(found: &[u64], expected: &[u64], promise: &str) {
     let wrong: Vec<_> = (0..expected.len())
-        .filter(|it| found[*it] != expected[*it])
+        .filter(|sector| found[*sector] != expected[*sector])
         .collect();
     assert!(wrong.is_empty(), "{promise}: sectors {wrong:?} differ");
 }
@@ -98,10 +98,9 @@ pub(crate) struct Guest {
 
 impl Guest {
     pub(crate) fn new(sectors: usize) -> Self {
-        let (current, unflushed) = (vec![0; sectors], vec![vec![0]; sectors]);
         Self {
-            current,
-            unflushed,
+            current: vec![0; sectors],
+            unflushed: vec![vec![0]; sectors],
             doubtful: Vec::new(),
             history: BTreeMap::new(),
         }
@@ -164,7 +163,7 @@ impl Guest {
         for (sector, stamp) in self
             .doubtful
             .iter()
-            .filter(|(it, stamp)| found[*it] == *stamp)
+            .filter(|(sector, stamp)| found[*sector] == *stamp)
         {
             self.current[*sector] = *stamp;
             self.unflushed[*sector].push(*stamp);
@@ -199,7 +198,7 @@ impl Guest {
         let known = self
             .history
             .get(&position)
-            .unwrap_or_else(|| panic!("{promise}: no such"));
+            .unwrap_or_else(|| panic!("{promise}: the disk was never there"));
         if !known.contains(found) {
             expect_equal(found, &known[0], &promise);
         }

@@ -61,7 +61,8 @@ pub(crate) fn refill(reserve: &Reserve) {
 /// Opens or makes the copy and gets it `ready`. If `is_stormy`, faults strike that too.
 fn boot(
     disk: &Disk,
-    (identity, size_bytes): (&Identity, u64),
+    identity: &Identity,
+    size_bytes: u64,
     is_stormy: bool,
     mut ready: impl FnMut(&Volume) -> io::Result<()>,
 ) -> (Arc<Volume>, Arc<Reserve>, Losses) {
@@ -100,14 +101,17 @@ impl Host {
     /// A new copy, over whatever bytes the image has.
     pub(crate) fn install(disk: Disk, copy: CopyId, size_bytes: u64, is_stormy: bool) -> Self {
         disk.restart();
-        (disk
-            .remove(Path::new("identity"))
-            .and_then(|()| disk.sync()))
-        .expect("the disk is sound");
+        disk.remove(Path::new("identity"))
+            .and_then(|()| disk.sync())
+            .expect("the disk is sound");
         let (volume, reserve, _) =
-            boot(&disk, (&new_identity(copy), size_bytes), is_stormy, |_| {
-                Ok(())
-            });
+            boot(
+                &disk,
+                &new_identity(copy),
+                size_bytes,
+                is_stormy,
+                |_| Ok(()),
+            );
         Self {
             disk,
             reserve,
@@ -130,8 +134,9 @@ impl Host {
         ready: impl FnMut(&Volume) -> io::Result<()>,
     ) -> Losses {
         self.readers.clear();
-        let copy = (self.volume.identity(), self.size_bytes);
-        let (volume, reserve, losses) = boot(&self.disk, copy, is_stormy, ready);
+        let identity = self.volume.identity();
+        let (volume, reserve, losses) =
+            boot(&self.disk, identity, self.size_bytes, is_stormy, ready);
         self.agent = Agent::new(&volume);
         self.volume = volume;
         self.reserve = reserve;
@@ -169,7 +174,7 @@ impl Host {
     pub(crate) fn check_readers(&self) {
         for (reader, first) in &self.readers {
             if let Some(found) = self.read(reader) {
-                expect_equal(&found, first, "a frozen reader never changes");
+                expect_equal(&found, first, "a snapshot reader never changes");
             }
         }
     }
@@ -179,6 +184,6 @@ impl Host {
         self.disk
             .unharmed(|| reader.read(0..reader.size_bytes()))
             .ok()
-            .map(|it| stamps_of(&it))
+            .map(|bytes| stamps_of(&bytes))
     }
 }

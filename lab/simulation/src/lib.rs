@@ -16,6 +16,14 @@ macro_rules! trace {
 static IS_TRACED: std::sync::LazyLock<bool> =
     std::sync::LazyLock::new(|| std::env::var_os("TIDEWATER_TRACE").is_some());
 
+/// Accepts the result of a step that a simulated fault may have made fail. What such a failure
+/// must not lead to is checked elsewhere, so the error is only traced.
+fn tolerate<T>(result: std::io::Result<T>) {
+    if let Err(error) = result {
+        trace!("  that fails: {error}");
+    }
+}
+
 mod agent;
 mod disk;
 mod failover;

@@ -14,6 +14,7 @@ use tidewater_volume::{BLOCK_BYTES, BlockRange};
 use crate::disk::{Fault, IMAGE, interleaved};
 use crate::host::{random_fault, refill};
 use crate::stream::Stream;
+use crate::tolerate;
 use crate::world::{HOSTS, PEERS, Peer, World};
 
 /// About a ninth of these are steps of the agents and the registry.
@@ -97,11 +98,13 @@ pub fn seeds(default: Range<u64>, story: impl Fn() + Sync) {
         text.parse::<u64>()
             .expect("TIDEWATER_SEEDS is N or FIRST..END")
     };
-    let seeds = std::env::var("TIDEWATER_SEEDS").map_or(default, |it| match it.split_once("..") {
-        Some((first, end)) => parse(first)..parse(end),
-        None => parse(&it)..parse(&it) + 1,
-    });
-    let (seeds, failed) = (parking_lot::Mutex::new(seeds), std::sync::OnceLock::new());
+    let seeds =
+        std::env::var("TIDEWATER_SEEDS").map_or(default, |text| match text.split_once("..") {
+            Some((first, end)) => parse(first)..parse(end),
+            None => parse(&text)..parse(&text) + 1,
+        });
+    let seeds = parking_lot::Mutex::new(seeds);
+    let failed = std::sync::OnceLock::new();
     let next = || seeds.lock().next().filter(|_| failed.get().is_none());
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
@@ -175,8 +178,9 @@ fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
     }
 
     // Each history leaves some actions out and favours others, so that rare mixes come up.
-    let weighted = |(action, weight): (Action, usize)| vec![action; weight * any(&[0, 1, 1, 1, 3])];
-    let mut actions = WEIGHTS.map(weighted).concat();
+    let mut actions = WEIGHTS
+        .map(|(action, weight)| vec![action; weight * any(&[0, 1, 1, 1, 3])])
+        .concat();
     actions.extend(
         [
             Action::Write,
@@ -194,7 +198,9 @@ fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
 
 fn take_steps(shared: &Rc<RefCell<World>>, actions: &[Action], steps: usize) {
     for _ in 0..steps {
-        let (action, peer, host) = (any(actions), any(&PEERS), any(&HOSTS));
+        let action = any(actions);
+        let peer = any(&PEERS);
+        let host = any(&HOSTS);
         trace!("{action:?}, peer {peer:?}, host {host:?}");
         match action {
             Action::Commit => commit_amid_streams(shared),
@@ -212,11 +218,12 @@ pub(crate) fn any<T: Copy>(choices: &[T]) -> T {
 
 /// Streams and the guest go on while a batch is half way into the log or the image.
 fn commit_amid_streams(shared: &Rc<RefCell<World>>) {
-    let (volume, world) = (Arc::clone(&shared.borrow().owner.volume), Rc::clone(shared));
+    let volume = Arc::clone(&shared.borrow().owner.volume);
+    let world = Rc::clone(shared);
     if world.borrow().is_guest_paused() {
         return;
     }
-    // A write that found the stage full would wait for this very commit.
+    // A write that found the staging log full would wait for the very batch that is being applied.
     let may_write = world.borrow().owner.disk.limits().batch_bytes >= 8 << 20;
     let others = move || {
         let world = &mut *world.borrow_mut();
@@ -228,7 +235,7 @@ fn commit_amid_streams(shared: &Rc<RefCell<World>>) {
             }
         }
     };
-    let _ = interleaved(others, || volume.apply_staged());
+    tolerate(interleaved(others, || volume.apply_staged()));
 }
 
 /// The guest's writes land while a claim is half read.
@@ -245,12 +252,12 @@ fn read_amid_commits(shared: &Rc<RefCell<World>>, peer: Peer) {
         let world = &mut *world.borrow_mut();
         if fastrand::bool() {
             world.edit(&world.guest.random_edit());
-            let _ = world.owner.volume.apply_staged();
+            tolerate(world.owner.volume.apply_staged());
         }
     };
     let frame = interleaved(guest, || reader.read(&claim));
     shared.borrow_mut().on_stream(peer, |stream| {
-        Ok(frame.map(|it| stream.put_read(number, it))?)
+        Ok(frame.map(|frame| stream.put_read(number, frame))?)
     });
 }
 
@@ -259,31 +266,36 @@ impl World {
     fn act(&mut self, action: Action, peer: Peer, host: Option<Peer>) {
         let owner = Arc::clone(&self.owner.volume);
         match action {
-            Action::Write => drop(self.edit(&self.guest.random_edit())),
-            Action::Flush => drop(self.flush()),
+            Action::Write => {
+                self.edit(&self.guest.random_edit());
+            }
+            Action::Flush => {
+                self.flush();
+            }
             Action::Read => self.read(),
             Action::Grow => self.grow(any(&[1, 3, 8, 45])),
             Action::SyncImage => {
-                let _ = owner
-                    .tracker()
-                    .map(|it| it.sync_image().and_then(|()| it.record_sync()));
+                if let Some(tracker) = owner.tracker() {
+                    tolerate(tracker.sync_image().and_then(|()| tracker.record_sync()));
+                }
             }
             Action::Witness => self.witness(),
             Action::Forget => {
-                PEERS
-                    .into_iter()
-                    .filter(|it| Some(*it) != host)
-                    .for_each(|it| self.disconnect(it));
+                for forgotten in PEERS.into_iter().filter(|other| Some(*other) != host) {
+                    self.disconnect(forgotten);
+                }
                 let kept = host.map(|_| self.host(host).copy());
-                let _ = owner.track_only(kept.as_slice());
+                tolerate(owner.track_only(kept.as_slice()));
             }
             Action::Wait => self.now += Duration::from_millis(any(&[10, 250, 1100])),
             Action::Connect => self.connect(peer),
             Action::Disconnect => self.disconnect(peer),
             Action::Step => self.step(peer),
-            Action::Settle => drop(self.on_stream(peer, Stream::settle)),
+            Action::Settle => {
+                self.on_stream(peer, Stream::settle);
+            }
             Action::Exchange => self.exchange(peer),
-            Action::Retire => drop(self.volume(Some(Peer::Standby)).replica().retire_segment()),
+            Action::Retire => tolerate(self.volume(Some(Peer::Standby)).replica().retire_segment()),
             Action::Verify => {
                 self.always(peer, |stream| stream.is_verifying = true);
                 self.verify(peer);
@@ -355,11 +367,15 @@ impl World {
         let now = self.now;
         match fastrand::u8(..12) {
             0..2 => self.turn(peer),
-            2..4 => drop(self.on_stream(peer, Stream::read_claim)),
+            2..4 => {
+                self.on_stream(peer, Stream::read_claim);
+            }
             4..6 => self.always(peer, |stream| stream.send(now)),
             6..9 => self.receive(peer),
-            9 => drop(self.on_stream(peer, Stream::save)),
-            _ => self.always(peer, |it| it.hear(fastrand::usize(1..8), now)),
+            9 => {
+                self.on_stream(peer, Stream::save);
+            }
+            _ => self.always(peer, |stream| stream.hear(fastrand::usize(1..8), now)),
         }
     }
 
@@ -370,7 +386,7 @@ impl World {
     }
 
     fn stop_and_start(&mut self, host: Option<Peer>) {
-        let _ = self.volume(host).close();
+        tolerate(self.volume(host).close());
         self.crash(host, any(&[Fault::Kill, Fault::PowerCut]));
     }
 
@@ -389,7 +405,8 @@ impl World {
 
     /// Damages one byte of a file of records, while the agent is down.
     fn damage(&mut self, host: Option<Peer>) {
-        // The stage stands for memory: damage to it loses unflushed writes, as a power cut does.
+        // The staging log is emptied first. Damage to it would lose unflushed writes, just as damage
+        // to RAM would.
         self.mend(host);
         if self.volume(host).apply_staged().is_err() || self.host(host).has_failed() {
             return;
@@ -448,9 +465,10 @@ impl World {
             self.owner.volume.apply_staged().expect("the disk is sound");
             (0..fastrand::u8(..20)).for_each(|_| self.step(any(&PEERS)));
         }
-        PEERS
-            .into_iter()
-            .for_each(|peer| drop(self.take_copied(peer)));
+        // Only what is sent after the crash counts.
+        for peer in PEERS {
+            self.take_copied(peer);
+        }
         self.crash(any(&HOSTS), any(&[Fault::Kill, Fault::PowerCut]));
         for peer in PEERS {
             self.converge(peer);

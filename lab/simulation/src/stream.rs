@@ -100,7 +100,7 @@ impl Stream {
         let is_unread = |place: &usize| matches!(self.queue[*place], Some(Item::Unread(_)));
         let place = fastrand::choice((0..self.queue.len()).filter(is_unread).collect::<Vec<_>>())?;
         let Some(Item::Unread(claim)) = self.queue[place].take() else {
-            unreachable!()
+            unreachable!("only the places of unread batches were chosen from")
         };
         Some((self.sent + place, claim))
     }
@@ -225,12 +225,12 @@ impl Stream {
                 }
             }
             Step::Prepare(from) => call = Some(ReceiverCall::Prepare(from)),
-            Step::Cutover(go) => {
-                let from = go.checkpoint.position.epoch;
+            Step::Cutover(cutover) => {
+                let from = cutover.checkpoint.position.epoch;
                 return Ok(Some(ReceiverCall::Commit {
                     from,
-                    id: go.id,
-                    move_stats: go.move_stats,
+                    id: cutover.id,
+                    move_stats: cutover.move_stats,
                 }));
             }
         }

@@ -1,4 +1,4 @@
-//! When a move begins to hold its guest back, and whether it gets on once it does.
+//! Checks when a move begins to apply backpressure, and that it makes progress once it does.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -61,7 +61,7 @@ impl Move {
         }
     }
 
-    /// An empty disk, whose move has nothing left to copy and so holds its guest back.
+    /// Makes a move of an empty disk. It has nothing left to copy, so it applies backpressure.
     fn converging() -> Self {
         let mut job = Self::of(16 * MIB, 0..0);
         (0..3).for_each(|_| job.exchange());
@@ -73,7 +73,7 @@ impl Move {
         self.exchange_after(Duration::from_millis(100));
     }
 
-    /// Plans a turn, whose frames wait for the link for `delay`. The peer then answers at once.
+    /// Plans a round, whose frames wait for the link for `delay`. The peer then answers at once.
     fn exchange_after(&mut self, delay: Duration) {
         self.outbound.plan_frames(self.now, 0, &self.pace).unwrap();
         self.now += delay;
@@ -158,6 +158,6 @@ fn time_spent_waiting_for_the_link_is_not_taken_for_a_slow_sync() {
         write(&job.source, 0..MIB);
         job.exchange_after(Duration::from_millis(900));
     }
-    // The last turn cuts a routine checkpoint, after the one round of syncing.
+    // The last planning round begins a routine checkpoint, after the one round of syncing.
     assert!(job.checkpoints <= 2, "{} syncs", job.checkpoints);
 }

@@ -21,7 +21,7 @@ fn slot_value(disk: &Disk) -> io::Result<Option<u64>> {
     Ok(Slot::open(disk, name())?.map(|(_, value)| value))
 }
 
-/// Three synced records.
+/// Makes a log that holds three synced records.
 fn log() -> (Disk, Writer) {
     let disk = Disk::default();
     let mut writer = Writer::new(disk.create(name()).unwrap(), SALT);
@@ -79,7 +79,9 @@ fn a_slot_has_its_documented_layout_and_another_version_is_refused() {
     let disk = Disk::default();
     let file = disk.create(name()).unwrap();
     for (version, expected) in [(1_u32, Ok(Some(42))), (2, Err(ErrorKind::Unsupported))] {
-        let (version, revision, length) = (version.to_le_bytes(), [1; 8], 1_u32.to_le_bytes());
+        let version = version.to_le_bytes();
+        let revision = [1; 8];
+        let length = 1_u32.to_le_bytes();
         let checked = [&b"TIDE"[..], &version, &revision, &length, &[42]].concat();
         let crc = crc_fast::crc32_iscsi(&checked).to_le_bytes();
         [0, 8192]
@@ -93,9 +95,9 @@ fn a_slot_has_its_documented_layout_and_another_version_is_refused() {
 fn a_torn_log_keeps_what_was_synced_and_an_unbroken_run_of_the_rest() {
     seeds(0..500, || {
         let (disk, mut writer) = log();
-        (3..9_u64).for_each(|it| {
+        (3..9_u64).for_each(|number| {
             writer
-                .append(&it, &vec![1; fastrand::usize(..900)])
+                .append(&number, &vec![1; fastrand::usize(..900)])
                 .unwrap()
         });
         cut_power(&disk);

@@ -8,7 +8,7 @@ use tidewater_volume::storage::{Limits, is_out_of_space};
 /// The sectors from here on have never been written.
 const UNUSED: u64 = 256;
 
-/// Tells `story` of a disk that is half written, several times.
+/// Runs `story` on a disk that is half written, with several seeds.
 fn tell(story: impl Fn(&mut World) + Sync) {
     seeds(0..20, || {
         let mut world = World::new(2 * UNUSED, 0..0, Limits::default());

@@ -1,6 +1,7 @@
 //! An agent makes every disk's decisions and its reports on one thread. That thread must never
 //! wait for a lock which is held over I/O, or one slow device would make the whole host look dead.
 
+use std::hint::black_box;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -14,28 +15,21 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Asks `volume` for everything that the agent's deciding thread does.
 fn inspect(volume: &Volume) {
-    let _ = (
-        volume.epochs(),
-        volume.activity(),
-        volume.durable_position(),
-    );
-    let _ = (volume.file_evidence(), volume.notes().get());
-    let _ = (
-        volume.highest_known_position(),
-        volume.is_sync_overdue(),
-        volume.replica().point(),
-    );
-    let _ = (
-        volume.gate().is_open(),
-        volume.sync_acks().standby(),
-        volume.image().failure(),
-    );
+    black_box(volume.epochs());
+    black_box(volume.activity());
+    black_box(volume.durable_position());
+    black_box(volume.file_evidence());
+    black_box(volume.notes().get());
+    black_box(volume.highest_known_position());
+    black_box(volume.is_sync_overdue());
+    black_box(volume.replica().point());
+    black_box(volume.gate().is_open());
+    black_box(volume.sync_acks().standby());
+    black_box(volume.image().failure());
     if let Some(tracker) = volume.tracker() {
-        let _ = (
-            tracker.fault(),
-            tracker.newest_sequence(),
-            tracker.applied_until(),
-        );
+        black_box(tracker.fault());
+        black_box(tracker.newest_sequence());
+        black_box(tracker.applied_until());
         for view in tracker.peer_trackers() {
             view.map(8);
         }

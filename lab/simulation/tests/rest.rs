@@ -17,12 +17,13 @@ struct Pair {
 }
 
 impl Pair {
-    /// Its standby has everything, and has just answered a heartbeat.
+    /// Makes a pair whose standby has everything, and has just answered a heartbeat.
     fn at_rest() -> Self {
         let copy = |id| {
             Arc::new(Volume::create(Arc::new(Disk::default()), &new_identity(id), 1 << 20).unwrap())
         };
-        let (owner, now) = (copy(CopyId(1)), Instant::now());
+        let owner = copy(CopyId(1));
+        let now = Instant::now();
         let (_, welcome) = Inbound::open(&copy(STANDBY), 0).unwrap();
         let outbound = Outbound::open(&owner, STANDBY, true, &welcome, now).unwrap();
         let mut pair = Self {
@@ -83,7 +84,8 @@ fn an_idle_standby_gets_a_heartbeat_a_second_unless_guests_would_wait_for_it() {
 #[test]
 fn a_write_ends_the_rest_and_is_never_counted_as_held() {
     let mut pair = Pair::at_rest();
-    let (rest, before) = (pair.outbound.idle_state().unwrap(), Instant::now());
+    let rest = pair.outbound.idle_state().unwrap();
+    let before = Instant::now();
     assert!(rest.as_of() >= Some(before));
 
     pair.write();

@@ -21,7 +21,8 @@ fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
             .unwrap(),
         )
     };
-    let (source, destination) = (copy(1), copy(2));
+    let source = copy(1);
+    let destination = copy(2);
     let mut now = Instant::now();
     let (_, welcome) = Inbound::open(&destination, 0).unwrap();
     let mut outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
@@ -62,5 +63,5 @@ fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
             return;
         }
     }
-    panic!("a minute has passed, and the run-up has not ended");
+    panic!("a minute has passed, and the pre-sync has not ended");
 }

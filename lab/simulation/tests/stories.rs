@@ -15,7 +15,7 @@ use tidewater_volume::{BLOCK_BYTES, ByteRange, Runs, Volume, WriteOp};
 /// 64 blocks, and a tail of three sectors.
 const SECTORS: u64 = 515;
 
-/// Tells `story` of an empty disk, several times, since each power cut keeps something else.
+/// Runs `story` on an empty disk with several seeds, because each power cut keeps something else.
 fn tell(story: impl Fn(&mut World) + Sync) {
     seeds(0..20, || {
         story(&mut World::new(SECTORS, 0..0, Limits::default()))
@@ -232,7 +232,12 @@ fn a_power_cut_anywhere_in_recovery_leaves_a_flushed_batch_whole() {
             (0..3).for_each(|_| world.write(0..8));
             world.flush();
             world.disk(None).arm(Fault::PowerCut, operations);
-            drop(Volume::open(Arc::new(world.disk(None).clone())));
+            if let Err(error) = Volume::open(Arc::new(world.disk(None).clone())) {
+                assert!(
+                    world.disk(None).is_down(),
+                    "only the power cut stops recovery: {error}"
+                );
+            }
             world.crash(None, Fault::PowerCut);
         });
     }
@@ -331,10 +336,12 @@ fn damage_to_any_byte_of_a_copys_records_is_detected_or_harmless() {
 fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
     let size_bytes = (2 << 40) + 1536;
     let copy = |id| {
-        let (disk, identity) = (Arc::new(Disk::default()), new_identity(CopyId(id)));
+        let disk = Arc::new(Disk::default());
+        let identity = new_identity(CopyId(id));
         Arc::new(Volume::create(disk, &identity, size_bytes).unwrap())
     };
-    let (source, destination) = (copy(1), copy(2));
+    let source = copy(1);
+    let destination = copy(2);
     let edges: Vec<ByteRange> = (12..=41)
         .map(|bits| (1 << bits) - 512..(1 << bits) + 1536)
         .collect();
@@ -364,7 +371,7 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
         while let Some(item) = outbound.next_item() {
             let frame = match item {
                 Item::Ready(frame) => frame,
-                Item::Unread(it) => outbound.reader().read(&it).unwrap(),
+                Item::Unread(batch) => outbound.reader().read(&batch).unwrap(),
             };
             outbound.sending(now);
             let step = inbound

@@ -226,7 +226,7 @@ fn a_block_that_was_copied_in_the_middle_of_a_batch_is_not_reported_as_different
             .unwrap();
     }
 
-    // The claim is read and applied after the batch's first write has reached the image.
+    // The copy batch is read and applied after the batch's first write has reached the image.
     let pair = Rc::new(RefCell::new(pair));
     let shared = Rc::clone(&pair);
     let stream = move || {

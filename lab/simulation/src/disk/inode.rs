@@ -42,7 +42,9 @@ impl Content {
             Change::Sector(number, Some(sector)) => {
                 self.sectors.insert(*number, Arc::clone(sector));
             }
-            Change::Sector(number, None) => drop(self.sectors.remove(number)),
+            Change::Sector(number, None) => {
+                self.sectors.remove(number);
+            }
             Change::Length(length) if *length < self.length => self.cut_to(*length),
             Change::Length(length) => self.length = *length,
         }
@@ -62,7 +64,8 @@ fn sectors(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<usize
     let end = offset + length as u64;
     (offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES)).map(move |number| {
         let start = number * SECTOR_BYTES;
-        let (from, to) = (start.max(offset), end.min(start + SECTOR_BYTES));
+        let from = start.max(offset);
+        let to = end.min(start + SECTOR_BYTES);
         (
             number,
             index(from - start)..index(to - start),
@@ -81,7 +84,7 @@ impl Inode {
             .cached
             .sectors
             .keys()
-            .map(|it| it / BLOCK_SECTORS)
+            .map(|sector| sector / BLOCK_SECTORS)
             .collect();
         blocks.dedup();
         let mut allocated = self.preallocated.clone();
@@ -148,7 +151,7 @@ impl Inode {
             .cached
             .sectors
             .range(numbers)
-            .map(|(it, _)| *it)
+            .map(|(number, _)| *number)
             .collect();
         for number in present {
             let block = number / BLOCK_SECTORS * BLOCK_BYTES;

@@ -213,7 +213,7 @@ impl Disk {
         files
             .names
             .iter()
-            .map(|(name, it)| (name.clone(), files.inodes[*it].length()))
+            .map(|(name, inode)| (name.clone(), files.inodes[*inode].length()))
             .collect()
     }
 
@@ -225,7 +225,7 @@ impl Disk {
         inode.read(&mut bytes, 0);
         (0..)
             .zip(bytes.windows(8))
-            .filter(|(_, it)| *it != [0; 8])
+            .filter(|(_, window)| *window != [0; 8])
             .map(|(at, _)| at)
             .collect()
     }
@@ -243,7 +243,8 @@ impl Disk {
     /// Puts a snapshot back, which is like a power cut at the time it was taken.
     pub(crate) fn restore(&self, files: Files) {
         let mut state = self.0.lock();
-        (state.files, state.crash) = (files, Some(Fault::PowerCut));
+        state.files = files;
+        state.crash = Some(Fault::PowerCut);
     }
 
     /// Runs a check of the simulation's own, which no fault strikes.

@@ -20,7 +20,7 @@ impl World {
         assert_eq!(
             self.owner.copy(),
             destination,
-            "a level peer takes the disk"
+            "a caught-up peer takes the disk"
         );
     }
 

@@ -25,6 +25,7 @@ use crate::guest::{Guest, Stamps, expect_equal, stamped, stamps_of};
 use crate::host::Host;
 use crate::registry::{Registry, location};
 use crate::stream::Stream;
+use crate::tolerate;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Peer {
@@ -59,7 +60,8 @@ impl World {
     /// An empty disk. The peers' images hold `garbage` sectors to begin with.
     pub fn new(sectors: u64, garbage: Range<u64>, limits: Limits) -> Self {
         let host = |garbage: Range<u64>| {
-            let (disk, edit) = (Disk::new(limits), stamped(garbage, &(0..0)));
+            let disk = Disk::new(limits);
+            let edit = stamped(garbage, &(0..0));
             let image = disk.create(IMAGE.as_ref()).expect("the disk is sound");
             if !edit.payload().is_empty() {
                 image
@@ -171,8 +173,7 @@ impl World {
     /// Raises the owner's position, as its agent does before a report.
     pub fn witness(&mut self) {
         let before = self.position();
-        // An error is a fault's doing, and the next call tries again.
-        let _ = self.owner.volume.bump_durable_sequence();
+        tolerate(self.owner.volume.bump_durable_sequence());
         if let Some((before, after)) = before.zip(self.position()) {
             for sequence in before.sequence.next().through(after.sequence) {
                 self.guest.reached(Position { sequence, ..after });
@@ -218,7 +219,8 @@ impl World {
 
     /// Plans what is due. A claim that this makes waits to be read.
     pub fn turn(&mut self, peer: Peer) {
-        let (now, pace) = (self.now, self.pace);
+        let now = self.now;
+        let pace = self.pace;
         if self
             .stream(peer)
             .is_some_and(|stream| !stream.has_sent_cutover())
@@ -264,7 +266,7 @@ impl World {
     /// With no more faults, a peer must come to lack nothing.
     pub fn converge(&mut self, peer: Peer) {
         for _ in 0..self.guest.current.len() + 20 {
-            // An old "go" may still need its answer. With no move, this cannot start a handoff.
+            // An old cutover may still need a response. With no move, no handoff can start.
             if self.registry.record().moving.is_none() {
                 self.run_agents();
             }
@@ -272,26 +274,30 @@ impl World {
             self.owner
                 .volume
                 .apply_staged()
-                .expect("a sound disk commits");
+                .expect("a sound disk applies its staged writes");
             self.exchange(peer);
-            // A stream that has said "go" sends nothing more, and ends once that is answered.
+            // A stream that has sent its cutover sends nothing more, and ends at the response.
             let Some(stream) = self
                 .stream(peer)
                 .filter(|stream| !stream.has_sent_cutover())
             else {
                 continue;
             };
-            let is_settled = stream
+            let lacks_nothing = stream
                 .outbound
                 .peer_tracker()
                 .backlog()
                 .unreplicated_in(BlockRange::new(0, u64::MAX))
                 .count()
                 == 0;
-            if is_settled && stream.outbound.is_caught_up() && !stream.is_verifying {
+            if lacks_nothing && stream.outbound.is_caught_up() && !stream.is_verifying {
                 self.check_standby();
                 let found = self.peers[peer as usize].image();
-                return expect_equal(&found, &self.guest.current, "a level peer equals the disk");
+                return expect_equal(
+                    &found,
+                    &self.guest.current,
+                    "a caught-up peer equals the disk",
+                );
             }
         }
         panic!("a stream converges: the one to the {peer:?} does not");
@@ -362,7 +368,8 @@ impl World {
 
     /// Takes the next step of a comparison, if one is under way.
     pub(crate) fn verify(&mut self, peer: Peer) {
-        let (now, pace) = (self.now, self.pace);
+        let now = self.now;
+        let pace = self.pace;
         if self
             .stream(peer)
             .is_some_and(|stream| stream.is_verifying && !stream.has_sent_cutover())
@@ -397,9 +404,15 @@ impl World {
         peer: Peer,
         step: impl FnOnce(&mut Stream) -> Result<T, Error>,
     ) -> Option<T> {
-        self.is_up(peer).then_some(())?;
+        if !self.is_up(peer) {
+            return None;
+        }
         let result = step(self.streams[peer as usize].as_mut()?);
-        result.inspect_err(|_| self.disconnect(peer)).ok()
+        if let Err(error) = &result {
+            trace!("  the stream ends: {error}");
+            self.disconnect(peer);
+        }
+        result.ok()
     }
 
     /// Takes a step that cannot fail.

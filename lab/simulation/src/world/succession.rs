@@ -25,7 +25,7 @@ impl World {
         expect_equal(
             &found,
             &self.guest.current,
-            "the copies are identical at \"go\"",
+            "the copies are identical at the cutover",
         );
     }
 
