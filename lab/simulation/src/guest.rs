@@ -1,6 +1,7 @@
-//! What the guest has been told, and so what the disk may hold.
+//! Records what the guest has been told, and checks that a disk holds only what that allows.
 //!
-//! Each sector that is written is filled with a stamp that no other has. Zeroes are stamp 0.
+//! Each sector that is written is filled with a *stamp*, which is a random number that no other write
+//! uses. A sector of zeroes has the stamp 0. So a sector's content says which write it came from.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,6 +15,7 @@ use crate::disk::index;
 /// A disk's content: one stamp for each sector.
 pub(crate) type Stamps = Vec<u64>;
 
+/// Returns the stamp of each sector, and panics if a sector is a mixture of several writes.
 pub(crate) fn stamps_of(bytes: &[u8]) -> Stamps {
     let stamp = |sector: &[u8]| {
         assert!(
@@ -25,7 +27,7 @@ pub(crate) fn stamps_of(bytes: &[u8]) -> Stamps {
     bytes.chunks(index(SECTOR_BYTES)).map(stamp).collect()
 }
 
-/// Writes new stamps to `sectors`, and zeroes to those of them that are `blank`.
+/// Returns a write of new stamps to `sectors`, with zeroes in those of them that are in `blank`.
 pub(crate) fn stamped(sectors: Range<u64>, blank: &Range<u64>) -> WriteOp {
     let offset = sectors.start * SECTOR_BYTES;
     let stamp = |sector| {
@@ -67,7 +69,7 @@ pub(crate) fn random_write(total: u64) -> WriteOp {
     }
 }
 
-/// The sectors that `edit` changes, and what to.
+/// Returns each sector that a write changes, with its new stamp.
 pub(crate) fn changes(edit: &WriteOp) -> impl Iterator<Item = (usize, u64)> {
     let Range { start, end } = edit.bytes();
     let stamps = stamps_of(edit.payload())
@@ -76,6 +78,7 @@ pub(crate) fn changes(edit: &WriteOp) -> impl Iterator<Item = (usize, u64)> {
     (index(start / SECTOR_BYTES)..index(end / SECTOR_BYTES)).zip(stamps)
 }
 
+/// Panics with the text of `promise` unless the two contents are equal.
 #[track_caller]
 pub(crate) fn expect_equal(found: &[u64], expected: &[u64], promise: &str) {
     let wrong: Vec<_> = (0..expected.len())
@@ -84,15 +87,19 @@ pub(crate) fn expect_equal(found: &[u64], expected: &[u64], promise: &str) {
     assert!(wrong.is_empty(), "{promise}: sectors {wrong:?} differ");
 }
 
+/// What a guest that makes one request at a time may expect of its disk.
 #[derive(Debug)]
 pub(crate) struct Guest {
     /// What a read must return.
     pub current: Stamps,
-    /// For each sector, all that it has held since the last flush.
+    /// Every stamp that each sector has held since the last flush. A power cut may leave any of
+    /// them.
     unflushed: Vec<Vec<u64>>,
-    /// Writes that failed or were never answered. They may turn up, until the next restart is over.
+    /// The sectors and stamps of writes that failed or got no reply. They may appear on the disk
+    /// until the next restart is over.
     doubtful: Vec<(usize, u64)>,
-    /// The disk at each batch boundary. Writes that nobody tracks don't move the position on.
+    /// The disk's content at each position. One position can have several, because writes do not
+    /// raise the position while no peer is tracked.
     history: BTreeMap<Position, Vec<Stamps>>,
 }
 
@@ -106,7 +113,8 @@ impl Guest {
         }
     }
 
-    /// The past grows too: a standby's point has zeroes where the disk had not yet reached.
+    /// Adds sectors of zeroes. Earlier contents grow too, because a standby's recovery point has
+    /// zeroes beyond the size that the disk had then.
     pub(crate) fn grow(&mut self, sectors: usize) {
         self.unflushed.resize(sectors, vec![0]);
         let disks = self
@@ -122,13 +130,15 @@ impl Guest {
         random_write(self.current.len() as u64)
     }
 
-    /// Whether `edit` is a trim, or a write only to sectors that are known to hold data.
+    /// Returns whether this is a trim, or a write only to sectors that are known to hold data.
     pub(crate) fn needs_no_space(&self, edit: &WriteOp) -> bool {
         let may_be_hole =
             |sector| self.current[sector] == 0 || self.doubtful.contains(&(sector, 0));
         edit.payload().is_empty() || !changes(edit).any(|(sector, _)| may_be_hole(sector))
     }
 
+    /// Records an acknowledged write. `batch` is the position that it led to, if writes are
+    /// tracked.
     pub(crate) fn acknowledged(&mut self, edit: &WriteOp, batch: Option<Position>) {
         for (sector, stamp) in changes(edit) {
             self.current[sector] = stamp;
@@ -139,6 +149,7 @@ impl Guest {
         }
     }
 
+    /// Records a write that failed or got no reply.
     pub(crate) fn unanswered(&mut self, edit: &WriteOp) {
         for (sector, stamp) in changes(edit) {
             self.doubtful.push((sector, stamp));
@@ -146,11 +157,12 @@ impl Guest {
         }
     }
 
+    /// Records an acknowledged flush.
     pub(crate) fn flushed(&mut self) {
         self.unflushed = self.current.iter().map(|stamp| vec![*stamp]).collect();
     }
 
-    /// The disk is now at `position`, though no write has put it there.
+    /// Records that the disk is now at `position`, although no write has put it there.
     pub(crate) fn reached(&mut self, position: Position) {
         self.history
             .entry(position)
@@ -158,7 +170,8 @@ impl Guest {
             .push(self.current.clone());
     }
 
-    /// Holds the owner's disk against every acknowledged write.
+    /// Checks that `found` holds every acknowledged write. A doubtful write that is found there
+    /// counts as acknowledged from now on.
     pub(crate) fn expect_acknowledged(&mut self, found: Stamps, promise: &str) {
         for (sector, stamp) in self
             .doubtful
@@ -171,7 +184,8 @@ impl Guest {
         expect_equal(&found, &self.current, promise);
     }
 
-    /// Holds a restarted owner's disk against what it may have lost, and what it owned up to.
+    /// Checks the disk of an owner that has restarted. It may lack acknowledged writes only if it
+    /// lost its cache and admits that, and it may never lack flushed ones.
     pub(crate) fn restarted(&mut self, found: Stamps, lost_cache: bool, admits_loss: bool) {
         if !lost_cache {
             self.expect_acknowledged(found, "a kill loses no acknowledged write");
@@ -192,7 +206,7 @@ impl Guest {
         self.doubtful.clear();
     }
 
-    /// Holds a standby's image against the disk as it was at the standby's point.
+    /// Checks that a standby's image equals the disk as it was at `position`.
     pub(crate) fn expect_point(&self, found: &Stamps, position: Position) {
         let promise = format!("a standby equals the disk at its point ({position})");
         let known = self

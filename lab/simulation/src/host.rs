@@ -12,35 +12,41 @@ use crate::agent::Agent;
 use crate::disk::{Disk, Fault, Files, IMAGE};
 use crate::guest::{Guest, Stamps, expect_equal, stamps_of};
 
-/// Enough for the logs of a simulated disk, a few times over.
+/// This is a judgement of what the logs of a simulated disk need, a few times over.
 const RESERVE_BYTES: u64 = 4 << 20;
 
+/// A device, the copy that is open on it, and the agent's state for that copy.
 #[derive(Debug)]
 pub(crate) struct Host {
     pub disk: Disk,
     pub reserve: Arc<Reserve>,
     pub volume: Arc<Volume>,
     pub agent: Agent,
-    /// As in the disk's record. A copy that is smaller grows as it starts.
+    /// The size in the disk's record. A copy that is smaller grows when it starts.
     pub size_bytes: u64,
-    /// Frozen readers, and what each saw first.
+    /// The open snapshot readers, each with the content that it saw first.
     pub readers: Vec<(Arc<SnapshotReader>, Stamps)>,
-    /// The newest point that this standby has called durable.
+    /// The newest recovery point that this standby has reported as durable.
     pub promised: Position,
+    /// The state of the device to which a later step may roll it back.
     pub snapshot: Option<Files>,
 }
 
-/// What a start found.
+/// What may have been lost before a copy started.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Losses {
+    /// Whether a power cut or a failed sync may really have dropped unsynced writes.
     pub lost_cache: bool,
+    /// Whether the copy said that it may have lost writes.
     pub admits_loss: bool,
 }
 
+/// Returns any one of the faults.
 pub(crate) fn random_fault() -> Fault {
     [Fault::Kill, Fault::PowerCut, Fault::Error, Fault::Full][fastrand::usize(..4)]
 }
 
+/// Returns the identity of a copy of the one simulated disk.
 pub fn new_identity(copy: CopyId) -> Identity {
     let name = "disk".parse().expect("the name is valid");
     Identity {
@@ -58,7 +64,8 @@ pub(crate) fn refill(reserve: &Reserve) {
     }
 }
 
-/// Opens or makes the copy and gets it `ready`. If `is_stormy`, faults strike that too.
+/// Opens or creates the copy, and then runs `ready` on it. If `is_stormy`, a fault may strike
+/// either of those, and the host then starts again.
 fn boot(
     disk: &Disk,
     identity: &Identity,
@@ -98,7 +105,7 @@ fn boot(
 }
 
 impl Host {
-    /// A new copy, over whatever bytes the image has.
+    /// Creates a new copy on `disk`, over whatever bytes the image holds.
     pub(crate) fn install(disk: Disk, copy: CopyId, size_bytes: u64, is_stormy: bool) -> Self {
         disk.restart();
         disk.remove(Path::new("identity"))
@@ -128,6 +135,7 @@ impl Host {
         self.volume.identity().copy
     }
 
+    /// Starts a new process, which opens the copy again and runs `ready` on it.
     pub(crate) fn restart(
         &mut self,
         is_stormy: bool,
@@ -143,17 +151,19 @@ impl Host {
         losses
     }
 
+    /// Reads the whole image, with no fault striking.
     pub(crate) fn image(&self) -> Stamps {
         let read = || self.volume.image().read(0..self.volume.size_bytes());
         stamps_of(&self.disk.unharmed(read).expect("the disk is sound"))
     }
 
-    /// Whether the image can't be relied on until the copy has been opened anew.
+    /// Returns whether the image cannot be relied on until the copy has been opened again.
     pub(crate) fn has_failed(&self) -> bool {
         self.disk.is_down() || self.volume.image().failure().is_some()
     }
 
-    /// Opens a reader of the standby's point, and holds what it sees against the disk's history.
+    /// Opens a snapshot reader of the standby's recovery point, and checks that it sees the disk as
+    /// it was at that point.
     pub(crate) fn freeze(&mut self, guest: &Guest, pinned_bytes_max: u64) {
         let Ok(Some(reader)) = self.volume.replica().open_snapshot(pinned_bytes_max) else {
             return;
@@ -171,6 +181,7 @@ impl Host {
         self.readers.push((reader, found));
     }
 
+    /// Checks that every snapshot reader still sees what it saw first.
     pub(crate) fn check_readers(&self) {
         for (reader, first) in &self.readers {
             if let Some(found) = self.read(reader) {
@@ -179,7 +190,7 @@ impl Host {
         }
     }
 
-    /// `None` if the reader has been cut off.
+    /// Reads the whole snapshot. Returns `None` if the reader has been disconnected.
     fn read(&self, reader: &SnapshotReader) -> Option<Stamps> {
         self.disk
             .unharmed(|| reader.read(0..reader.size_bytes()))

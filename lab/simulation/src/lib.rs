@@ -1,8 +1,17 @@
-//! A seeded simulation of the code that holds a disk's bytes.
+//! A seeded simulation of the code that holds a disk's bytes and decides who owns them.
 //!
-//! The volumes, trackers, replicas, both ends of each stream, each copy's state machine and the
-//! record's rules are the ones that ship. The [`Disk`] under them, the guest, the network and the
-//! clock are simulated, on one thread, so a seed replays exactly.
+//! The volumes, both ends of each stream, each copy's state machine and the disk record's rules are
+//! the ones that ship. The [`Disk`] under them, the guest, the network and the clock are simulated.
+//! Only one thread runs at a time, and every choice comes from `fastrand`, so a seed replays exactly.
+//!
+//! A *history* is one run of random steps. There are two kinds:
+//!
+//! - [`explore`] and its variants run a [`World`], which has an owner, a move's destination and an
+//!   asynchronous standby. The tests also drive a `World` by hand, to replay known failures.
+//! - [`explore_failover`] runs an owner and a sync standby, with concurrent requests from attached
+//!   guests, until the standby owns the disk.
+
+#![warn(missing_docs)]
 
 /// Prints a step, if `TIDEWATER_TRACE` is set.
 macro_rules! trace {

@@ -1,4 +1,4 @@
-//! Drives a world at random: one seed, one history.
+//! Drives a [`World`] with random steps, and runs a test for each seed of a range.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -17,9 +17,11 @@ use crate::stream::Stream;
 use crate::tolerate;
 use crate::world::{HOSTS, PEERS, Peer, World};
 
-/// About a ninth of these are steps of the agents and the registry.
+/// How many steps a history takes while the faults last. This is a judgement, and was raised from
+/// 600 when about a ninth of the steps went to the agents and the registry.
 const STEPS: usize = 680;
 
+/// One step of a history. [`World::act`] shows what each does.
 #[derive(Clone, Copy, Debug)]
 enum Action {
     Write,
@@ -57,6 +59,7 @@ enum Action {
     Grow,
 }
 
+/// How likely each action is. These are judgements, checked by the mutants that they must catch.
 const WEIGHTS: [(Action, usize); 32] = [
     (Action::Write, 60),
     (Action::Flush, 6),
@@ -123,17 +126,17 @@ pub fn seeds(default: Range<u64>, story: impl Fn() + Sync) {
     }
 }
 
-/// One random history, with every check. Seed `fastrand` first.
+/// Runs one random history with every check. The caller seeds `fastrand` first.
 pub fn explore() {
     explore_with(&[]);
 }
 
-/// Likewise, of a disk that grows now and then.
+/// Like [`explore`], with a disk that grows now and then.
 pub fn explore_growth() {
     explore_with(&[Action::Grow; 4]);
 }
 
-/// One random history that ends with the owner's device going back to an earlier moment of it.
+/// Runs one random history, and then reverts the owner's device to an earlier moment of it.
 pub fn explore_owner_rollback() {
     let (world, actions) = random_world(&[Action::Witness; 12]);
     take_steps(&world, &actions, fastrand::usize(..STEPS / 2));
@@ -163,7 +166,7 @@ pub(crate) fn random_limits() -> Limits {
     }
 }
 
-/// A world with random limits, and the actions to draw from, which include `more`.
+/// Returns a world with random limits, and the actions to draw from, which include `more`.
 fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
     let limits = random_limits();
     let sectors = fastrand::u64(1..any(&[40, 200, 400]));
@@ -216,7 +219,7 @@ pub(crate) fn any<T: Copy>(choices: &[T]) -> T {
     choices[fastrand::usize(..choices.len())]
 }
 
-/// Streams and the guest go on while a batch is half way into the log or the image.
+/// Applies the staged writes, while the streams and the guest go on between its storage operations.
 fn commit_amid_streams(shared: &Rc<RefCell<World>>) {
     let volume = Arc::clone(&shared.borrow().owner.volume);
     let world = Rc::clone(shared);
@@ -238,7 +241,7 @@ fn commit_amid_streams(shared: &Rc<RefCell<World>>) {
     tolerate(interleaved(others, || volume.apply_staged()));
 }
 
-/// The guest's writes land while a claim is half read.
+/// Reads a copy batch, while the guest's writes reach the image between its storage operations.
 fn read_amid_commits(shared: &Rc<RefCell<World>>, peer: Peer) {
     let taken = shared.borrow_mut().on_stream(peer, |stream| {
         let reader = Arc::clone(stream.outbound.reader());
@@ -262,7 +265,8 @@ fn read_amid_commits(shared: &Rc<RefCell<World>>, peer: Peer) {
 }
 
 impl World {
-    /// Errors are the faults' doing. What they must not lead to is checked elsewhere.
+    /// Takes one step. An action that concerns one stream uses `peer`, and one that concerns any
+    /// host uses `host`.
     fn act(&mut self, action: Action, peer: Peer, host: Option<Peer>) {
         let owner = Arc::clone(&self.owner.volume);
         match action {
@@ -357,7 +361,8 @@ impl World {
         self.run_agents();
     }
 
-    /// One small step of a stream. None needs the intent log.
+    /// Takes one small step of a stream. None of these locks the intent log, so they can run while
+    /// staged writes are being applied.
     fn step(&mut self, peer: Peer) {
         match fastrand::u8(..8) {
             0 => self.hash_step(peer),
@@ -385,12 +390,13 @@ impl World {
         }
     }
 
+    /// Closes the copy in an orderly way, and then restarts its host.
     fn stop_and_start(&mut self, host: Option<Peer>) {
         tolerate(self.volume(host).close());
         self.crash(host, any(&[Fault::Kill, Fault::PowerCut]));
     }
 
-    /// What an operator and an agent do about a sick disk.
+    /// Repairs the device, and restarts the host if the device's faults have harmed its copy.
     fn mend(&mut self, host: Option<Peer>) {
         self.disk(host).heal();
         refill(&self.host(host).reserve);
@@ -438,7 +444,7 @@ impl World {
         self.run_agents();
     }
 
-    /// Once the faults stop, everything must work, and one more crash must cost little.
+    /// Stops the faults, and checks that writes, streams and a handoff all work again.
     fn finish(&mut self) {
         self.end_faults();
         assert!(self.flush(), "a sound disk flushes");
@@ -453,6 +459,8 @@ impl World {
         PEERS.into_iter().for_each(|peer| self.converge(peer));
     }
 
+    /// Checks that a crash makes the streams resend only the blocks written since their
+    /// checkpoints.
     fn expect_small_resend(&mut self) {
         let tracker = self.owner.volume.tracker().expect("streams are tracked");
         tracker

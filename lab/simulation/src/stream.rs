@@ -26,7 +26,7 @@ pub(crate) enum Command {
 pub(crate) enum ReceiverCall {
     /// The source is about to hand over from this epoch.
     Prepare(Epoch),
-    /// The source has said "go", and all that came before is durable.
+    /// The cutover has arrived, and every write before it is durable.
     Commit {
         from: Epoch,
         id: MoveId,
@@ -34,26 +34,34 @@ pub(crate) enum ReceiverCall {
     },
 }
 
+/// The real sender and receiver of one connection, and the queues that replace its sockets.
 #[derive(Debug)]
 pub(crate) struct Stream {
     pub outbound: Outbound,
     inbound: Inbound,
     replica: Arc<Volume>,
-    /// Planned and not yet sent. `None` while a claim is being read.
+    /// The frames that have been planned and not yet sent. An entry is `None` while its copy batch
+    /// is being read.
     queue: VecDeque<Option<Item>>,
+    /// How many frames have left `queue`. A frame's number is this plus its place in the queue.
     sent: usize,
+    /// The frames that are on their way to the receiver.
     frames: VecDeque<Frame>,
+    /// The replies that are on their way to the sender.
     replies: VecDeque<Reply>,
+    /// The checkpoint that the receiver has yet to make durable.
     unsaved: Option<Checkpoint>,
+    /// The checkpoint that the receiver has saved, and that the sender has yet to complete.
     unsettled: Option<u64>,
     /// Commands that the stream's thread has yet to take from its queue.
     pub commands: VecDeque<Command>,
     /// The operation that the stream has last been asked to prepare for.
     preparing: Option<u64>,
-    /// The operation whose "go" has been planned, and which the replica's answer is for.
+    /// The operation whose cutover has been planned, and which the replica's response is for.
     pub awaiting_answer: Option<u64>,
-    /// Whether the source's machine is told that the replica has caught up even when it has not.
-    /// A real stream's status can be out of date in this way, and "go" must then be declined.
+    /// Whether the source's machine is told that the replica has caught up even when it has not. A
+    /// real stream's status can be out of date in this way, and the stream must then decline to
+    /// send the cutover.
     pub has_stale_status: bool,
     pub is_verifying: bool,
     /// A step of the verification that waits to be read.
@@ -94,7 +102,7 @@ impl Stream {
         })
     }
 
-    /// Takes any one of the claims that wait to be read, with its frame's number.
+    /// Takes any one of the copy batches that wait to be read, with its frame's number.
     pub(crate) fn take_claim(&mut self) -> Option<(usize, CopyBatch)> {
         self.gather();
         let is_unread = |place: &usize| matches!(self.queue[*place], Some(Item::Unread(_)));
@@ -105,10 +113,12 @@ impl Stream {
         Some((self.sent + place, claim))
     }
 
+    /// Puts the frame that was read for a copy batch back in its place in the queue.
     pub(crate) fn put_read(&mut self, number: usize, frame: Frame) {
         self.queue[number - self.sent] = Some(Item::Ready(frame));
     }
 
+    /// Reads any one copy batch, and returns whether there was one.
     pub(crate) fn read_claim(&mut self) -> Result<bool, Error> {
         let Some((number, claim)) = self.take_claim() else {
             return Ok(false);
@@ -118,6 +128,7 @@ impl Stream {
         Ok(true)
     }
 
+    /// Sends the frames at the front of the queue, up to the first that has yet to be read.
     pub(crate) fn send(&mut self, now: Instant) {
         self.gather();
         while let Some(Some(Item::Ready(frame))) = self
@@ -139,7 +150,7 @@ impl Stream {
         !self.frames.is_empty()
     }
 
-    /// Returns whether "go" has been planned, after which the sender plans nothing more.
+    /// Returns whether the cutover has been planned, after which the sender plans nothing more.
     pub(crate) fn has_sent_cutover(&self) -> bool {
         self.awaiting_answer.is_some()
     }
@@ -240,6 +251,7 @@ impl Stream {
         Ok(call)
     }
 
+    /// Lets the receiver make its pending checkpoint durable.
     pub(crate) fn save(&mut self) -> Result<(), Error> {
         if let Some(checkpoint) = self.unsaved.take() {
             self.replies
@@ -248,7 +260,7 @@ impl Stream {
         Ok(())
     }
 
-    /// Takes up to `count` replies.
+    /// Lets the sender receive up to `count` replies.
     pub(crate) fn hear(&mut self, count: usize, now: Instant) {
         for reply in self.replies.drain(..count.min(self.replies.len())) {
             match reply {
@@ -271,6 +283,7 @@ impl Stream {
         }
     }
 
+    /// Lets the sender complete the checkpoint that the receiver has saved, if there is one.
     pub(crate) fn settle(&mut self) -> Result<(), Error> {
         let Some(number) = self.unsettled.take() else {
             return Ok(());

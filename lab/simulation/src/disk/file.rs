@@ -64,7 +64,8 @@ impl File for Handle {
         self.operate(|inode| inode.read(buffer, offset))
     }
 
-    /// One that fails, or that a crash interrupts, leaves some of its first sectors written.
+    /// Writes to the page cache. A write that fails, or that a crash interrupts, leaves some of its
+    /// first sectors written.
     fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
         let data = parts.concat();
         let end = offset + data.len() as u64;

@@ -22,11 +22,12 @@ struct Content {
 
 #[derive(Clone, Debug)]
 enum Change {
-    /// `None` makes a hole.
+    /// Replaces the sector with this number. `None` makes it a hole.
     Sector(u64, Option<Sector>),
     Length(u64),
 }
 
+/// A file's content in the page cache and on the device.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Inode {
     cached: Content,
@@ -59,7 +60,8 @@ impl Content {
     }
 }
 
-/// Each sector that `length` bytes at `offset` touch, their place in it, and its place in them.
+/// Returns each sector that `length` bytes at `offset` touch: its number, the range within the
+/// sector, and the matching range within the bytes.
 fn sectors(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
     let end = offset + length as u64;
     (offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES)).map(move |number| {
@@ -92,7 +94,7 @@ impl Inode {
         allocated.count() * BLOCK_BYTES
     }
 
-    /// How much free space a write to `bytes` would take.
+    /// Returns how much free space a write to `bytes` would take.
     pub(super) fn unallocated_bytes(&self, bytes: ByteRange) -> u64 {
         let is_allocated = |block: u64| {
             let sectors = block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS;
@@ -193,14 +195,15 @@ impl Inode {
             .for_each(|change| self.durable.apply(&change));
     }
 
-    /// As on Linux, what was not written stays in the cache, and is never tried again.
+    /// Makes only some of the changes durable. As on Linux, the others stay in the page cache, look
+    /// clean, and are never written again.
     pub(super) fn fail_sync(&mut self) {
         self.unsynced
             .retain(|change| matches!(change, Change::Length(_)) || fastrand::bool());
         self.sync();
     }
 
-    /// Forgets what only looked clean.
+    /// Drops the clean pages from the page cache, including those that a failed sync never wrote.
     pub(super) fn evict(&mut self) {
         self.cached = self.durable.clone();
         self.unsynced
@@ -217,7 +220,7 @@ impl Inode {
         self.evict();
     }
 
-    /// Flips bits of one byte, behind the cache's back and in it.
+    /// Flips bits of one byte, both on the device and in the page cache.
     pub(super) fn damage(&mut self, offset: u64) {
         let mut byte = [0];
         self.read(&mut byte, offset);

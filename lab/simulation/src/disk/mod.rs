@@ -1,8 +1,8 @@
-//! Storage that keeps its promises and no more.
+//! A simulated directory that guarantees only what a real file system does.
 //!
-//! A power cut keeps any subset of the unsynced sectors, punches, changes of length and changes to
-//! the directory. Any operation can be the one at which the process dies or the device fails.
-//! Choices come from the thread's `fastrand`, so seed that.
+//! A power cut keeps any subset of the unsynced sectors, punched holes, changes of length and changes
+//! to the directory. Any operation can be the one at which the process dies or the device fails.
+//! Choices come from the thread's `fastrand`, which the caller must seed.
 
 mod file;
 mod inode;
@@ -20,13 +20,15 @@ use tidewater_volume::storage::{Directory, File, Limits, Metadata};
 use file::Handle;
 use inode::Inode;
 
-/// The name of the file whose failed syncs [`Disk::has_dropped_writes`] tells of.
+/// The name of a copy's image. [`Disk::has_dropped_writes`] reports this file's failed syncs.
 pub(crate) const IMAGE: &str = "image";
 
+/// Something that goes wrong at one storage operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
-    /// The process dies, and the cache lives on.
+    /// The process dies, and the page cache survives.
     Kill,
+    /// The process dies, and any of the unsynced changes may be lost.
     PowerCut,
     /// One operation fails. If that is a sync, it drops some of what it should have written.
     Error,
@@ -34,7 +36,7 @@ pub enum Fault {
     Full,
 }
 
-/// One directory. Clones are handles on the same one.
+/// One simulated directory, with the device under it. Clones refer to the same directory.
 #[derive(Clone, Debug, Default)]
 pub struct Disk(Arc<Mutex<State>>);
 
@@ -58,9 +60,10 @@ struct State {
     stays_full: bool,
 }
 
-/// Points names at inodes or at nothing, all at once.
+/// One atomic change to a directory. It makes each name refer to an inode, or removes that name.
 type Relink = Vec<(PathBuf, Option<usize>)>;
 
+/// Everything that is stored, both in the page cache and on the device.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Files {
     inodes: Vec<Inode>,
@@ -81,11 +84,13 @@ pub fn interleaved<T>(other: impl FnMut() + 'static, work: impl FnOnce() -> T) -
     result
 }
 
+/// Converts an offset or a count into an index.
 pub(crate) fn index(number: u64) -> usize {
     usize::try_from(number).expect("simulated disks are small")
 }
 
-/// Keeps none, all, or a share of `changes`. The extremes are likely, since they find most.
+/// Keeps none, all or a share of `changes`. The extremes are likely, because they find the most
+/// bugs.
 fn keep_any<T>(changes: &mut Vec<T>) {
     let percent = [0, 10, 50, 90, 100][fastrand::usize(..5)];
     changes.retain(|_| fastrand::u8(..100) < percent);
@@ -123,6 +128,7 @@ impl Files {
 }
 
 impl Disk {
+    /// Makes an empty directory, whose volume will use `limits`.
     pub fn new(limits: Limits) -> Self {
         Self(Arc::new(
             State {
@@ -133,7 +139,7 @@ impl Disk {
         ))
     }
 
-    /// Lets `operations` more succeed, and strikes the next.
+    /// Lets `operations` more operations succeed, and makes the next one meet `fault`.
     pub fn arm(&self, fault: Fault, operations: u32) {
         self.0.lock().armed = Some((fault, operations));
     }
@@ -154,7 +160,7 @@ impl Disk {
         self.0.lock().fails_syncs = true;
     }
 
-    /// Makes room, and calls off the fault that was to come.
+    /// Makes room, and cancels any fault that was armed.
     pub fn heal(&self) {
         let mut state = self.0.lock();
         state.armed = None;
@@ -175,26 +181,28 @@ impl Disk {
         self.0.lock().room_bytes = None;
     }
 
-    /// Whether the disk has filled up since it was last healed.
+    /// Returns whether the disk has filled up since it was last healed.
     pub fn is_full(&self) -> bool {
         self.0.lock().room_bytes.is_some()
     }
 
-    /// Strikes now, with a kill or a power cut.
+    /// Crashes the host now, with a kill or a power cut, unless it is down already.
     pub fn crash(&self, fault: Fault) {
         self.0.lock().crash.get_or_insert(fault);
     }
 
+    /// Returns whether the host has crashed. If so, every operation fails until [`Disk::restart`].
     pub fn is_down(&self) -> bool {
         self.0.lock().crash.is_some()
     }
 
-    /// Whether a sync of the image has failed since the last restart.
+    /// Returns whether a sync of the image has failed since the last restart.
     pub fn has_dropped_writes(&self) -> bool {
         self.0.lock().has_dropped_writes
     }
 
-    /// Call once nothing is open. Says whether the image's unsynced writes may be gone.
+    /// Brings the host up again, and returns whether the image's unsynced writes may be gone. Files
+    /// that were open before must not be used afterwards.
     pub fn restart(&self) -> bool {
         self.heal();
         let mut state = self.0.lock();
@@ -207,7 +215,7 @@ impl Disk {
         std::mem::take(&mut state.has_dropped_writes) || lost_power
     }
 
-    /// Each file's name and length.
+    /// Returns each file's name and length.
     pub fn list(&self) -> Vec<(PathBuf, u64)> {
         let files = &self.0.lock().files;
         files
@@ -217,7 +225,8 @@ impl Disk {
             .collect()
     }
 
-    /// The offsets in a file that are not padding: those at or shortly before a byte that isn't 0.
+    /// Returns the offsets in a file that are not padding. Those are the offsets of the bytes that
+    /// are not 0, and of the seven bytes before each.
     pub fn used_bytes(&self, name: &Path) -> Vec<u64> {
         let files = &self.0.lock().files;
         let inode = &files.inodes[files.names[name]];
@@ -247,7 +256,7 @@ impl Disk {
         state.crash = Some(Fault::PowerCut);
     }
 
-    /// Runs a check of the simulation's own, which no fault strikes.
+    /// Runs one of the simulation's own checks, which an armed fault does not strike.
     pub(crate) fn unharmed<T>(&self, look: impl FnOnce() -> T) -> T {
         let armed = self.0.lock().armed.take();
         let result = look();
@@ -330,7 +339,8 @@ impl Directory for Disk {
         self.operate(Files::sync)
     }
 
-    /// Space may run out between a look and a write, so a full disk often denies it.
+    /// Reports the free space. A full disk often claims to have plenty, because real space can run
+    /// out between this call and a write.
     fn free_bytes(&self) -> io::Result<u64> {
         self.begin_operation()?;
         Ok(self

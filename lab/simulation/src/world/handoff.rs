@@ -24,8 +24,8 @@ impl World {
         );
     }
 
-    /// Runs a handoff to `to` until the gate is closed and the command to say "go" is in the
-    /// stream's queue, if it gets that far.
+    /// Runs a handoff to `to` until the gate is closed and the command to send the cutover is in
+    /// the stream's queue, if it gets that far.
     pub fn order_go(&mut self, to: Peer) {
         self.prepare_handoff(to);
         self.run_agents();

@@ -1,4 +1,9 @@
-//! An owner, a move's destination and a standby, and what each step of theirs must uphold.
+//! An owner, a move's destination and an asynchronous standby, and what each of their steps must
+//! uphold.
+//!
+//! This file has the steps of the guest and of the streams. [`driver`] and [`handoff`] run the hosts'
+//! state machines, and [`succession`] decides which host plays the owner's part. [`rollback`] and
+//! [`space`] hold the checks for reverted devices and for full ones.
 
 mod driver;
 mod handoff;
@@ -27,9 +32,13 @@ use crate::registry::{Registry, location};
 use crate::stream::Stream;
 use crate::tolerate;
 
+/// A host to which the owner sends a stream. Where a method takes an `Option<Peer>`, `None` means
+/// the owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Peer {
+    /// The destination of a move.
     Destination,
+    /// The asynchronous standby.
     Standby,
 }
 
@@ -37,6 +46,9 @@ pub(crate) const PEERS: [Peer; 2] = [Peer::Destination, Peer::Standby];
 /// The owner, which is `None`, and both peers.
 pub(crate) const HOSTS: [Option<Peer>; 3] = [None, Some(Peer::Destination), Some(Peer::Standby)];
 
+/// Three hosts, the streams between them, the registry and one guest. Each method takes one step,
+/// and panics if that breaks a promise. After a handoff the hosts exchange parts, so that `owner`
+/// is always the host that serves the guest.
 #[derive(Debug)]
 pub struct World {
     pub(crate) owner: Host,
@@ -45,7 +57,7 @@ pub struct World {
     pub(crate) guest: Guest,
     pub(crate) now: Instant,
     pub(crate) pace: SendAllowance,
-    /// Whether faults strike recovery too.
+    /// Whether the faults still last. If so, they also strike a host while it starts.
     pub(crate) is_stormy: bool,
     pub(crate) registry: Registry,
     /// The newest record that the owner has heard of.
@@ -57,7 +69,8 @@ fn new_copy() -> CopyId {
 }
 
 impl World {
-    /// An empty disk. The peers' images hold `garbage` sectors to begin with.
+    /// Makes a world whose disk holds `sectors` sectors of zeroes. The peers' images start with
+    /// random data in the sectors `garbage`, as a reused image would.
     pub fn new(sectors: u64, garbage: Range<u64>, limits: Limits) -> Self {
         let host = |garbage: Range<u64>| {
             let disk = Disk::new(limits);
@@ -98,15 +111,17 @@ impl World {
         world
     }
 
-    /// The disk of `peer`, or else of the owner.
+    /// Returns the device of `peer`, or of the owner if `peer` is `None`.
     pub fn disk(&self, peer: Option<Peer>) -> &Disk {
         &self.host(peer).disk
     }
 
+    /// Returns the open copy of `peer`, or of the owner if `peer` is `None`.
     pub fn volume(&self, peer: Option<Peer>) -> &Arc<Volume> {
         &self.host(peer).volume
     }
 
+    /// Writes new data to `sectors`, and panics unless the write is acknowledged.
     pub fn write(&mut self, sectors: Range<u64>) {
         assert!(
             self.edit(&stamped(sectors, &(0..0))),
@@ -114,7 +129,7 @@ impl World {
         );
     }
 
-    /// Says whether the guest was told that it worked.
+    /// Submits a write or a trim, and returns whether it was acknowledged.
     pub fn edit(&mut self, edit: &WriteOp) -> bool {
         // This is asked first, because part of a write that fails may land and fill a hole.
         let needs_no_space = self.guest.needs_no_space(edit);
@@ -129,12 +144,14 @@ impl World {
         matches!(result, Some(Ok(Staged::Yes)))
     }
 
-    /// Makes an edit in the middle of a commit, unless it would have to wait for that commit.
+    /// Submits a write while staged writes are being applied, unless it would have to wait for
+    /// that.
     pub(crate) fn try_edit(&mut self, edit: &WriteOp) {
         self.edit_with(edit, |volume| volume.try_write(edit));
     }
 
-    /// Returns the answer that the guest got, if it got any.
+    /// Submits a write through `make`, and records the outcome. Returns the guest's reply, or
+    /// `None` if the guest is paused or the owner crashed first.
     fn edit_with(
         &mut self,
         edit: &WriteOp,
@@ -153,7 +170,7 @@ impl World {
         answer
     }
 
-    /// Says whether the guest was told that it worked.
+    /// Flushes the disk, and returns whether the flush was acknowledged.
     pub fn flush(&mut self) -> bool {
         let result = self.owner.volume.flush();
         if let Err(error) = &result {
@@ -190,6 +207,7 @@ impl World {
         }
     }
 
+    /// Opens a stream to `peer`, unless there is one, a host is down or the peer refuses it.
     pub fn connect(&mut self, peer: Peer) {
         if self.streams[peer as usize].is_none() && self.is_up(peer) {
             let epoch = self.owner.volume.epochs().won;
@@ -212,12 +230,13 @@ impl World {
         }
     }
 
+    /// Ends the stream to `peer`. Its frames and replies that were on their way are lost.
     pub fn disconnect(&mut self, peer: Peer) {
         self.streams[peer as usize] = None;
         self.fail_operation_on(peer);
     }
 
-    /// Plans what is due. A claim that this makes waits to be read.
+    /// Runs one planning round. Any copy batch that this plans waits to be read from the image.
     pub fn turn(&mut self, peer: Peer) {
         let now = self.now;
         let pace = self.pace;
@@ -231,11 +250,12 @@ impl World {
         }
     }
 
+    /// Reads every planned copy batch from the owner's image.
     pub fn read_claims(&mut self, peer: Peer) {
         while self.on_stream(peer, Stream::read_claim) == Some(true) {}
     }
 
-    /// Lets a second pass, and everything that was due or under way on a stream finish.
+    /// Lets a second pass, and then finishes everything that is due or under way on the stream.
     pub fn exchange(&mut self, peer: Peer) {
         self.deliver(peer);
         let now = self.now;
@@ -263,7 +283,8 @@ impl World {
         self.on_stream(peer, Stream::save);
     }
 
-    /// With no more faults, a peer must come to lack nothing.
+    /// Runs the stream until `peer` has caught up, and checks that its image then equals the disk.
+    /// The devices must be sound.
     pub fn converge(&mut self, peer: Peer) {
         for _ in 0..self.guest.current.len() + 20 {
             // An old cutover may still need a response. With no move, no handoff can start.
@@ -303,12 +324,14 @@ impl World {
         panic!("a stream converges: the one to the {peer:?} does not");
     }
 
-    /// The bytes that the stream has sent as data or as hashes since this was last called.
+    /// Returns the bytes that the stream has sent as data or as hashes since this was last called.
     pub fn take_copied(&mut self, peer: Peer) -> Vec<ByteRange> {
         self.on_stream(peer, |stream| Ok(std::mem::take(&mut stream.copied)))
             .unwrap_or_default()
     }
 
+    /// Checks that the standby equals the disk at its recovery point, and that its snapshot readers
+    /// have not changed.
     pub fn check_standby(&mut self) {
         let standby = &mut self.peers[Peer::Standby as usize];
         let readers = standby.readers.len();
@@ -317,7 +340,8 @@ impl World {
         standby.check_readers();
     }
 
-    /// Crashes `peer`, or else the owner, unless it has crashed already, and starts it again.
+    /// Crashes `peer`, or the owner if `peer` is `None`, and starts it again. A host that has
+    /// crashed already keeps its earlier fault.
     pub fn crash(&mut self, peer: Option<Peer>, fault: Fault) {
         self.disk(peer).crash(fault);
         let Some(peer) = peer else {
@@ -332,7 +356,7 @@ impl World {
         self.check_standby();
     }
 
-    /// Grows every copy. One that fails tries again, and is then restarted.
+    /// Grows every copy. A copy that fails twice is killed, and grows when it starts again.
     pub(crate) fn grow(&mut self, added_sectors: u64) {
         if self.is_guest_paused() {
             return;
@@ -353,7 +377,7 @@ impl World {
         }
     }
 
-    /// Applies the next frame. If that is "go", the peer asks for the disk.
+    /// Applies the next frame. If that is the cutover, the peer asks for the disk.
     pub(crate) fn receive(&mut self, peer: Peer) {
         let call = self.on_stream(peer, Stream::receive).flatten();
         let host = &mut self.peers[peer as usize];
@@ -415,7 +439,7 @@ impl World {
         result.ok()
     }
 
-    /// Takes a step that cannot fail.
+    /// Like [`World::on_stream`], for a step that cannot fail.
     pub(crate) fn always(&mut self, peer: Peer, step: impl FnOnce(&mut Stream)) {
         self.on_stream(peer, |stream| {
             step(stream);
@@ -443,6 +467,7 @@ impl World {
         !self.owner.disk.is_down() && !self.disk(Some(peer)).is_down()
     }
 
+    /// Reads the whole disk through the owner's gate, with no fault striking.
     fn owners_disk(&self) -> Stamps {
         let Host { disk, volume, .. } = &self.owner;
         let length = u32::try_from(volume.size_bytes()).expect("simulated disks are small");
@@ -472,6 +497,7 @@ impl World {
             .map(|tracker| tracker.position(tracker.newest_sequence()))
     }
 
+    /// Records the disk's content at the owner's current position, which a standby may later name.
     fn note_position(&mut self) {
         if let Some(position) = self.position() {
             self.guest.reached(position);

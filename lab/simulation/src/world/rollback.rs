@@ -29,11 +29,10 @@ impl World {
         self.crash(Some(peer), Fault::PowerCut);
     }
 
-    /// Flushes the disk, lets both peers and a controller hear of that, and reverts the owner's
-    /// device to `snapshot`. If the owner then lacks a flushed write, all three must be able to tell,
-    /// and the peers even after the owner has won new epochs and written more.
-    ///
-    /// The disks must be sound. This ends the history, since the guest has been wronged.
+    /// Flushes the disk, lets both peers and a controller see its position, and reverts the owner's
+    /// device to `snapshot`. If the owner then lacks a flushed write, all three must be able to
+    /// tell. The peers must be able to even after the owner has won new epochs and written more.
+    /// The devices must be sound. This ends the history, because flushed writes may now be gone.
     pub fn expect_rollback_to_be_noticed(&mut self, snapshot: &Snapshot) {
         if snapshot.copy != self.owner.copy() {
             return;

@@ -6,11 +6,11 @@ use tidewater_volume::storage::{Reserve, is_out_of_space};
 
 use super::World;
 
-/// More than any one step of a simulated disk takes from the reserve.
+/// This is a judgement of more than any one step of a simulated disk takes from the reserve.
 const ENOUGH_BYTES: u64 = 1 << 20;
 
 impl World {
-    /// The space that the owner's host has set aside.
+    /// Returns the space that the owner's host has set aside for when its file system is full.
     pub fn reserve(&self) -> &Reserve {
         &self.owner.reserve
     }
