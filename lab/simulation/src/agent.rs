@@ -70,7 +70,7 @@ impl Agent {
     /// Makes the state of a copy that has just been opened.
     pub(crate) fn new(volume: &Volume) -> Self {
         let copy = volume.identity().copy;
-        let custody = OwnershipMachine::new(
+        let ownership = OwnershipMachine::new(
             copy,
             volume.size_bytes(),
             volume.epochs(),
@@ -78,7 +78,7 @@ impl Agent {
         );
         Self {
             id: fastrand::u64(..),
-            machine: CopyMachine::new(custody, &Timing::DEFAULT),
+            machine: CopyMachine::new(ownership, &Timing::DEFAULT),
             inbox: VecDeque::new(),
             operation: None,
             standby_seed: None,
@@ -94,7 +94,7 @@ impl Agent {
         while let Some(event) = next_event.take() {
             for effect in agent.machine.step(Input::Ownership(event)) {
                 match effect {
-                    Effect::Ownership(Action::Persist(memory)) => persist(volume, memory)?,
+                    Effect::Ownership(Action::Persist(epochs)) => persist(volume, epochs)?,
                     Effect::Ownership(Action::CompareAndSwap(change)) => {
                         let won = registry.compare_and_swap(&change);
                         let record = registry.record().clone();
@@ -137,11 +137,11 @@ pub(crate) fn cutover_for(
 }
 
 /// Carries out [`Action::Persist`].
-pub(crate) fn persist(volume: &Volume, memory: DurableEpochs) -> io::Result<()> {
-    if memory.fence > volume.epochs().fence {
+pub(crate) fn persist(volume: &Volume, epochs: DurableEpochs) -> io::Result<()> {
+    if epochs.fence > volume.epochs().fence {
         volume.replica().reset_to_last_point()?;
     }
-    volume.persist_epochs(memory)
+    volume.persist_epochs(epochs)
 }
 
 /// Carries out [`Action::Open`].

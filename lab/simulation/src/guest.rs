@@ -1,7 +1,8 @@
 //! Records what the guest has been told, and checks that a disk holds only what that allows.
 //!
-//! Each sector that is written is filled with a *stamp*, which is a random number that no other write
-//! uses. A sector of zeroes has the stamp 0. So a sector's content says which write it came from.
+//! Each sector that is written is filled with a *stamp*, which is a random number that no other
+//! write uses. A sector of zeroes has the stamp 0. So a sector's content says which write it came
+//! from.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -70,9 +71,9 @@ pub(crate) fn random_write(total: u64) -> WriteOp {
 }
 
 /// Returns each sector that a write changes, with its new stamp.
-pub(crate) fn changes(edit: &WriteOp) -> impl Iterator<Item = (usize, u64)> {
-    let Range { start, end } = edit.bytes();
-    let stamps = stamps_of(edit.payload())
+pub(crate) fn changes(write: &WriteOp) -> impl Iterator<Item = (usize, u64)> {
+    let Range { start, end } = write.bytes();
+    let stamps = stamps_of(write.payload())
         .into_iter()
         .chain(std::iter::repeat(0));
     (index(start / SECTOR_BYTES)..index(end / SECTOR_BYTES)).zip(stamps)
@@ -126,21 +127,21 @@ impl Guest {
     }
 
     /// Returns a [`random_write`] to this disk.
-    pub(crate) fn random_edit(&self) -> WriteOp {
+    pub(crate) fn random_write(&self) -> WriteOp {
         random_write(self.current.len() as u64)
     }
 
     /// Returns whether this is a trim, or a write only to sectors that are known to hold data.
-    pub(crate) fn needs_no_space(&self, edit: &WriteOp) -> bool {
+    pub(crate) fn needs_no_space(&self, write: &WriteOp) -> bool {
         let may_be_hole =
             |sector| self.current[sector] == 0 || self.doubtful.contains(&(sector, 0));
-        edit.payload().is_empty() || !changes(edit).any(|(sector, _)| may_be_hole(sector))
+        write.payload().is_empty() || !changes(write).any(|(sector, _)| may_be_hole(sector))
     }
 
     /// Records an acknowledged write. `batch` is the position that it led to, if writes are
     /// tracked.
-    pub(crate) fn acknowledged(&mut self, edit: &WriteOp, batch: Option<Position>) {
-        for (sector, stamp) in changes(edit) {
+    pub(crate) fn acknowledged(&mut self, write: &WriteOp, batch: Option<Position>) {
+        for (sector, stamp) in changes(write) {
             self.current[sector] = stamp;
             self.unflushed[sector].push(stamp);
         }
@@ -150,8 +151,8 @@ impl Guest {
     }
 
     /// Records a write that failed or got no reply.
-    pub(crate) fn unanswered(&mut self, edit: &WriteOp) {
-        for (sector, stamp) in changes(edit) {
+    pub(crate) fn unanswered(&mut self, write: &WriteOp) {
+        for (sector, stamp) in changes(write) {
             self.doubtful.push((sector, stamp));
             self.unflushed[sector].push(stamp);
         }

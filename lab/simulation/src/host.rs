@@ -64,13 +64,13 @@ pub(crate) fn refill(reserve: &Reserve) {
     }
 }
 
-/// Opens or creates the copy, and then runs `ready` on it. If `is_stormy`, a fault may strike
+/// Opens or creates the copy, and then runs `ready` on it. If `has_faults`, a fault may strike
 /// either of those, and the host then starts again.
 fn boot(
     disk: &Disk,
     identity: &Identity,
     size_bytes: u64,
-    is_stormy: bool,
+    has_faults: bool,
     mut ready: impl FnMut(&Volume) -> io::Result<()>,
 ) -> (Arc<Volume>, Arc<Reserve>, Losses) {
     let mut losses = Losses::default();
@@ -78,7 +78,7 @@ fn boot(
         losses.lost_cache |= disk.restart();
         let reserve = Arc::new(Reserve::open(Arc::new(disk.clone())).expect("the disk is sound"));
         refill(&reserve);
-        let is_armed = is_stormy && fastrand::u8(..3) == 0;
+        let is_armed = has_faults && fastrand::u8(..3) == 0;
         if is_armed {
             disk.arm(random_fault(), fastrand::u32(..90));
         }
@@ -106,19 +106,14 @@ fn boot(
 
 impl Host {
     /// Creates a new copy on `disk`, over whatever bytes the image holds.
-    pub(crate) fn install(disk: Disk, copy: CopyId, size_bytes: u64, is_stormy: bool) -> Self {
+    pub(crate) fn install(disk: Disk, copy: CopyId, size_bytes: u64, has_faults: bool) -> Self {
         disk.restart();
         disk.remove(Path::new("identity"))
             .and_then(|()| disk.sync())
             .expect("the disk is sound");
-        let (volume, reserve, _) =
-            boot(
-                &disk,
-                &new_identity(copy),
-                size_bytes,
-                is_stormy,
-                |_| Ok(()),
-            );
+        let (volume, reserve, _) = boot(&disk, &new_identity(copy), size_bytes, has_faults, |_| {
+            Ok(())
+        });
         Self {
             disk,
             reserve,
@@ -138,13 +133,13 @@ impl Host {
     /// Starts a new process, which opens the copy again and runs `ready` on it.
     pub(crate) fn restart(
         &mut self,
-        is_stormy: bool,
+        has_faults: bool,
         ready: impl FnMut(&Volume) -> io::Result<()>,
     ) -> Losses {
         self.readers.clear();
         let identity = self.volume.identity();
         let (volume, reserve, losses) =
-            boot(&self.disk, identity, self.size_bytes, is_stormy, ready);
+            boot(&self.disk, identity, self.size_bytes, has_faults, ready);
         self.agent = Agent::new(&volume);
         self.volume = volume;
         self.reserve = reserve;
@@ -154,7 +149,7 @@ impl Host {
     /// Reads the whole image, with no fault striking.
     pub(crate) fn image(&self) -> Stamps {
         let read = || self.volume.image().read(0..self.volume.size_bytes());
-        stamps_of(&self.disk.unharmed(read).expect("the disk is sound"))
+        stamps_of(&self.disk.without_faults(read).expect("the disk is sound"))
     }
 
     /// Returns whether the image cannot be relied on until the copy has been opened again.
@@ -164,7 +159,7 @@ impl Host {
 
     /// Opens a snapshot reader of the standby's recovery point, and checks that it sees the disk as
     /// it was at that point.
-    pub(crate) fn freeze(&mut self, guest: &Guest, pinned_bytes_max: u64) {
+    pub(crate) fn open_snapshot(&mut self, guest: &Guest, pinned_bytes_max: u64) {
         let Ok(Some(reader)) = self.volume.replica().open_snapshot(pinned_bytes_max) else {
             return;
         };
@@ -193,7 +188,7 @@ impl Host {
     /// Reads the whole snapshot. Returns `None` if the reader has been disconnected.
     fn read(&self, reader: &SnapshotReader) -> Option<Stamps> {
         self.disk
-            .unharmed(|| reader.read(0..reader.size_bytes()))
+            .without_faults(|| reader.read(0..reader.size_bytes()))
             .ok()
             .map(|bytes| stamps_of(&bytes))
     }

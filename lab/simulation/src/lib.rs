@@ -2,7 +2,8 @@
 //!
 //! The volumes, both ends of each stream, each copy's state machine and the disk record's rules are
 //! the ones that ship. The [`Disk`] under them, the guest, the network and the clock are simulated.
-//! Only one thread runs at a time, and every choice comes from `fastrand`, so a seed replays exactly.
+//! Only one thread runs at a time, and every choice comes from `fastrand`, so a seed replays
+//! exactly.
 //!
 //! A *history* is one run of random steps. There are two kinds:
 //!

@@ -27,32 +27,32 @@ enum Action {
     Write,
     Flush,
     Read,
-    Commit,
+    ApplyStaged,
     SyncImage,
-    Witness,
+    BumpSequence,
     Forget,
     Wait,
     Connect,
     Disconnect,
     Step,
-    ReadClaim,
-    Settle,
+    ReadCopyBatch,
+    CompleteCheckpoint,
     Exchange,
     Retire,
     Verify,
-    Freeze,
+    OpenSnapshot,
     StartMove,
     AbortMove,
     StepAgents,
     RunAgents,
     TimeOut,
-    Go,
-    OrderGo,
-    Obey,
+    CutOver,
+    OrderCutover,
+    TakeCommand,
     GiveUp,
     Arm,
     Crash,
-    Mend,
+    Repair,
     Snapshot,
     RollBack,
     Damage,
@@ -64,32 +64,32 @@ const WEIGHTS: [(Action, usize); 32] = [
     (Action::Write, 60),
     (Action::Flush, 6),
     (Action::Read, 2),
-    (Action::Commit, 30),
+    (Action::ApplyStaged, 30),
     (Action::SyncImage, 6),
-    (Action::Witness, 1),
+    (Action::BumpSequence, 1),
     (Action::Forget, 1),
     (Action::Wait, 16),
     (Action::Connect, 24),
     (Action::Disconnect, 2),
     (Action::Step, 160),
-    (Action::ReadClaim, 24),
-    (Action::Settle, 12),
+    (Action::ReadCopyBatch, 24),
+    (Action::CompleteCheckpoint, 12),
     (Action::Exchange, 24),
     (Action::Retire, 4),
     (Action::Verify, 4),
-    (Action::Freeze, 6),
+    (Action::OpenSnapshot, 6),
     (Action::StartMove, 2),
     (Action::AbortMove, 2),
     (Action::StepAgents, 30),
     (Action::RunAgents, 6),
     (Action::TimeOut, 3),
-    (Action::Go, 6),
-    (Action::OrderGo, 3),
-    (Action::Obey, 6),
+    (Action::CutOver, 6),
+    (Action::OrderCutover, 3),
+    (Action::TakeCommand, 6),
     (Action::GiveUp, 6),
     (Action::Arm, 6),
     (Action::Crash, 2),
-    (Action::Mend, 8),
+    (Action::Repair, 8),
     (Action::Snapshot, 1),
     (Action::RollBack, 1),
     (Action::Damage, 1),
@@ -138,7 +138,7 @@ pub fn explore_growth() {
 
 /// Runs one random history, and then reverts the owner's device to an earlier moment of it.
 pub fn explore_owner_rollback() {
-    let (world, actions) = random_world(&[Action::Witness; 12]);
+    let (world, actions) = random_world(&[Action::BumpSequence; 12]);
     take_steps(&world, &actions, fastrand::usize(..STEPS / 2));
     let snapshot = world.borrow().snapshot(None);
     take_steps(&world, &actions, any(&[0, 1, 5, 50]));
@@ -172,8 +172,8 @@ fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
     let sectors = fastrand::u64(1..any(&[40, 200, 400]));
     let garbage = fastrand::u64(..sectors)..any(&[0, sectors]);
     let mut world = World::new(sectors, garbage, limits);
-    world.pace.frame_bytes = any(&[1, 4, 32]) * BLOCK_BYTES;
-    world.is_stormy = true;
+    world.allowance.frame_bytes = any(&[1, 4, 32]) * BLOCK_BYTES;
+    world.has_faults = true;
     if fastrand::u8(..4) == 0 {
         HOSTS
             .into_iter()
@@ -206,11 +206,11 @@ fn take_steps(shared: &Rc<RefCell<World>>, actions: &[Action], steps: usize) {
         let host = any(&HOSTS);
         trace!("{action:?}, peer {peer:?}, host {host:?}");
         match action {
-            Action::Commit => commit_amid_streams(shared),
-            Action::ReadClaim => read_amid_commits(shared, peer),
+            Action::ApplyStaged => apply_staged_amid_streams(shared),
+            Action::ReadCopyBatch => read_amid_writes(shared, peer),
             _ => shared.borrow_mut().act(action, peer, host),
         }
-        shared.borrow_mut().restart_the_fallen();
+        shared.borrow_mut().restart_crashed_hosts();
     }
 }
 
@@ -220,7 +220,7 @@ pub(crate) fn any<T: Copy>(choices: &[T]) -> T {
 }
 
 /// Applies the staged writes, while the streams and the guest go on between its storage operations.
-fn commit_amid_streams(shared: &Rc<RefCell<World>>) {
+fn apply_staged_amid_streams(shared: &Rc<RefCell<World>>) {
     let volume = Arc::clone(&shared.borrow().owner.volume);
     let world = Rc::clone(shared);
     if world.borrow().is_guest_paused() {
@@ -232,7 +232,7 @@ fn commit_amid_streams(shared: &Rc<RefCell<World>>) {
         let world = &mut *world.borrow_mut();
         for _ in 0..any(&[0, 0, 1, 8]) {
             match fastrand::u8(..16) {
-                0 if may_write => world.try_edit(&world.guest.random_edit()),
+                0 if may_write => world.try_write(&world.guest.random_write()),
                 1 => world.read(),
                 _ => world.step(any(&PEERS)),
             }
@@ -242,23 +242,23 @@ fn commit_amid_streams(shared: &Rc<RefCell<World>>) {
 }
 
 /// Reads a copy batch, while the guest's writes reach the image between its storage operations.
-fn read_amid_commits(shared: &Rc<RefCell<World>>, peer: Peer) {
+fn read_amid_writes(shared: &Rc<RefCell<World>>, peer: Peer) {
     let taken = shared.borrow_mut().on_stream(peer, |stream| {
         let reader = Arc::clone(stream.outbound.reader());
-        Ok(stream.take_claim().map(|claim| (claim, reader)))
+        Ok(stream.take_copy_batch().map(|batch| (batch, reader)))
     });
-    let Some(((number, claim), reader)) = taken.flatten() else {
+    let Some(((number, batch), reader)) = taken.flatten() else {
         return;
     };
     let world = Rc::clone(shared);
     let guest = move || {
         let world = &mut *world.borrow_mut();
         if fastrand::bool() {
-            world.edit(&world.guest.random_edit());
+            world.submit_write(&world.guest.random_write());
             tolerate(world.owner.volume.apply_staged());
         }
     };
-    let frame = interleaved(guest, || reader.read(&claim));
+    let frame = interleaved(guest, || reader.read(&batch));
     shared.borrow_mut().on_stream(peer, |stream| {
         Ok(frame.map(|frame| stream.put_read(number, frame))?)
     });
@@ -271,7 +271,7 @@ impl World {
         let owner = Arc::clone(&self.owner.volume);
         match action {
             Action::Write => {
-                self.edit(&self.guest.random_edit());
+                self.submit_write(&self.guest.random_write());
             }
             Action::Flush => {
                 self.flush();
@@ -283,7 +283,7 @@ impl World {
                     tolerate(tracker.sync_image().and_then(|()| tracker.record_sync()));
                 }
             }
-            Action::Witness => self.witness(),
+            Action::BumpSequence => self.bump_sequence(),
             Action::Forget => {
                 for forgotten in PEERS.into_iter().filter(|other| Some(*other) != host) {
                     self.disconnect(forgotten);
@@ -295,8 +295,8 @@ impl World {
             Action::Connect => self.connect(peer),
             Action::Disconnect => self.disconnect(peer),
             Action::Step => self.step(peer),
-            Action::Settle => {
-                self.on_stream(peer, Stream::settle);
+            Action::CompleteCheckpoint => {
+                self.on_stream(peer, Stream::complete_checkpoint);
             }
             Action::Exchange => self.exchange(peer),
             Action::Retire => tolerate(self.volume(Some(Peer::Standby)).replica().retire_segment()),
@@ -304,30 +304,30 @@ impl World {
                 self.always(peer, |stream| stream.is_verifying = true);
                 self.verify(peer);
             }
-            Action::Freeze => {
+            Action::OpenSnapshot => {
                 let standby = &mut self.peers[Peer::Standby as usize];
                 standby.check_readers();
                 standby.readers.retain(|_| fastrand::u8(..3) > 0);
-                standby.freeze(&self.guest, any(&[16 << 10, u64::MAX]));
+                standby.open_snapshot(&self.guest, any(&[16 << 10, u64::MAX]));
             }
             Action::StartMove => self.start_move(peer),
             Action::AbortMove => self.abort_move(),
             Action::StepAgents => self.step_agents(host),
             Action::RunAgents => self.run_agents(),
             Action::TimeOut => self.time_out(),
-            Action::Go => {
-                self.order_go_amid_writes(peer);
-                self.obey(peer);
+            Action::CutOver => {
+                self.order_cutover_amid_writes(peer);
+                self.take_command(peer);
             }
-            Action::OrderGo => self.order_go_amid_writes(peer),
-            Action::Obey => self.obey(peer),
+            Action::OrderCutover => self.order_cutover_amid_writes(peer),
+            Action::TakeCommand => self.take_command(peer),
             Action::GiveUp => self.give_up(),
             Action::Arm => self
                 .disk(host)
                 .arm(random_fault(), fastrand::u32(..any(&[8, 80]))),
             Action::Crash if fastrand::u8(..4) == 0 => self.stop_and_start(host),
             Action::Crash => self.crash(host, any(&[Fault::Kill, Fault::PowerCut])),
-            Action::Mend => self.mend(host),
+            Action::Repair => self.repair(host),
             Action::Snapshot => {
                 self.peers[peer as usize].snapshot = Some(self.disk(Some(peer)).snapshot());
             }
@@ -343,7 +343,7 @@ impl World {
                 replica.promised = Position::default();
             }
             Action::Damage => self.damage(host),
-            Action::Commit | Action::ReadClaim => unreachable!("these are interleaved"),
+            Action::ApplyStaged | Action::ReadCopyBatch => unreachable!("these are interleaved"),
         }
     }
 
@@ -351,11 +351,11 @@ impl World {
         self.registry.may_name_owner(self.host(Some(peer)).copy())
     }
 
-    /// Like [`World::order_go`], but leaves writes on their way when the gate closes.
-    fn order_go_amid_writes(&mut self, peer: Peer) {
+    /// Like [`World::order_cutover`], but leaves writes on their way when the gate closes.
+    fn order_cutover_amid_writes(&mut self, peer: Peer) {
         self.prepare_handoff(peer);
         for _ in 0..any(&[0, 1, 4]) {
-            self.edit(&self.guest.random_edit());
+            self.submit_write(&self.guest.random_write());
             self.step(peer);
         }
         self.run_agents();
@@ -371,20 +371,22 @@ impl World {
         }
         let now = self.now;
         match fastrand::u8(..12) {
-            0..2 => self.turn(peer),
+            0..2 => self.plan_round(peer),
             2..4 => {
-                self.on_stream(peer, Stream::read_claim);
+                self.on_stream(peer, Stream::read_copy_batch);
             }
             4..6 => self.always(peer, |stream| stream.send(now)),
             6..9 => self.receive(peer),
             9 => {
                 self.on_stream(peer, Stream::save);
             }
-            _ => self.always(peer, |stream| stream.hear(fastrand::usize(1..8), now)),
+            _ => self.always(peer, |stream| {
+                stream.receive_replies(fastrand::usize(1..8), now)
+            }),
         }
     }
 
-    fn restart_the_fallen(&mut self) {
+    fn restart_crashed_hosts(&mut self) {
         while let Some(host) = HOSTS.into_iter().find(|host| self.disk(*host).is_down()) {
             self.crash(host, Fault::Kill);
         }
@@ -397,7 +399,7 @@ impl World {
     }
 
     /// Repairs the device, and restarts the host if the device's faults have harmed its copy.
-    fn mend(&mut self, host: Option<Peer>) {
+    fn repair(&mut self, host: Option<Peer>) {
         self.disk(host).heal();
         refill(&self.host(host).reserve);
         if self.host(host).has_failed() {
@@ -411,9 +413,9 @@ impl World {
 
     /// Damages one byte of a file of records, while the agent is down.
     fn damage(&mut self, host: Option<Peer>) {
-        // The staging log is emptied first. Damage to it would lose unflushed writes, just as damage
-        // to RAM would.
-        self.mend(host);
+        // The staging log is emptied first. Damage to it would lose unflushed writes, just as
+        // damage to RAM would.
+        self.repair(host);
         if self.volume(host).apply_staged().is_err() || self.host(host).has_failed() {
             return;
         }
@@ -434,13 +436,13 @@ impl World {
 
     /// Stops the faults, restarts the hosts that they have harmed, and ends any handoff.
     fn end_faults(&mut self) {
-        self.is_stormy = false;
+        self.has_faults = false;
         HOSTS.iter().for_each(|host| self.disk(*host).heal());
-        HOSTS.into_iter().for_each(|host| self.mend(host));
+        HOSTS.into_iter().for_each(|host| self.repair(host));
         self.abort_move();
         self.run_agents();
         // The end of a handoff may have put a harmed host into a part that was mended already.
-        HOSTS.into_iter().for_each(|host| self.mend(host));
+        HOSTS.into_iter().for_each(|host| self.repair(host));
         self.run_agents();
     }
 
@@ -449,7 +451,7 @@ impl World {
         self.end_faults();
         assert!(self.flush(), "a sound disk flushes");
         assert!(
-            self.edit(&self.guest.random_edit()),
+            self.submit_write(&self.guest.random_write()),
             "a sound disk takes writes"
         );
         PEERS.into_iter().for_each(|peer| self.converge(peer));
@@ -467,9 +469,9 @@ impl World {
             .sync_image()
             .and_then(|()| tracker.record_sync())
             .expect("the disk is sound");
-        let edits = [self.guest.random_edit(), self.guest.random_edit()];
-        for edit in &edits {
-            self.edit(edit);
+        let writes = [self.guest.random_write(), self.guest.random_write()];
+        for write in &writes {
+            self.submit_write(write);
             self.owner.volume.apply_staged().expect("the disk is sound");
             (0..fastrand::u8(..20)).for_each(|_| self.step(any(&PEERS)));
         }
@@ -486,7 +488,7 @@ impl World {
                 .map(BlockRange::covering)
                 .flat_map(BlockRange::numbers)
             {
-                let was_written = edits.iter().any(|edit| edit.blocks().contains(block));
+                let was_written = writes.iter().any(|write| write.blocks().contains(block));
                 assert!(
                     was_written,
                     "a crash resends only recent writes: block {block} is not"

@@ -52,13 +52,13 @@ pub(crate) struct Stream {
     /// The checkpoint that the receiver has yet to make durable.
     unsaved: Option<Checkpoint>,
     /// The checkpoint that the receiver has saved, and that the sender has yet to complete.
-    unsettled: Option<u64>,
+    saved_checkpoint: Option<u64>,
     /// Commands that the stream's thread has yet to take from its queue.
     pub commands: VecDeque<Command>,
     /// The operation that the stream has last been asked to prepare for.
     preparing: Option<u64>,
     /// The operation whose cutover has been planned, and which the replica's response is for.
-    pub awaiting_answer: Option<u64>,
+    pub awaiting_response: Option<u64>,
     /// Whether the source's machine is told that the replica has caught up even when it has not. A
     /// real stream's status can be out of date in this way, and the stream must then decline to
     /// send the cutover.
@@ -79,8 +79,8 @@ impl Stream {
         is_standby: bool,
         now: Instant,
     ) -> Result<Self, Error> {
-        let (inbound, welcome) = Inbound::open(replica, 0)?;
-        let outbound = Outbound::open(owner, replica.identity().copy, is_standby, &welcome, now);
+        let (inbound, hello) = Inbound::open(replica, 0)?;
+        let outbound = Outbound::open(owner, replica.identity().copy, is_standby, &hello, now);
         Ok(Self {
             outbound: outbound?,
             inbound,
@@ -90,27 +90,27 @@ impl Stream {
             frames: VecDeque::new(),
             replies: VecDeque::new(),
             unsaved: None,
-            unsettled: None,
+            saved_checkpoint: None,
             commands: VecDeque::new(),
             preparing: None,
-            awaiting_answer: None,
+            awaiting_response: None,
             has_stale_status: fastrand::bool(),
             is_verifying: false,
             unhashed: None,
             copied: Vec::new(),
-            reported_position: welcome.durable,
+            reported_position: hello.durable,
         })
     }
 
     /// Takes any one of the copy batches that wait to be read, with its frame's number.
-    pub(crate) fn take_claim(&mut self) -> Option<(usize, CopyBatch)> {
-        self.gather();
+    pub(crate) fn take_copy_batch(&mut self) -> Option<(usize, CopyBatch)> {
+        self.collect_items();
         let is_unread = |place: &usize| matches!(self.queue[*place], Some(Item::Unread(_)));
         let place = fastrand::choice((0..self.queue.len()).filter(is_unread).collect::<Vec<_>>())?;
-        let Some(Item::Unread(claim)) = self.queue[place].take() else {
+        let Some(Item::Unread(batch)) = self.queue[place].take() else {
             unreachable!("only the places of unread batches were chosen from")
         };
-        Some((self.sent + place, claim))
+        Some((self.sent + place, batch))
     }
 
     /// Puts the frame that was read for a copy batch back in its place in the queue.
@@ -119,18 +119,18 @@ impl Stream {
     }
 
     /// Reads any one copy batch, and returns whether there was one.
-    pub(crate) fn read_claim(&mut self) -> Result<bool, Error> {
-        let Some((number, claim)) = self.take_claim() else {
+    pub(crate) fn read_copy_batch(&mut self) -> Result<bool, Error> {
+        let Some((number, batch)) = self.take_copy_batch() else {
             return Ok(false);
         };
-        let frame = self.outbound.reader().read(&claim)?;
+        let frame = self.outbound.reader().read(&batch)?;
         self.put_read(number, frame);
         Ok(true)
     }
 
     /// Sends the frames at the front of the queue, up to the first that has yet to be read.
     pub(crate) fn send(&mut self, now: Instant) {
-        self.gather();
+        self.collect_items();
         while let Some(Some(Item::Ready(frame))) = self
             .queue
             .pop_front_if(|item| matches!(item, Some(Item::Ready(_))))
@@ -152,7 +152,7 @@ impl Stream {
 
     /// Returns whether the cutover has been planned, after which the sender plans nothing more.
     pub(crate) fn has_sent_cutover(&self) -> bool {
-        self.awaiting_answer.is_some()
+        self.awaiting_response.is_some()
     }
 
     pub(crate) fn is_prepared_for(&self, operation: u64) -> bool {
@@ -160,10 +160,10 @@ impl Stream {
     }
 
     /// Takes the oldest command. If the stream declines it, returns the operation that it was for.
-    pub(crate) fn obey(
+    pub(crate) fn take_command(
         &mut self,
         now: Instant,
-        pace: &SendAllowance,
+        allowance: &SendAllowance,
     ) -> Result<Option<u64>, Error> {
         match self.commands.pop_front() {
             None => {}
@@ -177,10 +177,10 @@ impl Stream {
                 self.preparing = Some(operation);
             }
             Some(Command::CutOver { operation, cutover }) => {
-                if !self.outbound.send_cutover(now, 0, pace, cutover)? {
+                if !self.outbound.send_cutover(now, 0, allowance, cutover)? {
                     return Ok(Some(operation));
                 }
-                self.awaiting_answer = Some(operation);
+                self.awaiting_response = Some(operation);
             }
         }
         Ok(None)
@@ -261,7 +261,7 @@ impl Stream {
     }
 
     /// Lets the sender receive up to `count` replies.
-    pub(crate) fn hear(&mut self, count: usize, now: Instant) {
+    pub(crate) fn receive_replies(&mut self, count: usize, now: Instant) {
         for reply in self.replies.drain(..count.min(self.replies.len())) {
             match reply {
                 Reply::Applied { differing, durable } => {
@@ -276,7 +276,7 @@ impl Stream {
                 } => {
                     self.reported_position = durable;
                     self.outbound.saved(checkpoint);
-                    self.unsettled = Some(checkpoint);
+                    self.saved_checkpoint = Some(checkpoint);
                 }
                 other => unreachable!("{other:?} is never queued"),
             }
@@ -284,8 +284,8 @@ impl Stream {
     }
 
     /// Lets the sender complete the checkpoint that the receiver has saved, if there is one.
-    pub(crate) fn settle(&mut self) -> Result<(), Error> {
-        let Some(number) = self.unsettled.take() else {
+    pub(crate) fn complete_checkpoint(&mut self) -> Result<(), Error> {
+        let Some(number) = self.saved_checkpoint.take() else {
             return Ok(());
         };
         Ok(self
@@ -294,7 +294,7 @@ impl Stream {
             .complete_checkpoint(self.outbound.peer_tracker(), number)?)
     }
 
-    fn gather(&mut self) {
+    fn collect_items(&mut self) {
         self.queue
             .extend(std::iter::from_fn(|| self.outbound.next_item()).map(Some));
     }

@@ -15,7 +15,7 @@ const FRAME_BYTES: u64 = 64 << 10;
 struct Move {
     source: Arc<Volume>,
     outbound: Outbound,
-    pace: SendAllowance,
+    allowance: SendAllowance,
     now: Instant,
     largest_payload: usize,
     checkpoints: usize,
@@ -43,9 +43,9 @@ impl Move {
         let source = copy(1);
         write(&source, data);
         let now = Instant::now();
-        let (_, welcome) = Inbound::open(&copy(2), 0).unwrap();
-        let outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
-        let pace = SendAllowance {
+        let (_, hello) = Inbound::open(&copy(2), 0).unwrap();
+        let outbound = Outbound::open(&source, CopyId(2), false, &hello, now).unwrap();
+        let allowance = SendAllowance {
             frame_bytes: FRAME_BYTES,
             may_copy: true,
             bytes_per_second: Some(1_000_000),
@@ -54,7 +54,7 @@ impl Move {
         Self {
             source,
             outbound,
-            pace,
+            allowance,
             now,
             largest_payload: 0,
             checkpoints: 0,
@@ -65,7 +65,7 @@ impl Move {
     fn converging() -> Self {
         let mut job = Self::of(16 * MIB, 0..0);
         (0..3).for_each(|_| job.exchange());
-        assert!(job.holds_guest_back());
+        assert!(job.applies_backpressure());
         job
     }
 
@@ -75,7 +75,9 @@ impl Move {
 
     /// Plans a round, whose frames wait for the link for `delay`. The peer then answers at once.
     fn exchange_after(&mut self, delay: Duration) {
-        self.outbound.plan_frames(self.now, 0, &self.pace).unwrap();
+        self.outbound
+            .plan_frames(self.now, 0, &self.allowance)
+            .unwrap();
         self.now += delay;
         while let Some(item) = self.outbound.next_item() {
             self.outbound.sending(self.now);
@@ -90,9 +92,9 @@ impl Move {
         }
     }
 
-    fn holds_guest_back(&self) -> bool {
+    fn applies_backpressure(&self) -> bool {
         self.outbound
-            .backpressure_limit(self.now, &self.pace)
+            .backpressure_limit(self.now, &self.allowance)
             .is_some()
     }
 }
@@ -104,7 +106,7 @@ fn a_thin_disk_that_fills_ahead_of_the_first_pass_is_not_taken_for_nearly_copied
     for frames_sent in 1..=7 * MIB / FRAME_BYTES {
         job.exchange();
         assert!(
-            !job.holds_guest_back(),
+            !job.applies_backpressure(),
             "held back after {frames_sent} frames"
         );
     }
@@ -116,10 +118,10 @@ fn a_thin_disk_whose_data_is_all_left_for_the_second_pass_gets_that_pass_at_full
     let mut job = Move::of(1024 * MIB, 0..2 * MIB);
     while job.outbound.bytes_remaining() > MIB / 2 {
         job.exchange();
-        assert!(!job.holds_guest_back());
+        assert!(!job.applies_backpressure());
     }
     (0..10).for_each(|_| job.exchange());
-    assert!(job.holds_guest_back() && job.outbound.is_caught_up());
+    assert!(job.applies_backpressure() && job.outbound.is_caught_up());
 }
 
 #[test]
@@ -131,7 +133,7 @@ fn copying_keeps_its_share_though_the_link_is_never_free_when_a_write_is_planned
         .peer_tracker()
         .backlog()
         .mark(BlockRange::covering(8 * MIB..9 * MIB));
-    job.pace.may_copy = false;
+    job.allowance.may_copy = false;
     for _ in 0..8 {
         write(&job.source, 0..MIB);
         job.exchange();

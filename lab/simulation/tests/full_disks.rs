@@ -9,7 +9,7 @@ use tidewater_volume::storage::{Limits, is_out_of_space};
 const UNUSED: u64 = 256;
 
 /// Runs `story` on a disk that is half written, with several seeds.
-fn tell(story: impl Fn(&mut World) + Sync) {
+fn run_story(story: impl Fn(&mut World) + Sync) {
     seeds(0..20, || {
         let mut world = World::new(2 * UNUSED, 0..0, Limits::default());
         world.write(0..UNUSED);
@@ -27,11 +27,11 @@ fn write_to_a_hole() -> WriteOp {
 
 #[test]
 fn a_move_starts_and_completes_from_a_full_source() {
-    tell(|world| {
+    run_story(|world| {
         world.disk(None).fill();
         world.connect(Destination);
         world.write(0..64);
-        assert!(world.edit(&WriteOp::zero(0..16384)));
+        assert!(world.submit_write(&WriteOp::zero(0..16384)));
         world.hand_over(Destination);
     });
 }
@@ -39,9 +39,9 @@ fn a_move_starts_and_completes_from_a_full_source() {
 #[test]
 fn a_write_that_was_acknowledged_just_before_the_disk_filled_survives_a_kill_at_any_point() {
     for operations in 0..40 {
-        tell(|world| {
+        run_story(|world| {
             world.converge(Destination);
-            assert!(world.edit(&write_to_a_hole()));
+            assert!(world.submit_write(&write_to_a_hole()));
             world.disk(None).fill();
             world.disk(None).arm(Fault::Kill, operations);
             world.flush();
@@ -53,7 +53,7 @@ fn a_write_that_was_acknowledged_just_before_the_disk_filled_survives_a_kill_at_
 
 #[test]
 fn once_the_reserve_is_in_use_only_writes_that_need_new_blocks_are_refused() {
-    tell(|world| {
+    run_story(|world| {
         world.disk(None).fill();
         world.converge(Standby);
         let refusal = world
@@ -68,7 +68,7 @@ fn once_the_reserve_is_in_use_only_writes_that_need_new_blocks_are_refused() {
         assert!(world.reserve().held_bytes() > world.reserve().wanted_bytes() / 2);
 
         world.disk(None).make_room();
-        assert!(world.edit(&write_to_a_hole()));
+        assert!(world.submit_write(&write_to_a_hole()));
         assert!(
             world.reserve().is_whole(),
             "space goes to the reserve first"
@@ -105,7 +105,7 @@ fn overwrites_and_restarts_do_not_use_the_reserve_up_however_long_they_go_on() {
 
 #[test]
 fn with_no_reserve_a_write_is_acknowledged_only_once_it_has_its_blocks() {
-    tell(|world| {
+    run_story(|world| {
         world.reserve().resize(0).unwrap();
         world.converge(Destination);
         // These leave the staging log enough room for what follows.
@@ -113,8 +113,8 @@ fn with_no_reserve_a_write_is_acknowledged_only_once_it_has_its_blocks() {
             world.write(0..UNUSED);
             assert!(world.flush());
         }
-        assert!(world.edit(&write_to_a_hole()));
-        assert!(world.edit(&WriteOp::zero(0..4096)));
+        assert!(world.submit_write(&write_to_a_hole()));
+        assert!(world.submit_write(&WriteOp::zero(0..4096)));
         world.write(0..8);
         world.disk(None).fill();
         assert!(world.flush());
@@ -124,7 +124,7 @@ fn with_no_reserve_a_write_is_acknowledged_only_once_it_has_its_blocks() {
 
 #[test]
 fn a_copy_opens_and_serves_reads_on_a_full_disk_with_no_reserve_left() {
-    tell(|world| {
+    run_story(|world| {
         world.converge(Destination);
         world.write(0..8);
         world.reserve().resize(0).unwrap();

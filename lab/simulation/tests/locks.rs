@@ -30,8 +30,8 @@ fn inspect(volume: &Volume) {
         black_box(tracker.fault());
         black_box(tracker.newest_sequence());
         black_box(tracker.applied_until());
-        for view in tracker.peer_trackers() {
-            view.map(8);
+        for peer_tracker in tracker.peer_trackers() {
+            peer_tracker.map(8);
         }
     }
 }

@@ -16,7 +16,7 @@ use tidewater_volume::{BLOCK_BYTES, ByteRange, Runs, Volume, WriteOp};
 const SECTORS: u64 = 515;
 
 /// Runs `story` on an empty disk with several seeds, because each power cut keeps something else.
-fn tell(story: impl Fn(&mut World) + Sync) {
+fn run_story(story: impl Fn(&mut World) + Sync) {
     seeds(0..20, || {
         story(&mut World::new(SECTORS, 0..0, Limits::default()))
     });
@@ -37,10 +37,10 @@ fn copied_bytes(world: &mut World, peer: Peer) -> u64 {
 
 #[test]
 fn a_write_to_a_hole_that_the_first_pass_has_just_claimed_is_not_missed() {
-    tell(|world| {
+    run_story(|world| {
         world.connect(Destination);
         world.write(8..16);
-        world.turn(Destination);
+        world.plan_round(Destination);
         world.flush();
         world.hand_over(Destination);
     });
@@ -48,11 +48,11 @@ fn a_write_to_a_hole_that_the_first_pass_has_just_claimed_is_not_missed() {
 
 #[test]
 fn new_data_wins_over_a_copy_that_was_read_before_it() {
-    tell(|world| {
+    run_story(|world| {
         fill(world);
         world.connect(Destination);
-        world.turn(Destination);
-        world.read_claims(Destination);
+        world.plan_round(Destination);
+        world.read_copy_batches(Destination);
         world.write(0..8);
         world.flush();
         world.hand_over(Destination);
@@ -61,7 +61,7 @@ fn new_data_wins_over_a_copy_that_was_read_before_it() {
 
 #[test]
 fn the_copier_finishes_under_nonstop_writes() {
-    tell(|world| {
+    run_story(|world| {
         fill(world);
         world.connect(Destination);
         for round in 0..40 {
@@ -69,24 +69,24 @@ fn the_copier_finishes_under_nonstop_writes() {
             world.flush();
             world.exchange(Destination);
         }
-        let view = &world.volume(None).tracker().unwrap().peer_trackers()[0];
-        assert!(!view.backlog().has_blocks_to_copy());
+        let peer_tracker = &world.volume(None).tracker().unwrap().peer_trackers()[0];
+        assert!(!peer_tracker.backlog().has_blocks_to_copy());
     });
 }
 
 #[test]
 fn writes_and_trims_of_less_than_a_block_land_on_clean_and_dirty_blocks() {
-    tell(|world| {
+    run_story(|world| {
         fill(world);
         world.converge(Standby);
         world.disconnect(Standby);
         world.write(16..32);
         world.flush();
         world.connect(Standby);
-        world.turn(Standby);
+        world.plan_round(Standby);
         for block in [0, 2, 3, 64] {
             world.write(block * 8 + 1..block * 8 + 3);
-            world.edit(&WriteOp::zero(
+            world.submit_write(&WriteOp::zero(
                 block * BLOCK_BYTES + 1024..block * BLOCK_BYTES + 1536,
             ));
         }
@@ -119,7 +119,7 @@ fn a_move_onto_a_stale_image_rewrites_the_blocks_that_cannot_be_read() {
 
 #[test]
 fn a_standby_lives_through_a_move_and_is_sent_only_what_it_lacks() {
-    tell(|world| {
+    run_story(|world| {
         fill(world);
         world.converge(Standby);
         world.write(8..16);
@@ -131,7 +131,7 @@ fn a_standby_lives_through_a_move_and_is_sent_only_what_it_lacks() {
 
 #[test]
 fn a_promotion_swaps_roles_with_no_recopy() {
-    tell(|world| {
+    run_story(|world| {
         fill(world);
         world.hand_over(Standby);
         world.converge(Standby);
@@ -140,8 +140,8 @@ fn a_promotion_swaps_roles_with_no_recopy() {
 }
 
 #[test]
-fn a_power_cut_just_after_go_loses_nothing_though_the_guest_never_flushed() {
-    tell(|world| {
+fn a_power_cut_just_after_the_cutover_loses_nothing_though_the_guest_never_flushed() {
+    run_story(|world| {
         world.converge(Destination);
         world.write(0..SECTORS);
         world.hand_over(Destination);
@@ -152,7 +152,7 @@ fn a_power_cut_just_after_go_loses_nothing_though_the_guest_never_flushed() {
 #[test]
 fn a_power_cut_late_in_the_first_pass_resends_little() {
     for victim in [None, Some(Destination)] {
-        tell(|world| {
+        run_story(|world| {
             fill(world);
             world.connect(Destination);
             world.flush();
@@ -166,7 +166,7 @@ fn a_power_cut_late_in_the_first_pass_resends_little() {
 
 #[test]
 fn a_failed_sync_fails_every_later_flush_and_is_owned_up_to_after_a_kill() {
-    tell(|world| {
+    run_story(|world| {
         world.write(0..64);
         world.disk(None).arm(Fault::Error, 0);
         assert!(!world.flush());
@@ -179,7 +179,7 @@ fn a_failed_sync_fails_every_later_flush_and_is_owned_up_to_after_a_kill() {
 /// Fails a flush while the state file cannot be synced either, and runs `afterwards`. The copy must
 /// admit the loss when it is opened again without a reboot.
 fn expect_unrecorded_loss_to_be_admitted(afterwards: impl Fn(&mut World) + Sync) {
-    tell(|world| {
+    run_story(|world| {
         world.write(0..64);
         world.disk(None).fail_syncs();
         assert!(!world.flush());
@@ -212,7 +212,7 @@ fn a_copy_that_is_still_open_admits_a_loss_that_could_not_be_stored() {
 
 #[test]
 fn pages_whose_write_failed_are_not_served_where_the_kernel_cannot_identify_its_cache() {
-    tell(|world| {
+    run_story(|world| {
         world.disk(None).hide_cache_identity();
         world.write(0..64);
         world.disk(None).arm(Fault::Error, 0);
@@ -227,7 +227,7 @@ fn pages_whose_write_failed_are_not_served_where_the_kernel_cannot_identify_its_
 #[test]
 fn a_power_cut_anywhere_in_recovery_leaves_a_flushed_batch_whole() {
     for operations in 0..60 {
-        tell(|world| {
+        run_story(|world| {
             world.connect(Standby);
             (0..3).for_each(|_| world.write(0..8));
             world.flush();
@@ -246,7 +246,7 @@ fn a_power_cut_anywhere_in_recovery_leaves_a_flushed_batch_whole() {
 #[test]
 fn a_standby_holds_a_point_wherever_a_catch_up_is_cut_short() {
     for (operations, victim) in (0..100).zip([None, Some(Standby)].into_iter().cycle()) {
-        tell(|world| {
+        run_story(|world| {
             world.write(0..64);
             world.converge(Standby);
             world.disconnect(Standby);
@@ -264,7 +264,7 @@ fn a_standby_holds_a_point_wherever_a_catch_up_is_cut_short() {
 
 #[test]
 fn a_hot_block_is_sent_once_a_point() {
-    tell(|world| {
+    run_story(|world| {
         world.converge(Standby);
         for _ in 0..50 {
             world.write(8..16);
@@ -277,7 +277,7 @@ fn a_hot_block_is_sent_once_a_point() {
 
 #[test]
 fn a_long_catch_up_stages_each_block_once() {
-    tell(|world| {
+    run_story(|world| {
         world.converge(Standby);
         world.disconnect(Standby);
         fill(world);
@@ -302,7 +302,7 @@ fn damage_to_any_byte_of_a_copys_records_is_detected_or_harmless() {
     let prepare = || {
         let mut world = World::new(24, 0..0, Limits::default());
         world.converge(Standby);
-        world.edit(&WriteOp::zero(0..512));
+        world.submit_write(&WriteOp::zero(0..512));
         world.write(9..10);
         world.converge(Standby);
         world.write(17..18);
@@ -346,9 +346,9 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
         .map(|bits| (1 << bits) - 512..(1 << bits) + 1536)
         .collect();
     let mut now = Instant::now();
-    let (mut inbound, welcome) = Inbound::open(&destination, 0).unwrap();
-    let mut outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
-    let pace = SendAllowance {
+    let (mut inbound, hello) = Inbound::open(&destination, 0).unwrap();
+    let mut outbound = Outbound::open(&source, CopyId(2), false, &hello, now).unwrap();
+    let allowance = SendAllowance {
         frame_bytes: 1 << 20,
         may_copy: true,
         bytes_per_second: None,
@@ -367,7 +367,7 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
         }
         source.apply_staged().unwrap();
         now += Duration::from_secs(1);
-        outbound.plan_frames(now, 0, &pace).unwrap();
+        outbound.plan_frames(now, 0, &allowance).unwrap();
         while let Some(item) = outbound.next_item() {
             let frame = match item {
                 Item::Ready(frame) => frame,
@@ -391,11 +391,11 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
 }
 
 #[test]
-fn a_command_to_say_go_that_outlives_its_epoch_is_dropped() {
-    tell(|world| {
+fn a_command_to_send_the_cutover_that_outlives_its_epoch_is_dropped() {
+    run_story(|world| {
         let source = world.volume(None).identity().copy;
         world.converge(Destination);
-        world.order_go(Destination);
+        world.order_cutover(Destination);
         world.give_up();
         fill(world);
         world.converge(Destination);
@@ -407,7 +407,7 @@ fn a_command_to_say_go_that_outlives_its_epoch_is_dropped() {
 #[test]
 fn a_standby_whose_journal_fails_to_sync_admits_it_if_an_acknowledged_point_is_gone() {
     let losses = AtomicUsize::new(0);
-    tell(|world| {
+    run_story(|world| {
         world.converge(Standby);
         let standby = Arc::clone(world.volume(Some(Standby)));
         let replica = standby.replica();
@@ -438,7 +438,7 @@ fn a_standby_whose_journal_fails_to_sync_admits_it_if_an_acknowledged_point_is_g
 #[test]
 fn a_checkpoint_that_a_rollback_undid_is_not_mistaken_for_the_one_that_took_its_place() {
     for restarts_owner in [false, true] {
-        tell(|world| {
+        run_story(|world| {
             fill(world);
             world.converge(Destination);
             let earlier = world.snapshot(Some(Destination));

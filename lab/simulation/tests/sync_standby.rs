@@ -22,7 +22,7 @@ struct Pair {
     standby_disk: Disk,
     outbound: Outbound,
     inbound: Inbound,
-    pace: SendAllowance,
+    allowance: SendAllowance,
     now: Instant,
 }
 
@@ -44,9 +44,9 @@ impl Pair {
                 .unwrap();
         }
         let now = Instant::now();
-        let (inbound, welcome) = Inbound::open(&standby, 0).unwrap();
-        let outbound = Outbound::open(&owner, STANDBY, true, &welcome, now).unwrap();
-        let pace = SendAllowance {
+        let (inbound, hello) = Inbound::open(&standby, 0).unwrap();
+        let outbound = Outbound::open(&owner, STANDBY, true, &hello, now).unwrap();
+        let allowance = SendAllowance {
             frame_bytes: MIB,
             may_copy: true,
             bytes_per_second: None,
@@ -58,7 +58,7 @@ impl Pair {
             standby_disk,
             outbound,
             inbound,
-            pace,
+            allowance,
             now,
         };
         while !pair.outbound.is_caught_up() {
@@ -77,11 +77,13 @@ impl Pair {
     /// Lets a tenth of a second pass, in which the standby applies and answers all that is due.
     fn exchange(&mut self) {
         self.now += Duration::from_millis(100);
-        self.outbound.plan_frames(self.now, 0, &self.pace).unwrap();
+        self.outbound
+            .plan_frames(self.now, 0, &self.allowance)
+            .unwrap();
         while let Some(item) = self.outbound.next_item() {
             let frame = match item {
                 Item::Ready(frame) => frame,
-                Item::Unread(claim) => self.outbound.reader().read(&claim).unwrap(),
+                Item::Unread(batch) => self.outbound.reader().read(&batch).unwrap(),
             };
             self.outbound.sending(self.now);
             let mut differing = Runs::new();
@@ -99,7 +101,7 @@ impl Pair {
     }
 
     fn verify(&mut self) -> VerifyAction {
-        self.outbound.verify(self.now, 0, &self.pace).unwrap()
+        self.outbound.verify(self.now, 0, &self.allowance).unwrap()
     }
 
     /// Does what the verification asks for, and returns its result once it has ended.
@@ -150,7 +152,7 @@ fn a_verification_rewrites_a_block_that_the_standby_cannot_read() {
 #[test]
 fn a_wait_for_a_standby_that_cannot_catch_up_becomes_overdue_but_is_not_answered() {
     let mut pair = Pair::with_damaged_standby();
-    pair.pace.may_copy = false;
+    pair.allowance.may_copy = false;
     pair.find_damage();
     (0..50).for_each(|_| pair.exchange());
     assert!(
@@ -170,7 +172,7 @@ fn a_wait_for_a_standby_that_cannot_catch_up_becomes_overdue_but_is_not_answered
     );
 
     pair.owner.sync_acks().release();
-    pair.pace.may_copy = true;
+    pair.allowance.may_copy = true;
     (0..4).for_each(|_| pair.exchange());
     assert!(pair.outbound.is_caught_up() && !pair.outbound.is_sync_wait_overdue());
 }
@@ -211,7 +213,9 @@ fn a_block_that_was_copied_in_the_middle_of_a_batch_is_not_reported_as_different
         .peer_tracker()
         .backlog()
         .mark(BlockRange::single(0));
-    pair.outbound.plan_frames(pair.now, 0, &pair.pace).unwrap();
+    pair.outbound
+        .plan_frames(pair.now, 0, &pair.allowance)
+        .unwrap();
     let VerifyAction::Read(reader) = pair.verify() else {
         panic!("no step was opened")
     };

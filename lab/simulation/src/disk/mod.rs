@@ -1,8 +1,8 @@
 //! A simulated directory that guarantees only what a real file system does.
 //!
-//! A power cut keeps any subset of the unsynced sectors, punched holes, changes of length and changes
-//! to the directory. Any operation can be the one at which the process dies or the device fails.
-//! Choices come from the thread's `fastrand`, which the caller must seed.
+//! A power cut keeps any subset of the unsynced sectors, punched holes, changes of length and
+//! changes to the directory. Any operation can be the one at which the process dies or the device
+//! fails. Choices come from the thread's `fastrand`, which the caller must seed.
 
 mod file;
 mod inode;
@@ -257,7 +257,7 @@ impl Disk {
     }
 
     /// Runs one of the simulation's own checks, which an armed fault does not strike.
-    pub(crate) fn unharmed<T>(&self, look: impl FnOnce() -> T) -> T {
+    pub(crate) fn without_faults<T>(&self, look: impl FnOnce() -> T) -> T {
         let armed = self.0.lock().armed.take();
         let result = look();
         self.0.lock().armed = armed;

@@ -111,9 +111,9 @@ impl Cluster {
                 Ok(())
             }
             3 if is_owner_up => {
-                stream.hear(fastrand::usize(1..40), self.now);
+                stream.receive_replies(fastrand::usize(1..40), self.now);
                 self.standby_position = stream.reported_position;
-                stream.settle()
+                stream.complete_checkpoint()
             }
             _ => Ok(()),
         };
@@ -125,11 +125,11 @@ impl Cluster {
 
 /// Takes one command, and sends what is due. Returns the operation whose command was declined.
 fn plan_and_send(stream: &mut Stream, now: Instant) -> Result<Option<u64>, Error> {
-    let declined = stream.obey(now, &ALLOWANCE)?;
+    let declined = stream.take_command(now, &ALLOWANCE)?;
     if !stream.has_sent_cutover() {
         stream.outbound.plan_frames(now, 0, &ALLOWANCE)?;
     }
-    while stream.read_claim()? {}
+    while stream.read_copy_batch()? {}
     stream.send(now);
     Ok(declined)
 }

@@ -80,7 +80,7 @@ enum Step {
     ToggleIsolation,
     Arm,
     Crash,
-    Mend,
+    Repair,
 }
 
 /// The steps that keep the system going, with their weights.
@@ -114,7 +114,7 @@ const DISTURBANCES: [(Step, usize); 11] = [
     (Step::ToggleIsolation, 1),
     (Step::Arm, 3),
     (Step::Crash, 1),
-    (Step::Mend, 3),
+    (Step::Repair, 3),
 ];
 
 /// A host, and the state that its process loses in a crash.
@@ -138,7 +138,7 @@ struct Cluster {
     now: Instant,
     sectors: u64,
     /// Whether faults may strike a host while it starts.
-    is_stormy: bool,
+    has_faults: bool,
 
     link: Option<Link>,
     /// The state of the stream that the first owner's machine was last told of.
@@ -160,7 +160,8 @@ struct Cluster {
     newest_writer: Option<AttachmentNumber>,
 }
 
-/// Runs one random history in which the standby comes to own the disk. The caller seeds `fastrand` first.
+/// Runs one random history in which the standby comes to own the disk. The caller seeds `fastrand`
+/// first.
 pub fn explore_failover() {
     let mut cluster = Cluster::new();
     let calm = CALM_STEPS.map(|(step, weight)| vec![step; weight]).concat();
@@ -176,10 +177,10 @@ pub fn explore_failover() {
     let slowed =
         CALM_STEPS.map(|(step, weight)| vec![step; (weight * any(&[1, 4, 4, 8])).div_ceil(4)]);
     let disturbances = DISTURBANCES.map(|(step, weight)| vec![step; weight * any(&[0, 1, 1, 3])]);
-    let stormy = [slowed.concat(), disturbances.concat()].concat();
-    cluster.is_stormy = true;
+    let with_faults = [slowed.concat(), disturbances.concat()].concat();
+    cluster.has_faults = true;
     for _ in 0..STEPS {
-        cluster.take_step(any(&stormy));
+        cluster.take_step(any(&with_faults));
     }
     trace!(
         "the faults end; the standby has won: {}",
@@ -219,7 +220,7 @@ impl Cluster {
             pool: BlockingPool::new(),
             now: Instant::now(),
             sectors,
-            is_stormy: false,
+            has_faults: false,
             link: None,
             reported_stream: StreamState::Lost,
             standby_position: Position::default(),
@@ -276,7 +277,7 @@ impl Cluster {
             Step::ToggleIsolation => self.is_owner_isolated = !self.is_owner_isolated,
             Step::Arm => disk.arm(random_fault(), fastrand::u32(..any(&[8, 80]))),
             Step::Crash => disk.crash(any(&[Fault::Kill, Fault::PowerCut])),
-            Step::Mend => self.mend(node),
+            Step::Repair => self.repair(node),
         }
         while self.is_down(FIRST_OWNER) && !self.is_owner_isolated {
             self.restart(FIRST_OWNER);
@@ -305,7 +306,7 @@ impl Cluster {
         self.registry.abort_move();
         self.registry
             .start_move(self.copy(STANDBY), SUCCESSOR, true);
-        if self.is_stormy && fastrand::bool() {
+        if self.has_faults && fastrand::bool() {
             self.is_owner_isolated = true;
             self.arm_standby();
         }
@@ -319,8 +320,9 @@ impl Cluster {
         disk.arm(fault, fastrand::u32(..any(&[2, 8, 30])));
     }
 
-    /// Repairs the device of `node`, and restarts the process if the device's faults have harmed it.
-    fn mend(&mut self, node: usize) {
+    /// Repairs the device of `node`, and restarts the process if the device's faults have harmed
+    /// it.
+    fn repair(&mut self, node: usize) {
         let host = &self.nodes[node].host;
         host.disk.heal();
         refill(&host.reserve);
@@ -343,7 +345,7 @@ impl Cluster {
         target.enrollment = None;
         target.failover_result = None;
         target.has_opened = false;
-        target.host.restart(self.is_stormy, |_| Ok(()));
+        target.host.restart(self.has_faults, |_| Ok(()));
         self.raise(node, Event::RecordReceived(self.registry.record().clone()));
     }
 
@@ -370,18 +372,18 @@ impl Cluster {
             for _ in 0..FAULTY_FAILOVER_STEPS {
                 self.take_step(any(calm));
             }
-            self.mend(STANDBY);
+            self.repair(STANDBY);
         }
     }
 
     /// Stops the faults. If the standby does not own the disk yet, it must come to be in sync, and
     /// must then take the disk, by a handoff or from an owner that is dead or silent.
     fn finish(&mut self, calm: &[Step]) {
-        self.is_stormy = false;
+        self.has_faults = false;
         self.is_owner_isolated = false;
         self.registry.abort_move();
         for node in [FIRST_OWNER, STANDBY] {
-            self.mend(node);
+            self.repair(node);
             if self.is_down(node) {
                 self.restart(node);
             }

@@ -165,7 +165,7 @@ impl Cluster {
         let read = host
             .volume
             .execute(Requester::Plain, request, std::future::pending());
-        let found = match host.disk.unharmed(|| read.now_or_never()) {
+        let found = match host.disk.without_faults(|| read.now_or_never()) {
             Some(Ok(Reply::Data(data))) => stamps_of(&data),
             other => panic!("an owner answers a read: {other:?}"),
         };

@@ -71,7 +71,7 @@ impl World {
                 }
             }
             if let Some(Some(peer)) = host {
-                self.answer_cutover(peer);
+                self.respond_to_cutover(peer);
             }
         }
         if let Some(host) = host {
@@ -100,7 +100,7 @@ impl World {
             return;
         }
         if host.is_some() && host == self.winner() {
-            return self.swap_roles();
+            return self.exchange_roles();
         }
         let agent = &mut self.host_mut(host).agent;
         match agent.inbox.pop_front() {
@@ -116,7 +116,7 @@ impl World {
         if self.owner.agent.machine.ownership().is_live() {
             self.observe();
         } else {
-            self.swap_roles();
+            self.exchange_roles();
         }
     }
 
@@ -182,7 +182,7 @@ impl World {
             let state = match self.stream(peer) {
                 None => StreamState::Lost,
                 Some(stream) if stream.outbound.is_caught_up() => StreamState::CaughtUp,
-                Some(stream) if stream.has_stale_status && self.is_stormy => StreamState::CaughtUp,
+                Some(stream) if stream.has_stale_status && self.has_faults => StreamState::CaughtUp,
                 Some(_) => StreamState::Behind,
             };
             (self.host(Some(peer)).copy(), state)
@@ -214,7 +214,7 @@ impl World {
         let volume = Arc::clone(self.volume(host));
         let agent = &mut self.host_mut(host).agent;
         match effect {
-            Effect::Ownership(Action::Persist(memory)) => persist(&volume, memory)?,
+            Effect::Ownership(Action::Persist(epochs)) => persist(&volume, epochs)?,
             Effect::Ownership(Action::CompareAndSwap(change)) => {
                 let request = Request {
                     change,
@@ -261,8 +261,11 @@ impl World {
     }
 
     /// Sends the record to the source as the answer to its cutover. That ends the stream.
-    fn answer_cutover(&mut self, peer: Peer) {
-        if let Some(id) = self.stream(peer).and_then(|stream| stream.awaiting_answer) {
+    fn respond_to_cutover(&mut self, peer: Peer) {
+        if let Some(id) = self
+            .stream(peer)
+            .and_then(|stream| stream.awaiting_response)
+        {
             let claimed = Box::new(self.registry.record().clone());
             let known = Box::new(self.known_record.clone());
             self.finish_operation(id, HandoffEvent::Answered { claimed, known });

@@ -14,7 +14,7 @@ impl World {
     pub fn hand_over(&mut self, peer: Peer) {
         self.converge(peer);
         let destination = self.peers[peer as usize].copy();
-        self.order_go(peer);
+        self.order_cutover(peer);
         self.exchange(peer);
         self.run_agents();
         assert_eq!(
@@ -26,7 +26,7 @@ impl World {
 
     /// Runs a handoff to `to` until the gate is closed and the command to send the cutover is in
     /// the stream's queue, if it gets that far.
-    pub fn order_go(&mut self, to: Peer) {
+    pub fn order_cutover(&mut self, to: Peer) {
         self.prepare_handoff(to);
         self.run_agents();
     }
@@ -92,11 +92,11 @@ impl World {
     }
 
     /// Lets the stream's thread take one command.
-    pub(crate) fn obey(&mut self, peer: Peer) {
+    pub(crate) fn take_command(&mut self, peer: Peer) {
         let now = self.now;
-        let pace = self.pace;
+        let allowance = self.allowance;
         if let Some(declined) = self
-            .on_stream(peer, |stream| stream.obey(now, &pace))
+            .on_stream(peer, |stream| stream.take_command(now, &allowance))
             .flatten()
         {
             self.finish_operation(declined, HandoffEvent::Failed(HandoffAbort::StreamEnded));
@@ -144,7 +144,7 @@ impl World {
                 Err(error) => HandoffEvent::Failed(HandoffAbort::Storage(error.to_string())),
             }),
             HandoffOperation::CutOver { attempt, .. } => self
-                .order_cutover(id, attempt)
+                .queue_cutover(id, attempt)
                 .err()
                 .map(HandoffEvent::Failed),
         };
@@ -186,7 +186,7 @@ impl World {
             .filter(|_| !self.owner.disk.is_down())
     }
 
-    fn order_cutover(&mut self, operation: u64, attempt: Attempt) -> Result<(), HandoffAbort> {
+    fn queue_cutover(&mut self, operation: u64, attempt: Attempt) -> Result<(), HandoffAbort> {
         let (cutover, standby_seed) = cutover_for(&self.owner.volume, &self.known_record, attempt)?;
         self.owner.agent.standby_seed = standby_seed;
         self.queue_command(attempt, Command::CutOver { operation, cutover })

@@ -1,9 +1,9 @@
 //! An owner, a move's destination and an asynchronous standby, and what each of their steps must
 //! uphold.
 //!
-//! This file has the steps of the guest and of the streams. [`driver`] and [`handoff`] run the hosts'
-//! state machines, and [`succession`] decides which host plays the owner's part. [`rollback`] and
-//! [`space`] hold the checks for reverted devices and for full ones.
+//! This file has the steps of the guest and of the streams. [`driver`] and [`handoff`] run the
+//! hosts' state machines, and [`succession`] decides which host plays the owner's part.
+//! [`rollback`] and [`space`] hold the checks for reverted devices and for full ones.
 
 mod driver;
 mod handoff;
@@ -56,9 +56,9 @@ pub struct World {
     pub(crate) streams: [Option<Stream>; 2],
     pub(crate) guest: Guest,
     pub(crate) now: Instant,
-    pub(crate) pace: SendAllowance,
+    pub(crate) allowance: SendAllowance,
     /// Whether the faults still last. If so, they also strike a host while it starts.
-    pub(crate) is_stormy: bool,
+    pub(crate) has_faults: bool,
     pub(crate) registry: Registry,
     /// The newest record that the owner has heard of.
     known_record: DiskRecord,
@@ -74,11 +74,11 @@ impl World {
     pub fn new(sectors: u64, garbage: Range<u64>, limits: Limits) -> Self {
         let host = |garbage: Range<u64>| {
             let disk = Disk::new(limits);
-            let edit = stamped(garbage, &(0..0));
+            let write = stamped(garbage, &(0..0));
             let image = disk.create(IMAGE.as_ref()).expect("the disk is sound");
-            if !edit.payload().is_empty() {
+            if !write.payload().is_empty() {
                 image
-                    .write_at(&[edit.payload()], edit.bytes().start)
+                    .write_at(&[write.payload()], write.bytes().start)
                     .expect("the disk is sound");
             }
             Host::install(disk, new_copy(), sectors * SECTOR_BYTES, true)
@@ -91,13 +91,13 @@ impl World {
             streams: [None, None],
             guest: Guest::new(index(sectors)),
             now: Instant::now(),
-            pace: SendAllowance {
+            allowance: SendAllowance {
                 frame_bytes: 4 * BLOCK_BYTES,
                 may_copy: true,
                 bytes_per_second: None,
                 other_moves: 0,
             },
-            is_stormy: false,
+            has_faults: false,
             known_record: registry.record().clone(),
             registry,
         };
@@ -124,17 +124,17 @@ impl World {
     /// Writes new data to `sectors`, and panics unless the write is acknowledged.
     pub fn write(&mut self, sectors: Range<u64>) {
         assert!(
-            self.edit(&stamped(sectors, &(0..0))),
+            self.submit_write(&stamped(sectors, &(0..0))),
             "the write is acknowledged"
         );
     }
 
     /// Submits a write or a trim, and returns whether it was acknowledged.
-    pub fn edit(&mut self, edit: &WriteOp) -> bool {
+    pub fn submit_write(&mut self, write: &WriteOp) -> bool {
         // This is asked first, because part of a write that fails may land and fill a hole.
-        let needs_no_space = self.guest.needs_no_space(edit);
-        let result = self.edit_with(edit, |volume| {
-            volume.write_blocking(edit).map(|()| Staged::Yes)
+        let needs_no_space = self.guest.needs_no_space(write);
+        let result = self.write_with(write, |volume| {
+            volume.write_blocking(write).map(|()| Staged::Yes)
         });
         if let Some(Err(error)) = &result
             && needs_no_space
@@ -146,15 +146,15 @@ impl World {
 
     /// Submits a write while staged writes are being applied, unless it would have to wait for
     /// that.
-    pub(crate) fn try_edit(&mut self, edit: &WriteOp) {
-        self.edit_with(edit, |volume| volume.try_write(edit));
+    pub(crate) fn try_write(&mut self, write: &WriteOp) {
+        self.write_with(write, |volume| volume.try_write(write));
     }
 
     /// Submits a write through `make`, and records the outcome. Returns the guest's reply, or
     /// `None` if the guest is paused or the owner crashed first.
-    fn edit_with(
+    fn write_with(
         &mut self,
-        edit: &WriteOp,
+        write: &WriteOp,
         make: impl FnOnce(&Volume) -> io::Result<Staged>,
     ) -> Option<io::Result<Staged>> {
         if self.is_guest_paused() || self.owner.disk.is_down() {
@@ -162,9 +162,9 @@ impl World {
         }
         let answer = Some(make(&self.owner.volume)).filter(|_| !self.owner.disk.is_down());
         if matches!(answer, Some(Ok(Staged::Yes))) {
-            self.guest.acknowledged(edit, self.position());
+            self.guest.acknowledged(write, self.position());
         } else {
-            self.guest.unanswered(edit);
+            self.guest.unanswered(write);
             self.read();
         }
         answer
@@ -188,7 +188,7 @@ impl World {
     }
 
     /// Raises the owner's position, as its agent does before a report.
-    pub fn witness(&mut self) {
+    pub fn bump_sequence(&mut self) {
         let before = self.position();
         tolerate(self.owner.volume.bump_durable_sequence());
         if let Some((before, after)) = before.zip(self.position()) {
@@ -237,22 +237,22 @@ impl World {
     }
 
     /// Runs one planning round. Any copy batch that this plans waits to be read from the image.
-    pub fn turn(&mut self, peer: Peer) {
+    pub fn plan_round(&mut self, peer: Peer) {
         let now = self.now;
-        let pace = self.pace;
+        let allowance = self.allowance;
         if self
             .stream(peer)
             .is_some_and(|stream| !stream.has_sent_cutover())
         {
             self.on_stream(peer, |stream| {
-                Ok(stream.outbound.plan_frames(now, 0, &pace)?)
+                Ok(stream.outbound.plan_frames(now, 0, &allowance)?)
             });
         }
     }
 
     /// Reads every planned copy batch from the owner's image.
-    pub fn read_claims(&mut self, peer: Peer) {
-        while self.on_stream(peer, Stream::read_claim) == Some(true) {}
+    pub fn read_copy_batches(&mut self, peer: Peer) {
+        while self.on_stream(peer, Stream::read_copy_batch) == Some(true) {}
     }
 
     /// Lets a second pass, and then finishes everything that is due or under way on the stream.
@@ -260,8 +260,8 @@ impl World {
         self.deliver(peer);
         let now = self.now;
         self.on_stream(peer, |stream| {
-            stream.hear(usize::MAX, now);
-            stream.settle()
+            stream.receive_replies(usize::MAX, now);
+            stream.complete_checkpoint()
         });
     }
 
@@ -270,12 +270,12 @@ impl World {
         self.now += Duration::from_secs(1);
         let now = self.now;
         for _ in 0..self.stream(peer).map_or(0, |stream| stream.commands.len()) {
-            self.obey(peer);
+            self.take_command(peer);
         }
         self.hash_step(peer);
         self.verify(peer);
-        self.turn(peer);
-        self.read_claims(peer);
+        self.plan_round(peer);
+        self.read_copy_batches(peer);
         self.always(peer, |stream| stream.send(now));
         while self.is_up(peer) && self.stream(peer).is_some_and(Stream::has_frames) {
             self.receive(peer);
@@ -335,7 +335,7 @@ impl World {
     pub fn check_standby(&mut self) {
         let standby = &mut self.peers[Peer::Standby as usize];
         let readers = standby.readers.len();
-        standby.freeze(&self.guest, u64::MAX);
+        standby.open_snapshot(&self.guest, u64::MAX);
         standby.readers.truncate(readers);
         standby.check_readers();
     }
@@ -348,11 +348,11 @@ impl World {
             return self.restart_owner();
         };
         if self.winner() == Some(peer) {
-            self.swap_roles();
+            self.exchange_roles();
             return self.restart_owner();
         }
         self.disconnect(peer);
-        self.peers[peer as usize].restart(self.is_stormy, |_| Ok(()));
+        self.peers[peer as usize].restart(self.has_faults, |_| Ok(()));
         self.check_standby();
     }
 
@@ -393,13 +393,13 @@ impl World {
     /// Takes the next step of a comparison, if one is under way.
     pub(crate) fn verify(&mut self, peer: Peer) {
         let now = self.now;
-        let pace = self.pace;
+        let allowance = self.allowance;
         if self
             .stream(peer)
             .is_some_and(|stream| stream.is_verifying && !stream.has_sent_cutover())
         {
             self.on_stream(peer, |stream| {
-                match stream.outbound.verify(now, 0, &pace)? {
+                match stream.outbound.verify(now, 0, &allowance)? {
                     VerifyAction::Wait => {}
                     VerifyAction::Read(reader) => stream.unhashed = Some(reader),
                     VerifyAction::Finish(comparison) => {
@@ -480,7 +480,7 @@ impl World {
             Request::Read { offset: 0, length },
             std::future::pending(),
         );
-        let answer = disk.unharmed(|| read.now_or_never());
+        let answer = disk.without_faults(|| read.now_or_never());
         if self.is_guest_paused() {
             volume.gate().close();
         }

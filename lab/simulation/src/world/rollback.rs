@@ -38,8 +38,8 @@ impl World {
             return;
         }
         assert!(self.flush(), "a sound disk flushes");
-        self.witness();
-        let witnessed = self.owner.volume.durable_position();
+        self.bump_sequence();
+        let high_water_mark = self.owner.volume.durable_position();
         for peer in PEERS {
             self.converge(peer);
             // A peer can have all of the data one turn before it has the position.
@@ -54,7 +54,7 @@ impl World {
         }
         let position = self.owner.volume.durable_position();
         assert!(
-            position < witnessed,
+            position < high_water_mark,
             "an owner that lost flushed writes is behind its witness"
         );
 
@@ -65,18 +65,18 @@ impl World {
             epoch = epoch.next();
             let volume = &self.owner.volume;
             volume.begin_restart(StartGrounds::Presumed);
-            let memory = DurableEpochs {
+            let epochs = DurableEpochs {
                 won: epoch,
                 asked: epoch,
                 ..volume.epochs()
             };
             volume
-                .persist_epochs(memory)
+                .persist_epochs(epochs)
                 .and_then(|()| open(volume))
                 .expect("the disk is sound");
             for _ in 0..fastrand::u8(..20) {
                 volume
-                    .write_blocking(&self.guest.random_edit())
+                    .write_blocking(&self.guest.random_write())
                     .expect("the disk is sound");
                 volume.bump_durable_sequence().expect("the disk is sound");
             }

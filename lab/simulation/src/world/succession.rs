@@ -32,7 +32,7 @@ impl World {
     /// Makes the winner the owner, and gives the winner's part to the old owner's image.
     ///
     /// This happens when either host hears of the win or crashes. The other one then hears too.
-    pub(super) fn swap_roles(&mut self) {
+    pub(super) fn exchange_roles(&mut self) {
         let to = self
             .winner()
             .expect("an owner stands down only for a winner");
@@ -106,11 +106,11 @@ impl World {
             self.deliver_request();
         }
         if self.winner().is_some() {
-            return self.swap_roles();
+            return self.exchange_roles();
         }
         self.streams = [None, None];
         let mut started = None;
-        let losses = self.owner.restart(self.is_stormy, |volume| {
+        let losses = self.owner.restart(self.has_faults, |volume| {
             volume.begin_restart(StartGrounds::Presumed);
             started = Some(Agent::start_owner(volume, &mut self.registry)?);
             Ok(())

@@ -18,14 +18,14 @@ struct Pair {
 
 impl Pair {
     /// Makes a pair whose standby has everything, and has just answered a heartbeat.
-    fn at_rest() -> Self {
+    fn idle() -> Self {
         let copy = |id| {
             Arc::new(Volume::create(Arc::new(Disk::default()), &new_identity(id), 1 << 20).unwrap())
         };
         let owner = copy(CopyId(1));
         let now = Instant::now();
-        let (_, welcome) = Inbound::open(&copy(STANDBY), 0).unwrap();
-        let outbound = Outbound::open(&owner, STANDBY, true, &welcome, now).unwrap();
+        let (_, hello) = Inbound::open(&copy(STANDBY), 0).unwrap();
+        let outbound = Outbound::open(&owner, STANDBY, true, &hello, now).unwrap();
         let mut pair = Self {
             owner,
             outbound,
@@ -38,7 +38,7 @@ impl Pair {
 
     /// Lets `ticks` tenths of a second pass, with a standby that answers at once.
     fn points_in(&mut self, ticks: usize) -> usize {
-        let pace = SendAllowance {
+        let allowance = SendAllowance {
             frame_bytes: 1 << 20,
             may_copy: true,
             bytes_per_second: None,
@@ -47,7 +47,7 @@ impl Pair {
         let mut points = 0;
         for _ in 0..ticks {
             self.now += Duration::from_millis(100);
-            self.outbound.plan_frames(self.now, 0, &pace).unwrap();
+            self.outbound.plan_frames(self.now, 0, &allowance).unwrap();
             while let Some(item) = self.outbound.next_item() {
                 self.outbound.sending(self.now);
                 self.outbound.applied(&Runs::new(), self.now).unwrap();
@@ -74,7 +74,7 @@ impl Pair {
 
 #[test]
 fn an_idle_standby_gets_a_heartbeat_a_second_unless_guests_would_wait_for_it() {
-    let mut pair = Pair::at_rest();
+    let mut pair = Pair::idle();
     assert_eq!(pair.points_in(100), 10);
     pair.owner.sync_acks().engage(STANDBY);
     assert_eq!(pair.points_in(100), 50);
@@ -83,15 +83,15 @@ fn an_idle_standby_gets_a_heartbeat_a_second_unless_guests_would_wait_for_it() {
 
 #[test]
 fn a_write_ends_the_rest_and_is_never_counted_as_held() {
-    let mut pair = Pair::at_rest();
-    let rest = pair.outbound.idle_state().unwrap();
+    let mut pair = Pair::idle();
+    let idle = pair.outbound.idle_state().unwrap();
     let before = Instant::now();
-    assert!(rest.as_of() >= Some(before));
+    assert!(idle.as_of() >= Some(before));
 
     pair.write();
     let acknowledged = Instant::now();
-    assert!(rest.as_of() <= Some(acknowledged));
+    assert!(idle.as_of() <= Some(acknowledged));
     pair.owner.apply_staged().unwrap();
-    assert_eq!(rest.as_of(), None);
+    assert_eq!(idle.as_of(), None);
     assert_eq!(pair.points_in(2), 1);
 }

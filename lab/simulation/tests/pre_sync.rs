@@ -24,9 +24,9 @@ fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
     let source = copy(1);
     let destination = copy(2);
     let mut now = Instant::now();
-    let (_, welcome) = Inbound::open(&destination, 0).unwrap();
-    let mut outbound = Outbound::open(&source, CopyId(2), false, &welcome, now).unwrap();
-    let pace = SendAllowance {
+    let (_, hello) = Inbound::open(&destination, 0).unwrap();
+    let mut outbound = Outbound::open(&source, CopyId(2), false, &hello, now).unwrap();
+    let allowance = SendAllowance {
         frame_bytes: 1 << 20,
         may_copy: true,
         bytes_per_second: None,
@@ -46,7 +46,7 @@ fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
         if tick == 50 {
             outbound.prepare(Epoch(1));
         }
-        outbound.plan_frames(now, 0, &pace).unwrap();
+        outbound.plan_frames(now, 0, &allowance).unwrap();
         while let Some(item) = outbound.next_item() {
             if let Item::Ready(frame) = item
                 && let Message::Checkpoint(checkpoint) = frame.message
