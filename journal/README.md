@@ -58,3 +58,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [confirming-a-restore](confirming-a-restore.md) | `new-generation` counts even when a host reports the restore at the same moment |
 | [narrower-excuses](narrower-excuses.md) | when the torture rig excuses a refused write or forces a start, and what the stricter rules found |
 | [forced-starts-and-claims](forced-starts-and-claims.md) | `disk force-start` is refused while another host claims a later epoch |
+| [simulated-failover](simulated-failover.md) | the simulation runs a sync standby's enrollment and failover, with attached guests |
