@@ -86,7 +86,8 @@ impl Volume {
                 .await?;
             }
             // A flush changes no data, so a handoff need not wait for it. The new owner syncs its
-            // own image.
+            // own image. Every other request stays inside the gate until the sync standby has
+            // confirmed it, so a slow standby delays a drain.
             Request::Flush => drop(permit),
         }
         drop(queue_guard);
@@ -98,8 +99,10 @@ impl Volume {
             flushed_sequence = flushed?;
             confirmed?;
         }
-        // A flush waits a second time here. The standby needs the position that follows the flush,
-        // and synchronous replication may have begun while the flush ran.
+        // Every request waits here for the sync standby, if there is one. For a flush this is the
+        // second wait, and it has two reasons. An empty batch follows the flush, and the standby
+        // must receive it: see `flush_for_guest`. Synchronous replication may also have begun
+        // while the flush ran.
         self.wait_for_standby_to_sync(|_| flushed_sequence).await?;
         Ok(reply)
     }

@@ -24,11 +24,14 @@
 //!    record names an awaited host: no copy wins an epoch, and operators cannot change the disk. An
 //!    owner that is already serving goes on serving. If it loses its sync standby, however, it
 //!    needs a new epoch to go on alone, and its guest waits until the freeze ends.
+//!    `decide::checks::expect_unfrozen` refuses an operator's change to a frozen disk.
 //! 3. **The records are repaired, host by host** (`repair`). In each round of planning, the leader
 //!    compares the report of every awaited host with the records. A copy that has won a later epoch
-//!    than the record becomes the owner, a disk with no record gets a new one, and any other
-//!    unknown copy is listed as retired (`adopt`). A replica that is gone or has since played
-//!    another role is replaced (`replicas`). Statements of the backup that may no longer be true,
+//!    than the record becomes the owner. If that copy is stale itself, it cannot serve, and only
+//!    holds the place until its successor reports. A disk with no record gets a new one, and any
+//!    other unknown copy is listed as retired (`adopt`). A replica that is gone or has since
+//!    played another role is replaced (`replicas`).
+//!    Statements of the backup that may no longer be true,
 //!    such as that a standby is in sync, are withdrawn (`invalidate`).
 //! 4. **The disks are unfrozen.** When a round finds nothing to repair for a host, it stores that
 //!    fact, and the host is no longer awaited. An operator can also end the wait with `host

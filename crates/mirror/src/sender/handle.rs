@@ -203,7 +203,8 @@ impl Mirror {
     }
 
     /// Slows the guest until the writes that the peer lacks would take only a few milliseconds to
-    /// send. A mirrored guest's writes then wait until the returned guard is dropped.
+    /// send. A mirrored guest's writes then wait until the returned guard is dropped and the
+    /// stream's thread has noticed that. So they go on waiting for as long as that thread is stuck.
     pub async fn final_throttle(&self) -> Result<impl Sized + Send + use<>, CommandError> {
         let (sender, mut is_lag_small) = watch::channel(false);
         self.submit(Command::FinalThrottle(sender))?;

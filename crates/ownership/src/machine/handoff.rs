@@ -108,7 +108,7 @@ pub enum HandoffAbort {
     #[error("the move or the disk's epoch changed")]
     Superseded,
     /// The drain took longer than this.
-    #[error("the source's own disk did not finish the guest's writes within {0:?}")]
+    #[error("the source's disk or its sync standby did not finish the guest's requests within {0:?}")]
     DrainTimedOut(Duration),
     /// The destination did not answer the cutover within this time.
     #[error("the destination did not take the disk within {0:?}")]

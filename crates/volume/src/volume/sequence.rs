@@ -61,9 +61,10 @@ impl Volume {
 
     /// Flushes for a guest, and returns a sequence that covers the writes which were flushed.
     ///
-    /// With a sync standby, the position then rises past any that a snapshot of the device from
-    /// before the flush could show. Once the standby has that position, it recognizes such a
-    /// snapshot. Otherwise it would take it for a power cut, and give up the flushed writes.
+    /// With a sync standby, an empty batch follows the flush. A snapshot of the owner's device from
+    /// before the flush therefore has a lower position than the standby, which can then tell that
+    /// the owner was rolled back. Without that batch, the snapshot would look like the result of
+    /// an ordinary power cut, and the standby would give up the flushed writes.
     pub(crate) fn flush_for_guest(&self) -> io::Result<Sequence> {
         let writes = self.writes.load(Ordering::Acquire);
         self.flush()?;
