@@ -31,7 +31,7 @@ const SESSIONS_PER_PEER_MAX: usize = 2 * tidewater_nbd::CONNECTIONS_PER_EXPORT_M
 /// The sessions that other hosts have open to this one.
 pub(super) struct Sessions {
     host: Arc<Host>,
-    attempts: Mutex<HashMap<Key, Attempt>>,
+    attempts: Mutex<HashMap<Key, SessionConnection>>,
 }
 
 /// Identifies one session to one copy.
@@ -43,7 +43,7 @@ struct Key {
 
 /// The newest connection of a session.
 #[derive(Clone)]
-struct Attempt {
+struct SessionConnection {
     number: u64,
     stop: CancellationToken,
     /// Held by the attempt whose requests are running.
@@ -88,7 +88,7 @@ impl Sessions {
                 return send_response(&mut connection, &refusal).await;
             }
         };
-        let Some(Attempt { stop, running, .. }) = self.supersede(&key, number) else {
+        let Some(SessionConnection { stop, running, .. }) = self.supersede(&key, number) else {
             let refusal = PeerResponse::Refused("too late, or too many sessions".into());
             return send_response(&mut connection, &refusal).await;
         };
@@ -162,7 +162,7 @@ impl Sessions {
 
     /// Makes `number` the session's newest attempt, and tells the previous one to stop. Returns
     /// `None` if a later attempt has begun already, or if there are too many sessions.
-    fn supersede(&self, key: &Key, number: u64) -> Option<Attempt> {
+    fn supersede(&self, key: &Key, number: u64) -> Option<SessionConnection> {
         let mut sessions = self.attempts.lock();
         let running = match sessions.get(key) {
             Some(newest) if newest.number >= number => return None,
@@ -181,7 +181,7 @@ impl Sessions {
             }
             None => Arc::default(),
         };
-        let attempt = Attempt {
+        let attempt = SessionConnection {
             number,
             stop: CancellationToken::new(),
             running,

@@ -108,7 +108,9 @@ pub enum HandoffAbort {
     #[error("the move or the disk's epoch changed")]
     Superseded,
     /// The drain took longer than this.
-    #[error("the source's disk or its sync standby did not finish the guest's requests within {0:?}")]
+    #[error(
+        "the source's disk or its sync standby did not finish the guest's requests within {0:?}"
+    )]
     DrainTimedOut(Duration),
     /// The destination did not answer the cutover within this time.
     #[error("the destination did not take the disk within {0:?}")]
@@ -261,7 +263,7 @@ impl Handoff {
         // restored registry may refuse that one without deciding anything, so the event is repeated
         // until the machine has accepted it.
         if matches!(self.phase, Phase::Reclaiming(..))
-            && context.ownership.gate() == GateState::CutoverSent
+            && context.ownership.gate() == GateState::CutoverMayBeSent
         {
             context.raise(Event::HandoffAbandoned);
         }
@@ -316,7 +318,7 @@ impl Handoff {
         context.raise(Event::Drained);
         assert_eq!(
             context.ownership.gate(),
-            GateState::CutoverSent,
+            GateState::CutoverMayBeSent,
             "only a drained gate is handed over"
         );
         let timeout = context

@@ -174,7 +174,7 @@ pub(crate) enum GateState {
     /// The gate is closed for a handoff, but may simply be opened again.
     Draining,
     /// The destination may have received the cutover, so only a new epoch opens the gate again.
-    CutoverSent,
+    CutoverMayBeSent,
 }
 
 /// Decides when one copy may serve guests, and whose streams it may accept.
@@ -299,7 +299,7 @@ impl OwnershipMachine {
                 actions
             }
             (GateState::Draining, Event::Drained) => {
-                self.gate = GateState::CutoverSent;
+                self.gate = GateState::CutoverMayBeSent;
                 Vec::new()
             }
             (GateState::Draining, Event::HandoffAbandoned) => {
@@ -308,7 +308,7 @@ impl OwnershipMachine {
             }
             // The destination may own the disk by now, even though it has not said so. Only a
             // compare-and-swap can decide between the two copies.
-            (GateState::CutoverSent, Event::HandoffAbandoned) if is_idle => {
+            (GateState::CutoverMayBeSent, Event::HandoffAbandoned) if is_idle => {
                 self.gate = GateState::Closed;
                 self.claim(self.epochs.won)
             }
