@@ -16,8 +16,6 @@
 //! Decisions and bookkeeping share one thread, the main runtime. Each guest's connection and each
 //! replication stream has a thread of its own, so a slow disk or peer delays nobody else.
 
-#![warn(missing_docs)]
-
 mod config;
 mod context;
 mod control;

@@ -4,8 +4,6 @@
 //! the descriptions in `docs/openapi.json`. [`agent`] holds the protocol between agents and
 //! controllers. [`Client`] makes the calls of both kinds, and fails over between controllers.
 
-#![warn(missing_docs)]
-
 pub mod agent;
 mod client;
 mod failover;

@@ -5,8 +5,6 @@
 //! such as the blocks that have been sent but not yet acknowledged.
 
 #![forbid(unsafe_code)]
-#![warn(missing_docs)]
-
 mod bitmap;
 mod leaf;
 mod range_set;

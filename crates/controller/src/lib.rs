@@ -22,8 +22,6 @@
 //! The modules from `fleet` to `render` do no I/O. Every write to the registry is a
 //! compare-and-swap.
 
-#![warn(missing_docs)]
-
 mod assess;
 mod changes;
 mod clock;

@@ -4,8 +4,6 @@
 //! a [`BlockDevice`]. A request is a plain value, so it can be forwarded to another host and
 //! retried.
 
-#![warn(missing_docs)]
-
 use bytes::Bytes;
 
 /// The size of a sector. Every request's offset and length is a multiple of it.

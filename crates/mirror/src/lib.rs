@@ -20,8 +20,6 @@
 //! [`Outbound`] and [`Inbound`] are not pure: both work on a volume, and so do disk I/O. But they
 //! use no socket and no timer, so the simulation can run them on simulated storage.
 
-#![warn(missing_docs)]
-
 mod pacing;
 mod protocol;
 mod receiver;

@@ -12,8 +12,6 @@
 //! Neither side trusts the other, and memory stays bounded whatever the other side sends.
 //! `journal/nbd.md` and `journal/hang-ups.md` give the measurements and the reasons for the design.
 
-#![warn(missing_docs)]
-
 mod client;
 mod error;
 mod outbox;

@@ -26,8 +26,6 @@
 //! [`StartEvidence`] and [`RestartHistory`] detect an owner that was rolled back. [`Resumed`] and
 //! [`Predecessors`] detect copies whose histories have diverged after a restore.
 
-#![warn(missing_docs)]
-
 mod attachments;
 mod change;
 mod guest_fence;

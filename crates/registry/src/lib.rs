@@ -6,8 +6,6 @@
 //! pass one test suite. `journal/registry.md` gives the measurements and the reasons for the
 //! design.
 
-#![warn(missing_docs)]
-
 mod embedded;
 mod error;
 mod etcd;

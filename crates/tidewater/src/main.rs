@@ -8,8 +8,6 @@
 //! Doc comments on clap's types and fields become help text and man pages, so notes for maintainers
 //! on those types are ordinary comments.
 
-#![warn(missing_docs)]
-
 mod access;
 mod arguments;
 mod commands;

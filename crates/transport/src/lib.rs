@@ -11,8 +11,6 @@
 //!
 //! `journal/tls.md` and `journal/revocation.md` give the reasons for this design.
 
-#![warn(missing_docs)]
-
 pub mod authority;
 mod bulk;
 mod cert_proof;

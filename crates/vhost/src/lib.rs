@@ -27,8 +27,6 @@
 //! each ring's flags (see `ring.rs`). A guest can therefore migrate while its server is dead.
 //! `journal/guests.md` and `journal/migration.md` give the reasons for this design.
 
-#![warn(missing_docs)]
-
 mod block;
 mod disk;
 mod error;

@@ -14,8 +14,6 @@
 //! reaches the device only through the traits in [`storage`], so that a simulation can run it step
 //! by step and cut the power anywhere.
 
-#![warn(missing_docs)]
-
 mod attachments;
 mod buffer;
 pub mod crash;

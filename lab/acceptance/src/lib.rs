@@ -2,8 +2,6 @@
 //!
 //! Every guest prints its seed. `TIDEWATER_SEED` gives it the same requests again.
 
-#![warn(missing_docs)]
-
 mod connection;
 mod guest;
 mod ledger;

@@ -3,8 +3,6 @@
 //! A target fails by panicking, by hanging, or by allocating too much. Most take their input as a
 //! script, and add the checksums themselves, since an attacker would.
 
-#![warn(missing_docs)]
-
 mod allocator;
 mod copies;
 mod nbd;

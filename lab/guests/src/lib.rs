@@ -2,8 +2,6 @@
 //!
 //! QEMU emulates the processor, so they need neither KVM nor root.
 
-#![warn(missing_docs)]
-
 mod files;
 mod machine;
 

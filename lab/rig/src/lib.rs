@@ -16,8 +16,6 @@
 //! # Ok(()) }
 //! ```
 
-#![warn(missing_docs)]
-
 mod binary;
 mod builder;
 mod cli;

@@ -12,8 +12,6 @@
 //! - [`explore_failover`] runs an owner and a sync standby, with concurrent requests from attached
 //!   guests, until the standby owns the disk.
 
-#![warn(missing_docs)]
-
 /// Prints a step, if `TIDEWATER_TRACE` is set.
 macro_rules! trace {
     ($($message:tt)*) => {

@@ -8,8 +8,6 @@
 //! The rig judges by the promises and the public interface alone. It shares no code with the
 //! product, not even an NBD client.
 
-#![warn(missing_docs)]
-
 pub mod attachment;
 pub mod check;
 mod guest;
