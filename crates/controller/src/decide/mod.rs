@@ -9,6 +9,7 @@ mod checks;
 mod grants;
 mod kept;
 mod move_stats;
+mod newer_destinations;
 mod planner_input;
 mod promotion;
 mod removal;
@@ -25,6 +26,7 @@ pub(crate) use kept::{
 pub(crate) use move_stats::{
     LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats,
 };
+pub(crate) use newer_destinations::{keep_newer_destinations, newer_destinations};
 pub(crate) use planner_input::{bare_sites, planner_disk, planner_input, sites};
 pub(crate) use promotion::{PromotionObstacle, check_promotion};
 pub(crate) use removal::{removal_steps, removed_hosts};

@@ -6,6 +6,7 @@
 use tidewater_ownership::{Change, DiskRecord, Epoch, HostName, KeepReason};
 
 use super::kept::{keep_unreached_copy, may_lack_owner};
+use super::newer_destinations::{keep_newer_destinations, newer_destinations};
 use crate::changes;
 use crate::changes::keep;
 use crate::cluster::Cluster;
@@ -64,6 +65,10 @@ fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName)
         .iter()
         .filter(|retired| retired.discard || retired.kept.is_none());
     if let Some(retired) = retired.find(|retired| retired.location.host == *host) {
+        let keeps = keep_newer_destinations(cluster, record, record);
+        if !keeps.is_empty() {
+            return keeps;
+        }
         let copy = retired.location.copy;
         return vec![match retired.owned {
             _ if retired.discard => Change::Release { copy },
@@ -79,7 +84,12 @@ fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName)
         .as_ref()
         .is_some_and(|location| location.host == *host)
     {
-        return vec![Change::RehomeStandby(None)];
+        let keeps = newer_destinations(cluster, record)
+            .filter(|location| location.host == *host)
+            .map(|location| keep(location, record.epoch, KeepReason::HostRemoved));
+        return std::iter::once(Change::RehomeStandby(None))
+            .chain(keeps)
+            .collect();
     }
     let is_destination = record
         .moving

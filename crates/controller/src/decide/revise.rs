@@ -4,6 +4,7 @@ use tidewater_ownership::{Change, CopyLocation, DiskRecord, Role};
 
 use super::checks::expect_unfrozen;
 use super::kept::{keep_awaited_replicas, may_lack_owner};
+use super::newer_destinations::keep_newer_destinations;
 use crate::changes;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
@@ -23,6 +24,7 @@ pub(crate) fn revise(
 /// This enforces the rules that need more than the record itself:
 /// - A frozen disk is not changed.
 /// - A replica that the owner is waiting for is kept, not dropped.
+/// - So is a move's destination or a standby's replacement that may be newer than a lost owner.
 /// - A new replica goes only to a registered host, and reuses a retired copy there as its seed.
 /// - A copy is not discarded while a disk is being recovered from it.
 pub(crate) fn revise_within(
@@ -42,6 +44,7 @@ pub(crate) fn revise_within(
         .map_err(refuse)?;
 
     changes.extend(keep_awaited_replicas(cluster, record, &after));
+    changes.extend(keep_newer_destinations(cluster, record, &after));
 
     let is_new = |(location, role): &(&CopyLocation, Role)| {
         matches!(role, Role::Incoming | Role::Standby)
@@ -58,6 +61,7 @@ pub(crate) fn revise_within(
             retired.location.host == new.host
                 && retired.is_expendable()
                 && !may_lack_owner(cluster, record)
+                && !record.is_written_off()
         });
         changes.extend(seeds.map(|seed| Change::Discard {
             copy: seed.location.copy,

@@ -10,7 +10,7 @@ use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_api::units::show_size;
 use tidewater_api::{AlertKind, MoveState};
-use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, HostName, Role};
+use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, Epoch, HostName, Role};
 
 use super::disks::explain;
 use super::standbys::lag_seconds;
@@ -25,6 +25,10 @@ const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
 /// How long a move may be without contact before its alert starts. It is a judgement, and is a
 /// tenth of the default time after which the move gives up.
 const STUCK_SECONDS: f64 = 60.0;
+
+/// What the image of a copy is worth if the copy has never owned the disk and has no recovery point.
+const UNFINISHED_IMAGE_WARNING: &str = "Its image may be incomplete, and may not match the disk as \
+    it was at any one moment, so check the file system of a disk that is made from it";
 
 /// The alerts whose conditions hold, each with its message.
 #[derive(Debug, Default)]
@@ -85,9 +89,29 @@ fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyStat
         _ => format!("from any stale copy with {recover} --from HOST`"),
     });
     format!(
-        "Unless its data can be put back, make a new, older disk {}",
-        ways.join(", or ")
+        "Unless its data can be put back, make a new, older disk {}{}",
+        ways.join(", or "),
+        advice_for_newer_destinations(cluster, record)
     )
+}
+
+/// Names each move's destination or standby's replacement that may be newer than the lost owner, in
+/// sentences to append to a message. It is empty if there is none.
+fn advice_for_newer_destinations(cluster: &Cluster, record: &DiskRecord) -> String {
+    let disk = &record.name;
+    let advice = decide::newer_destinations(cluster, record).map(|location| {
+        let host = &location.host;
+        let command = match record.moving.as_ref().filter(|job| job.to == *location) {
+            Some(job) => format!("move abort {}", job.id),
+            None => format!("disk delete {disk}"),
+        };
+        format!(
+            ". The unfinished copy on {host} may hold flushed writes that no other copy has. It is \
+             kept after `tidewater {command}`, and `tidewater disk recover {disk} --as NEW --from \
+             {host}` then makes a disk of it. {UNFINISHED_IMAGE_WARNING}"
+        )
+    });
+    advice.collect()
 }
 
 /// Checks every alert except those of [`check_standbys`]. `own_expiry` is when this controller's
@@ -113,6 +137,7 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
         }
     }
     check_kept_copies(cluster, &mut firing);
+    check_written_off_disks(cluster, &mut firing);
     check_lost_standbys(cluster, &mut firing);
     // The message names a silent host if there is one. A host that has reported may only be waiting
     // for what a silent host knows.
@@ -199,14 +224,34 @@ fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
         }
         let disk = &record.name;
         let host = &retired.location.host;
-        let message = format!(
+        let mut message = format!(
             "the copy of {disk} on {host} may hold flushed writes that no other copy has, \
              because {}. Make a new disk of it with `tidewater disk recover {disk} --as NEW \
              --from {host}`. It is kept until you run `tidewater disk discard-copy {disk} \
              --host {host}`",
             explain(reason)
         );
+        let is_unfinished = cluster.copy_report(&retired.location).is_some_and(|copy| {
+            copy.epochs.won == Epoch::UNINITIALIZED && copy.point_taken_at.is_none()
+        });
+        if is_unfinished {
+            message = format!("{message}. {UNFINISHED_IMAGE_WARNING}");
+        }
         firing.about_disk(AlertKind::CopyKept, record, host, message);
+    }
+}
+
+/// Alerts on each disk that was written off and has a newer destination. No host reports such a
+/// disk's owner as missing, unless the removed host has returned.
+fn check_written_off_disks(cluster: &Cluster, firing: &mut Firing) {
+    let keeping = cluster.catalog.records(&cluster.catalog.index.keeping);
+    for record in keeping.filter(|record| record.is_written_off()) {
+        let advice = advice_for_newer_destinations(cluster, record);
+        if !advice.is_empty() {
+            let host = &record.owner.host;
+            let message = format!("{} was written off with {host}{advice}", record.name);
+            firing.about_disk(AlertKind::CopyMissing, record, host, message);
+        }
     }
 }
 

@@ -4,6 +4,8 @@
 //! operation depends on the request that started it, so a controller that dies midway leaves
 //! nothing half done. The functions here do no I/O.
 
+use std::collections::BTreeSet;
+
 use jiff::Timestamp;
 use tidewater_api::EvacuationState;
 use tidewater_ownership::{Change, CopyLocation, DiskId, DiskRecord, KeepReason, Move, Role};
@@ -72,6 +74,7 @@ pub(super) fn reconcile(
         }
     }
     updates.extend(keep_replicas_ahead(cluster));
+    updates.extend(keep_abandoned_destinations(cluster));
     for record in catalog.records(&catalog.index.rehoming) {
         let replacement = record
             .standby
@@ -140,6 +143,25 @@ fn keep_replicas_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
                 let change = keep(&location, ahead.held.epoch, KeepReason::AheadOfOwner);
                 updates.extend(decide::revise(cluster, record, &[change]));
             }
+        }
+    }
+    updates
+}
+
+/// Keeps the destination of a move that has already ended, once the owner turns out to be lost.
+fn keep_abandoned_destinations(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    let troubled = cluster.fleet.hosts.values().flat_map(|host| {
+        host.troubled
+            .iter()
+            .filter_map(|copy| Some(&host.copies.get(copy)?.disk))
+    });
+    // No host reports the owner of a disk that was written off, but such a disk has a kept copy.
+    let disks: BTreeSet<_> = troubled.chain(&cluster.catalog.index.keeping).collect();
+    let mut updates = Vec::new();
+    for record in cluster.catalog.records(disks) {
+        let keeps = decide::keep_newer_destinations(cluster, record, record);
+        if !keeps.is_empty() {
+            updates.extend(decide::revise(cluster, record, &keeps));
         }
     }
     updates

@@ -1,6 +1,7 @@
 //! Owners that may have been rolled back, while the controller or replica that saw their later
 //! state is out of reach. The tests call such a controller or replica a witness.
 
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +14,7 @@ use tidewater_rig::{
 };
 
 use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts, with_cluster};
+use crate::kept_copies::await_alert;
 
 const BLOCK_BYTES: u32 = 4096;
 const OLD: u8 = 1;
@@ -196,6 +198,57 @@ fn a_standby_that_is_ahead_of_a_force_started_disk_is_kept_even_after_a_move() -
         cluster.operate("disk recover db --as rescued --from birch")?;
         assert_eq!(read(cluster, "birch", "rescued")?, NEW);
         Ok(())
+    })
+}
+
+/// Holds a move to birch, and waits until birch has a flushed write. Returns the move's id.
+fn hold_move_and_write(cluster: &Cluster) -> Result<String> {
+    create_disk(cluster)?;
+    let job = cluster.hold("db", "birch")?;
+    write_and_flush(cluster, "ash", NEW)?;
+    let image = std::fs::File::open(cluster.image("db", "birch")?)?;
+    wait_until("the destination to have it", TIMEOUT, || {
+        let mut first = [0];
+        image.read_exact_at(&mut first, 0)?;
+        Ok(first == [NEW])
+    })?;
+    Ok(job.id)
+}
+
+/// The destination on birch is kept, outlives its disk, and yields the newest write.
+fn ensure_destination_is_kept(cluster: &Cluster) -> Result<()> {
+    await_alert(cluster, "copy_kept", "--from birch")?;
+    await_alert(cluster, "copy_kept", "check the file system")?;
+    ensure!(cluster.image("db", "birch")?.exists());
+    cluster.cli().disk_delete("db")?;
+    cluster.operate("disk recover db --as rescued --from birch")?;
+    assert_eq!(read(cluster, "birch", "rescued")?, NEW);
+    Ok(())
+}
+
+#[test]
+fn the_destination_of_an_emptied_owner_is_named_and_then_kept_when_its_move_ends() -> Result<()> {
+    with_cluster(|cluster| {
+        let ash = cluster.node("ash");
+        let id = hold_move_and_write(cluster)?;
+        ash.kill();
+        ash.wipe()?;
+        ash.start()?;
+        await_alert(cluster, "copy_missing", &format!("move abort {id}"))?;
+        cluster.cli().move_abort(&id)?;
+        ensure_destination_is_kept(cluster)
+    })
+}
+
+#[test]
+fn the_destination_of_an_ended_move_is_kept_once_its_dead_owner_is_written_off() -> Result<()> {
+    with_cluster(|cluster| {
+        let id = hold_move_and_write(cluster)?;
+        cluster.node("ash").kill();
+        await_alert(cluster, "host_down", "ash")?;
+        cluster.cli().move_abort(&id)?;
+        cluster.operate("host remove ash")?;
+        ensure_destination_is_kept(cluster)
     })
 }
 
