@@ -332,6 +332,27 @@ fn guests_wait_for_a_standby_before_it_is_listed_and_until_a_new_epoch_drops_it(
 }
 
 #[test]
+fn an_owner_that_has_lost_its_sync_standby_starts_no_other_stream_until_it_wins_an_epoch() {
+    let lost = [(BIRCH, StreamState::Lost)];
+    let mut rig = Rig::owner(&add_standby(BIRCH, Mode::Sync));
+    rig.confirm(Epoch(1));
+    rig.win_cas();
+    let answering = [(BIRCH, StreamState::Behind)];
+    assert!(rig.machine.may_start_stream(CEDAR, &answering));
+    assert!(!rig.machine.may_start_stream(CEDAR, &lost));
+    assert!(!rig.machine.may_start_stream(CEDAR, &[]));
+    assert!(rig.machine.may_start_stream(BIRCH, &[]));
+
+    rig.stream = StreamState::Lost;
+    // The first result ends the pause, and the second is the controller's answer.
+    rig.step(Input::Enrollment(EnrollmentEvent::Finished));
+    rig.step(Input::Enrollment(EnrollmentEvent::Finished));
+    assert!(!rig.machine.may_start_stream(CEDAR, &lost));
+    rig.win_cas();
+    assert!(rig.machine.may_start_stream(CEDAR, &lost));
+}
+
+#[test]
 fn no_guest_is_made_to_wait_for_a_standby_while_no_controller_is_in_touch() {
     let mut rig = Rig::owner(&start_move(FIRST, CEDAR));
     rig.is_controller_in_touch = false;

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::select_all;
 use tidewater_mirror::{Error, Mirror, MirrorConfig, Purpose, Status};
-use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, Event, Role, StreamState};
+use tidewater_ownership::{
+    CopyId, CopyLocation, CopyMachine, DiskRecord, Event, Role, StreamState,
+};
 use tidewater_transport::on_own_thread;
 use tidewater_volume::unblock;
 use tokio::sync::watch;
@@ -32,6 +34,8 @@ pub(super) struct Streams {
     running: BTreeMap<CopyId, Running>,
     /// The replicas whose streams have been told to stop, and have yet to end.
     stopping: Vec<CopyId>,
+    /// Whether a stream is held back, because [`CopyMachine::may_start_stream`] forbids it.
+    is_holding_back: bool,
     /// One task for each running or stopping stream. Each returns its replica.
     senders: JoinSet<CopyId>,
     /// Whether the volume may still track writes for a replica that has gone.
@@ -52,6 +56,7 @@ impl Streams {
             copy: Arc::clone(copy),
             running: BTreeMap::new(),
             stopping: Vec::new(),
+            is_holding_back: false,
             senders: JoinSet::new(),
             needs_cleanup: true,
             cleanup: Operation::default(),
@@ -60,17 +65,25 @@ impl Streams {
 
     /// Starts and stops streams to match `record`. What cannot be done yet is left for the call
     /// that follows [`Streams::changed`].
-    pub(super) fn reconcile(&mut self, record: &DiskRecord) {
+    pub(super) fn reconcile(&mut self, record: &DiskRecord, machine: &CopyMachine) {
         let wanted: Vec<_> = record.replicas().map(|replica| replica.copy).collect();
         self.stop_all_but(&wanted);
+        let was_holding_back = std::mem::take(&mut self.is_holding_back);
         for replica in record.replicas() {
             let is_blocked = self.stopping.contains(&replica.copy) || self.cleanup.is_running();
             if !self.running.contains_key(&replica.copy) && !is_blocked {
-                self.start(replica, record);
+                if machine.may_start_stream(replica.copy, &self.states()) {
+                    self.start(replica, record);
+                } else {
+                    self.is_holding_back = true;
+                }
             }
             if let Some(mirror) = self.copy.mirror(replica.copy) {
                 mirror.configure(self.mirror_config(replica, record));
             }
+        }
+        if self.is_holding_back && !was_holding_back {
+            tracing::info!("no new stream starts until the lost sync standby is back or dropped");
         }
         if self.needs_cleanup && !self.is_stopping() && !self.cleanup.is_running() {
             self.needs_cleanup = false;
@@ -147,7 +160,8 @@ impl Streams {
                 if self.copy.status.borrow().outgoing_move.is_some() {
                     self.copy.context.report_due.notify_one();
                 }
-                false
+                // The sync standby may be back, which lets the other streams start.
+                self.is_holding_back
             }
         }
     }

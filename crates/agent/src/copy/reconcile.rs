@@ -59,7 +59,7 @@ impl CopyTask {
             && !record.deleted;
         let is_live = self.machine.ownership().is_live();
         if is_owner && is_live && self.copy.has_opened() && !self.must_grow(record) {
-            self.outgoing.reconcile(record);
+            self.outgoing.reconcile(record, &self.machine);
             self.reconcile_outgoing_move(record).await;
         }
     }

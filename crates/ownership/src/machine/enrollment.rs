@@ -61,6 +61,11 @@ enum Phase {
 }
 
 impl Enrollment {
+    /// Returns the standby that guests wait for, if there is one.
+    pub(super) fn awaited(&self) -> Option<CopyId> {
+        self.awaited.map(|(standby, _)| standby)
+    }
+
     /// Starts to drop a standby that guests wait for in vain, or to mark one that has caught up.
     pub(super) fn observe(&mut self, situation: &Situation, context: &mut Context) {
         let record = situation.record;

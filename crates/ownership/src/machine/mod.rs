@@ -119,9 +119,14 @@ pub enum StreamState {
 impl Situation<'_> {
     /// Returns the state of the stream to `replica`.
     fn stream(&self, replica: CopyId) -> StreamState {
-        let listed = self.streams.iter().find(|(copy, _)| *copy == replica);
-        listed.map_or(StreamState::Lost, |(_, state)| *state)
+        stream_state(self.streams, replica)
     }
+}
+
+/// Returns the state of the stream to `replica`, which counts as lost if it is not listed.
+fn stream_state(streams: &[(CopyId, StreamState)], replica: CopyId) -> StreamState {
+    let listed = streams.iter().find(|(copy, _)| *copy == replica);
+    listed.map_or(StreamState::Lost, |(_, state)| *state)
 }
 
 /// What the three smaller machines work with during one step.
@@ -155,6 +160,18 @@ impl CopyMachine {
     /// Returns the part that knows the copy's epochs and the state of its gate.
     pub fn ownership(&self) -> &OwnershipMachine {
         &self.ownership
+    }
+
+    /// Returns whether this owner may start a stream to `replica`, given its running `streams`.
+    ///
+    /// An owner puts a write in its image before its sync standby has confirmed it. If that standby
+    /// has taken the disk, the image then matches no state that the disk was ever in. So an owner
+    /// that has lost the standby that guests wait for gives its image to no further replica, until
+    /// it has won a new epoch or that standby answers again.
+    pub fn may_start_stream(&self, replica: CopyId, streams: &[(CopyId, StreamState)]) -> bool {
+        self.enrollment.awaited().is_none_or(|standby| {
+            standby == replica || stream_state(streams, standby) != StreamState::Lost
+        })
     }
 
     /// Takes one input, and returns what must be done about it.

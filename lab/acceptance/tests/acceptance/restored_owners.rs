@@ -1,7 +1,10 @@
 //! A disk fails over, the registry forgets that, and the former owner is the first to return.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
+use std::thread;
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
@@ -391,6 +394,56 @@ fn an_owner_that_outlived_a_forgotten_promotion_is_not_recovered_from() -> Resul
         cluster.heal()?;
         cluster.node("controller-0").start()?;
         former_owner_is_not_recovered_from(cluster)
+    })
+}
+
+/// The backup lists a standby on `cedar` that has been removed since, so the restored registry has a
+/// new one made there. The former owner must not fill it from an image that is no point of the disk.
+#[test]
+fn an_owner_that_outlived_a_forgotten_promotion_seeds_no_standby() -> Result<()> {
+    const UNACKNOWLEDGED: u8 = 4;
+    run_scenario(three_hosts()?.namespaces(), |cluster| {
+        let ash = cluster.node("ash");
+        create(cluster)?;
+        cluster.operate("standby add db --to cedar")?;
+        let restore = back_up(cluster)?;
+        cluster.operate("standby remove db")?;
+        cluster.operate("standby add db --to birch --sync")?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        let image = File::open(cluster.image("db", "ash")?)?;
+        let guest = Connection::open(&ash.copy_uri("db"))?;
+        cluster.partition(&["ash"], &["birch", "cedar", "controller-0"])?;
+        cluster.operate("standby promote db")?;
+        write_mark(cluster, "db", "birch", AFTER_FAILOVER)?;
+        cluster.node("birch").kill();
+        restore()?;
+        cluster.heal()?;
+
+        let late_write = thread::spawn(move || guest.write(512, &[UNACKNOWLEDGED; 512]));
+        wait_until("the write to reach the old image", TIMEOUT, || {
+            let mut byte = [0];
+            image.read_exact_at(&mut byte, 512)?;
+            Ok(byte == [UNACKNOWLEDGED])
+        })?;
+        let read_standby = || {
+            let point = Connection::open(&cluster.node("cedar").copy_uri("db"))?.read(0, 1024)?;
+            assert_ne!(point[512], UNACKNOWLEDGED, "this is no point of the disk");
+            anyhow::Ok(point[0])
+        };
+        cluster.node("controller-0").start()?;
+        await_alert(cluster, "owner_waiting", "force-start db")?;
+        wait_until("the former owner to hold back", TIMEOUT, || {
+            Ok(read_standby().is_err() && ash.log()?.contains("no new stream starts"))
+        })?;
+
+        cluster.node("birch").start()?;
+        wait_until("the true owner to seed the standby", TIMEOUT, || {
+            Ok(read_standby().is_ok_and(|mark| mark == AFTER_FAILOVER))
+        })?;
+        assert!(late_write.join().is_ok_and(|result| result.is_err()));
+        Ok(())
     })
 }
 
