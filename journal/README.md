@@ -61,3 +61,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [forced-starts-and-claims](forced-starts-and-claims.md) | `disk force-start` is refused while another host claims a later epoch |
 | [simulated-failover](simulated-failover.md) | the simulation runs a sync standby's enrollment and failover, with attached guests |
 | [newer-destinations](newer-destinations.md) | a move's destination that outlives the owner's data is kept |
+| [reverted-standbys](reverted-standbys.md) | a former owner is kept if its standby took over without writes that it had confirmed |

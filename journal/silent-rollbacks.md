@@ -60,7 +60,7 @@ and `copy_kept` never fired. It is now kept.
 The witnessed position trails by a report, and by up to 120 s if the controllers restart. Within that time a standby that was put back
 from a copy was promoted, and lacked flushed writes. Its files already showed that they had been replaced, but only owners looked.
 Such a standby is now neither promoted without its owner nor used for a rebuild, until it has taken a stream. A standby whose device
-is reverted to a snapshot still shows nothing, and only the witness can catch it.
+is reverted to a snapshot still shows nothing, and only the witness can catch it, or [the former owner](reverted-standbys.md) when it returns.
 
 ## A flush under a sync standby
 

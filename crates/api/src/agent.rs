@@ -245,7 +245,8 @@ pub struct CopyReport {
     /// failed, and `error` says why.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cannot_open: bool,
-    /// Set once this replica has refused an owner that lacks writes which the replica holds.
+    /// Set once this replica has refused an owner that lacks writes which the replica holds. A
+    /// former owner sets it if its standby took over without writes that it had confirmed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ahead_of_owner: Option<ReplicaAhead>,
     /// Why the copy cannot fulfil its role. For an uninitialized disk this is final: the disk's

@@ -53,6 +53,10 @@ pub enum Change {
         /// Whether acknowledged writes that were not flushed may be gone. This ends the write
         /// session.
         lost_writes: bool,
+        /// The position of the recovery point with which the standby takes over. An agent of an
+        /// older version does not send it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        position: Option<Position>,
     },
     /// A copy that was rebuilt from the standby's recovery point takes the next epoch.
     #[serde(rename = "Supplant")]

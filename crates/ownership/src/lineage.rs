@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{CopyId, Epoch};
+use crate::ids::{CopyId, Epoch, Position};
 use crate::record::DiskRecord;
 
 /// The epoch from which a restored registry carried on with a disk.
@@ -102,6 +102,18 @@ impl DiskRecord {
         is_unaware
             && self.owner.copy != copy
             && (won > self.epoch || self.has_diverged(copy, won, generation))
+    }
+
+    /// Returns whether the record discards the former owner `copy`, although its standby took over
+    /// below `confirmed`, a position that the standby had confirmed as durable. The standby has then
+    /// been rolled back, and `copy` may hold flushed writes that no other copy has.
+    pub fn discards_confirmed_writes(&self, copy: CopyId, confirmed: Position) -> bool {
+        self.retired.iter().any(|retired| {
+            retired.location.copy == copy
+                && retired.discard
+                && retired.kept.is_none()
+                && retired.failed_over_at.is_some_and(|at| at < confirmed)
+        })
     }
 
     /// Returns whether `copy` won the epoch `won` on another branch of the disk's history, so that

@@ -229,6 +229,9 @@ pub struct Retired {
     /// the proof that an operator did.
     #[serde(default)]
     pub kept: Option<KeepReason>,
+    /// For an owner that lost the disk in a failover: the position at which its standby took over.
+    #[serde(default)]
+    pub failed_over_at: Option<Position>,
 }
 
 impl Retired {
@@ -249,7 +252,8 @@ pub enum KeepReason {
     /// It won an epoch that a restored registry gave to another copy as well.
     Diverged,
     /// It is a replica that has got further than a rolled-back owner, or was dropped before the
-    /// owner could rule that out.
+    /// owner could rule that out. Or it is a former owner whose standby was rolled back and then
+    /// took over.
     AheadOfOwner,
 }
 

@@ -35,6 +35,7 @@ fn fail_over(copy: CopyId, from: u64) -> Change {
         from: Epoch(from),
         id: FIRST,
         lost_writes: false,
+        position: None,
     }
 }
 

@@ -16,6 +16,7 @@
 
 mod attachments;
 mod buffer;
+mod confirmed;
 pub mod crash;
 mod extents;
 mod fingerprint;

@@ -146,12 +146,18 @@ fn interval(report: &Report) -> Duration {
 
 /// Stores a higher position in each copy that has been written to. The controller keeps the
 /// reported position as a high-water mark, and so can tell if the copy is later rolled back.
+/// An owner also stores how far its sync standby has got, in case that standby is rolled back.
 async fn bump_durable_sequences(host: Arc<Host>) {
     let mut copies = host.copies();
-    copies.retain(|copy| copy.volume.needs_sequence_bump());
-    let rounds = copies
-        .into_iter()
-        .map(|copy| unblock(move || copy.volume.bump_durable_sequence()));
+    copies.retain(|copy| {
+        copy.volume.needs_sequence_bump() || copy.volume.has_unstored_confirmation()
+    });
+    let rounds = copies.into_iter().map(|copy| {
+        unblock(move || {
+            copy.volume.bump_durable_sequence()?;
+            copy.volume.store_confirmed_position()
+        })
+    });
     let results = rounds.collect::<tokio::task::JoinSet<_>>().join_all().await;
     for error in results.into_iter().filter_map(Result::err) {
         tracing::debug!(%error, "cannot store a copy's position");

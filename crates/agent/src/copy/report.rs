@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Phase, Report, StandbyReport};
 use tidewater_mirror::{MirrorStats, Status};
-use tidewater_ownership::{CopyId, Epoch, FileEvidence, Role, Validity};
+use tidewater_ownership::{CopyId, Epoch, FileEvidence, ReplicaAhead, Role, Validity};
 
 use super::handle::{LocalCopy, LocalRole, OutgoingMove};
 use crate::meter::Meter;
@@ -80,7 +80,7 @@ impl LocalCopy {
                 .record_cache
                 .owner_epoch()
                 .filter(|heard| heard.epoch != epochs.won),
-            ahead_of_owner: status.ahead_of_owner,
+            ahead_of_owner: status.ahead_of_owner.or_else(|| self.ahead_of_successor()),
             waiting: self.current_wait(),
             error: volume
                 .image()
@@ -111,6 +111,19 @@ impl LocalCopy {
             .standbys
             .extend(standbys.filter_map(|standby| self.report_standby(standby.copy, meters, now)));
         meters.sent.retain(|peer, _| self.mirror(*peer).is_some());
+    }
+
+    /// Returns the finding that this former owner holds flushed writes which its successor lacks,
+    /// until the record keeps the copy.
+    fn ahead_of_successor(&self) -> Option<ReplicaAhead> {
+        let held = self.volume.confirmed_position();
+        let record = self.record_cache.record()?;
+        record
+            .discards_confirmed_writes(self.id(), held)
+            .then_some(ReplicaAhead {
+                held,
+                was_forced: false,
+            })
     }
 
     /// Returns whether this copy is sending or receiving a bulk copy.

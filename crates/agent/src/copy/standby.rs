@@ -122,6 +122,7 @@ async fn inspect(copy: &LocalCopy) -> FailoverEvent {
     if is_current(copy) {
         FailoverEvent::Current {
             lost_writes: copy.volume.lost_writes(),
+            position: copy.volume.replica().point().map(|point| point.position),
         }
     } else {
         FailoverEvent::Unfit

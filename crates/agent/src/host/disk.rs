@@ -87,7 +87,7 @@ impl Disk {
 
     /// Returns the roles that `record` gives this host's copies. A copy that has owned the disk
     /// without the record's knowledge counts as retired even if it is discarded, so it is neither
-    /// deleted nor reused.
+    /// deleted nor reused. So does a former owner whose standby took over with old data.
     pub(crate) fn roles(&self, record: &DiskRecord) -> Vec<(CopyId, Role)> {
         let here = record
             .copies()
@@ -99,6 +99,7 @@ impl Disk {
         let is_spared = |id| {
             self.copy(id).is_some_and(|copy| {
                 record.discards_unknown_winner(id, copy.volume.epochs().won, generation)
+                    || record.discards_confirmed_writes(id, copy.volume.confirmed_position())
             })
         };
         here.map(|(location, role)| match role {

@@ -52,6 +52,7 @@ pub(super) fn retirement(
         since: clock::unix_seconds(),
         discard,
         kept: None,
+        failed_over_at: None,
     }
 }
 

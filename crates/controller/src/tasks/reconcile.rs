@@ -73,8 +73,8 @@ pub(super) fn reconcile(
             ));
         }
     }
-    updates.extend(keep_replicas_ahead(cluster));
     updates.extend(keep_abandoned_destinations(cluster));
+    updates.extend(keep_copies_ahead(cluster));
     for record in catalog.records(&catalog.index.rehoming) {
         let replacement = record
             .standby
@@ -117,8 +117,8 @@ pub(super) fn reconcile(
 
 /// Keeps each replica that is ahead of an owner which an operator forced to start, so that a new
 /// replica can take its role. If nobody forced the start, the owner stops instead, and the replica
-/// stays as it is.
-fn keep_replicas_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
+/// stays as it is. Also keeps each former owner whose standby took over with old data.
+fn keep_copies_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
     let mut updates = Vec::new();
     for (host, status) in &cluster.fleet.hosts {
         for report in status
@@ -126,7 +126,7 @@ fn keep_replicas_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
             .iter()
             .filter_map(|copy| status.copies.get(copy))
         {
-            let Some(ahead) = report.ahead_of_owner.filter(|ahead| ahead.was_forced) else {
+            let Some(ahead) = report.ahead_of_owner else {
                 continue;
             };
             let Some(record) = cluster.catalog.disks.get(&report.disk) else {
@@ -139,8 +139,12 @@ fn keep_replicas_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
             let is_replica = record.copies().any(|(named, role)| {
                 *named == location && matches!(role, Role::Standby | Role::Incoming)
             });
-            if is_replica {
-                let change = keep(&location, ahead.held.epoch, KeepReason::AheadOfOwner);
+            // The change is refused if the record has the copy on another host.
+            if (is_replica && ahead.was_forced)
+                || record.discards_confirmed_writes(report.copy, ahead.held)
+            {
+                let epoch = ahead.held.epoch.max(report.epochs.won);
+                let change = keep(&location, epoch, KeepReason::AheadOfOwner);
                 updates.extend(decide::revise(cluster, record, &[change]));
             }
         }

@@ -294,6 +294,7 @@ impl State {
                             from,
                             id: job.id,
                             lost_writes: false,
+                            position: None,
                         }
                     }
                     (Role::Incoming | Role::Standby, Some(job), _) => Change::Commit {

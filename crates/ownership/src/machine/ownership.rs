@@ -137,6 +137,8 @@ pub enum Event {
         /// Whether a power cut or a failed sync may have dropped writes that the standby had
         /// acknowledged. This cannot be known before the standby has synced.
         lost_writes: bool,
+        /// The position of the standby's newest recovery point, which the record will remember.
+        position: Option<Position>,
     },
     /// On a rebuilt copy: it durably holds the recovery point that the standby had after fencing
     /// this epoch.
@@ -359,6 +361,7 @@ impl OwnershipMachine {
                     from,
                     id,
                     lost_writes,
+                    position,
                 },
             ) if is_idle && self.epochs.won == Epoch::UNINITIALIZED && self.epochs.fence > from => {
                 self.lost_writes |= lost_writes;
@@ -367,6 +370,7 @@ impl OwnershipMachine {
                     from,
                     id,
                     lost_writes: self.lost_writes,
+                    position,
                 })
             }
 

@@ -37,6 +37,7 @@ impl DiskRecord {
             since,
             discard: false,
             kept: None,
+            failed_over_at: None,
         })
     }
 

@@ -3,7 +3,7 @@
 //! Each request names the epoch that it expects the record to be at. Of all requests that name the
 //! same epoch, the first valid one wins, and the others are refused.
 
-use crate::ids::{CopyId, Epoch, MoveId};
+use crate::ids::{CopyId, Epoch, MoveId, Position};
 use crate::record::{CopyLocation, DiskRecord, Move, MoveStats, Outcome, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
@@ -40,6 +40,7 @@ impl DiskRecord {
         from: Epoch,
         id: MoveId,
         lost_writes: bool,
+        position: Option<Position>,
         now: UnixSeconds,
     ) -> Result<(Move, Outcome), Refusal> {
         let standby = self.standby_mut()?;
@@ -47,7 +48,10 @@ impl DiskRecord {
         require(standby.in_sync_from.is_some(), Refusal::OutOfSync)?;
         require(self.move_mut(id)?.may_fail_over, Refusal::Held(id))?;
         self.advance(from, lost_writes)?;
-        self.hand_over(id, copy, from, MoveStats::default(), now)
+        let former_owner = self.owner.copy;
+        let ended = self.hand_over(id, copy, from, MoveStats::default(), now)?;
+        self.retired_mut(former_owner)?.failed_over_at = position;
+        Ok(ended)
     }
 
     pub(super) fn promote_rebuilt(

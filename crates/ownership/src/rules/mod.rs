@@ -88,7 +88,8 @@ impl DiskRecord {
                 from,
                 id,
                 lost_writes,
-            } => ended = Some(self.fail_over(*copy, *from, *id, *lost_writes, now)?),
+                position,
+            } => ended = Some(self.fail_over(*copy, *from, *id, *lost_writes, *position, now)?),
             Change::PromoteRebuilt { copy, from } => self.promote_rebuilt(*copy, *from, now)?,
             Change::Adopt {
                 owner,

@@ -101,7 +101,10 @@ fn finish_local_operations(
                 ));
             }
             Effect::Failover(Some(FailoverOperation::Inspect)) => {
-                let event = FailoverEvent::Current { lost_writes: false };
+                let event = FailoverEvent::Current {
+                    lost_writes: false,
+                    position: None,
+                };
                 all.extend(step(scenario, machine, Input::Failover(event)));
             }
             other => all.push(other),

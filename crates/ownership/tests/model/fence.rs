@@ -199,6 +199,7 @@ impl World {
                         from,
                         id: FIRST,
                         lost_writes: false,
+                        position: None,
                     },
                 )
             }

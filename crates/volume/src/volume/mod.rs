@@ -15,6 +15,7 @@ use tidewater_ownership::{
 };
 
 use crate::attachments::AttachmentsFile;
+use crate::confirmed::ConfirmedFile;
 use crate::gate::Gate;
 use crate::history::HistoryFile;
 use crate::image::Image;
@@ -55,6 +56,7 @@ pub struct Volume {
     state: Arc<StateFile>,
     history: HistoryFile,
     notes: NotesFile,
+    confirmed: ConfirmedFile,
     image: Arc<Image>,
     replica: Replica,
     gate: Gate,
@@ -188,6 +190,7 @@ impl Volume {
         Ok(Some(Self {
             open_id: directory.salt()?,
             notes: NotesFile::open(&directory)?,
+            confirmed: ConfirmedFile::open(&*directory)?,
             lost_writes: state.get().cache == Cache::Lost,
             tracker: RwLock::new(tracker),
             write_barrier: RwLock::new(()),
@@ -456,6 +459,7 @@ impl Volume {
         let _switching = self.switching.lock();
         self.attachments.close();
         self.notes.close();
+        self.confirmed.close();
         self.history.close();
         let result = self.flush_and_record_losses();
         self.state.close();

@@ -1,7 +1,8 @@
 //! Owners that may have been rolled back, while the controller or replica that saw their later
 //! state is out of reach. The tests call such a controller or replica a witness.
 
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -507,6 +508,103 @@ fn a_device_reverted_to_between_a_write_and_its_flush_is_rebuilt_from_its_standb
             Ok(cluster.image("db", "ash")? != first_copy)
         })?;
         assert_eq!(read(cluster, "ash", "db")?, NEW);
+        Ok(())
+    })
+}
+
+/// Writes and flushes `value` until the owner has stored a higher position three times. A whole round
+/// of the stores that precede a report has then followed the first flush.
+fn flush_across_reports(cluster: &Cluster, image: &Path, value: u8) -> Result<()> {
+    let state_file = image.with_file_name("state");
+    for _ in 0..3 {
+        write_and_flush(cluster, "ash", value)?;
+        let before = std::fs::read(&state_file)?;
+        wait_until("the position to rise", TIMEOUT, || {
+            write_and_flush(cluster, "ash", value)?;
+            Ok(std::fs::read(&state_file)? != before)
+        })?;
+    }
+    Ok(())
+}
+
+/// Waits until the disk has only its owner and its standby, and every alert has ended but the one
+/// which says that those two share a rack.
+fn await_no_old_copy(cluster: &Cluster) -> Result<()> {
+    wait_for("the old copy and the alerts to go", TIMEOUT, || {
+        let copies = cluster.cli().disk("db")?.copies;
+        let mut alerts = cluster.cli().alerts()?;
+        alerts.retain(|alert| alert.kind != "standby_shares_rack");
+        ensure!(
+            copies.len() == 2 && alerts.is_empty(),
+            "{copies:?} {alerts:?}"
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn a_former_owner_is_kept_if_its_standby_was_reverted_before_the_failover() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        let ash = cluster.node("ash");
+        let birch = cluster.node("birch");
+        let controller = cluster.node("controller-0");
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        let image = cluster.image("db", "ash")?;
+        controller.kill();
+        let old = birch.snapshot_device()?;
+        flush_across_reports(cluster, &image, NEW)?;
+        ash.cut_power(PowerLoss::Total)?;
+        birch.roll_back_device(&old)?;
+        controller.start()?;
+        birch.start()?;
+        // No survivor can know that the standby has gone back.
+        wait_for("the failover", TIMEOUT, || {
+            cluster.operate("standby promote db")
+        })?;
+        assert_eq!(read(cluster, "birch", "db")?, OLD);
+
+        ash.start()?;
+        ensure!(alert(cluster, "copy_kept")?.contains("--from ash"));
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        cluster.operate("disk recover db --as rescued --from ash")?;
+        assert_eq!(read(cluster, "ash", "rescued")?, NEW);
+
+        cluster.operate("disk discard-copy db --host ash")?;
+        await_no_old_copy(cluster)
+    })
+}
+
+#[test]
+fn a_former_owner_that_is_ahead_only_by_unflushed_writes_seeds_the_new_standby() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        let ash = cluster.node("ash");
+        let birch = cluster.node("birch");
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        let image = cluster.image("db", "ash")?;
+        // The open file keeps its inode number from being used again.
+        let former_image = std::fs::File::open(&image)?;
+        cluster.node("controller-0").kill();
+        flush_across_reports(cluster, &image, NEW)?;
+        write(&connect(cluster, "ash", "db")?, 3)?;
+        birch.cut_power(PowerLoss::Total)?;
+        ash.kill();
+        cluster.node("controller-0").start()?;
+        birch.start()?;
+        wait_for("the failover", TIMEOUT, || {
+            cluster.operate("standby promote db")
+        })?;
+
+        ash.start()?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        await_no_old_copy(cluster)?;
+        let standby_image = std::fs::metadata(cluster.image("db", "ash")?)?;
+        assert_eq!(standby_image.ino(), former_image.metadata()?.ino());
         Ok(())
     })
 }

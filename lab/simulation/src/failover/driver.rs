@@ -290,7 +290,10 @@ impl Cluster {
         let volume = &self.nodes[node].host.volume;
         if volume.track_only(&[]).is_ok() && self.is_current_standby(node) {
             let lost_writes = volume.lost_writes();
-            FailoverEvent::Current { lost_writes }
+            FailoverEvent::Current {
+                lost_writes,
+                position: None,
+            }
         } else {
             FailoverEvent::Unfit
         }
