@@ -7,6 +7,7 @@
 mod events;
 mod host_status;
 mod lag;
+mod restore_evidence;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ pub(crate) use events::{EventLog, event};
 pub(crate) use host_status::{FRESH_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use jiff::SignedDuration;
 pub(crate) use lag::{LAG_SECONDS_MAX, Lag, ReportedPosition};
+pub(crate) use restore_evidence::RestoreEvidence;
 use tidewater_api::agent::{
     CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, Verified,
 };
@@ -24,7 +26,6 @@ use tidewater_ownership::{
 };
 
 use crate::clock;
-use crate::restore::RestoreEvidence;
 use crate::store::{Catalog, Ending};
 
 /// How many reasons for failed creations are kept for the requests that wait for them. The value

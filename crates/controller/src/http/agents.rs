@@ -15,9 +15,9 @@ use super::reply::{Reply, Routes, Shared};
 use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Caller};
 use crate::failure::{ApiError, ApiResult};
+use crate::fleet::RestoreEvidence;
 use crate::inbox::IngestResult;
 use crate::render;
-use crate::restore::RestoreEvidence;
 use crate::store::{Heard, HostEntry, RegistryUpdate};
 use crate::tasks::check_restore_evidence;
 

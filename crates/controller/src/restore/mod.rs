@@ -18,8 +18,9 @@
 //!    in which the registry never went backwards. A controller begins one when the store has a new
 //!    identity or is behind the controller's cache (`tasks::registry_watch`), and when an operator
 //!    restores a backup or runs `registry new-generation`. It also begins one when a host has seen
-//!    a later revision or won a later epoch than the registry has (`evidence`). Every transaction
-//!    is conditional on the generation, so nothing that was decided earlier can commit afterwards.
+//!    a later revision or won a later epoch than the registry has (`fleet::RestoreEvidence`).
+//!    Every transaction is conditional on the generation, so nothing that was decided earlier can
+//!    commit afterwards.
 //! 2. **Disks are frozen.** Every host is now *awaited* (`hosts`). A disk is *frozen* while its
 //!    record names an awaited host: no copy wins an epoch, and operators cannot change the disk. An
 //!    owner that is already serving goes on serving. If it loses its sync standby, however, it
@@ -64,7 +65,6 @@
 
 mod adopt;
 mod branches;
-mod evidence;
 mod hosts;
 mod invalidate;
 mod lost_cas;
@@ -75,7 +75,6 @@ mod replicas;
 mod trust;
 mod updates;
 
-pub(crate) use evidence::RestoreEvidence;
 pub(crate) use hosts::{awaited_hosts, have_hosts_had_time, post_restore_report};
 pub(crate) use invalidate::invalidate_restored;
 pub(crate) use newer_standbys::{keep_newer_standbys, newer_standbys};

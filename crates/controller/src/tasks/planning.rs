@@ -16,9 +16,8 @@ use crate::changes::{new_copy_on, new_move};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
-use crate::fleet::FRESH_SECONDS;
+use crate::fleet::{FRESH_SECONDS, RestoreEvidence};
 use crate::planner::{self, Decision, Disk, Sites, Step};
-use crate::restore::RestoreEvidence;
 use crate::store::RegistryUpdate;
 use crate::{decide, restore};
 
