@@ -1,6 +1,7 @@
 //! The state that every part of the agent shares, and the agent's client for the registry.
 
 mod backoff;
+mod forwarding;
 mod links;
 mod record_cache;
 mod registry;
@@ -10,6 +11,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 pub(crate) use backoff::{Backoff, sleep_with_jitter};
+use forwarding::Forwarding;
+pub(crate) use forwarding::{Traffic, Waiting};
 use links::Links;
 use parking_lot::Mutex;
 pub(crate) use record_cache::{CachedRecord, RecordCache};
@@ -24,7 +27,6 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::config::Config;
-use crate::peer::forwarding::Forwarding;
 
 /// How many copies may be opening, or storing their first epoch, at once. The number is a
 /// judgement.

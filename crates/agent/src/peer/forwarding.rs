@@ -5,19 +5,16 @@
 //! been paid for. A bucket therefore never goes more than one slice into debt for a large request,
 //! and other disks' guests do not wait behind that request.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_mirror::{Class, PriorityTokenBucket};
 use tidewater_ownership::HostName;
 use tokio_util::sync::CancellationToken;
 
-use crate::context::Context;
-use crate::meter::Meter;
+use crate::context::{Context, Traffic, Waiting};
 
 /// The longest sleep, and the longest that a list of links is kept. A new grant from the controller
 /// takes effect within this time. The mirror's streams use the same.
@@ -25,65 +22,6 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The forwarding host replaces a connection that has been silent for twice this. A read that is
 /// too large for its link must not wait that long, or it would be tried again for ever.
 const READ_DELAY_MAX: Duration = Duration::from_secs(4);
-/// Bytes that wait ask for a rate that would send them in a tenth of a second. A request for the
-/// measured rate alone would take tens of reports to grow out of an idle host's grant.
-const WAITING_BYTES_FACTOR: u64 = 10;
-
-/// What this host forwards to each other host, from which the controller sizes its rack grant.
-#[derive(Debug, Default)]
-pub(crate) struct Forwarding(Mutex<BTreeMap<HostName, (Arc<Traffic>, Meter)>>);
-
-#[derive(Debug, Default)]
-struct Traffic {
-    paid_bytes: AtomicU64,
-    /// What is left of each connection's current request, while that waits for a link.
-    waiting_bytes: AtomicU64,
-}
-
-impl Forwarding {
-    fn traffic_to(&self, peer: &HostName) -> Arc<Traffic> {
-        let mut hosts = self.0.lock();
-        let (traffic, _) = hosts.entry(peer.clone()).or_default();
-        Arc::clone(traffic)
-    }
-
-    /// Returns the bytes per second that are wanted toward each host to which a connection is open.
-    pub(crate) fn demand(&self, now: Instant) -> BTreeMap<HostName, u64> {
-        let mut hosts = self.0.lock();
-        hosts.retain(|_, (traffic, _)| Arc::strong_count(traffic) > 1);
-        let mut demand = BTreeMap::new();
-        for (host, (traffic, meter)) in hosts.iter_mut() {
-            let rate = meter.rate(traffic.paid_bytes.load(Ordering::Relaxed), now);
-            let waiting_bytes = traffic.waiting_bytes.load(Ordering::Relaxed);
-            demand.insert(
-                host.clone(),
-                rate.saturating_add(waiting_bytes * WAITING_BYTES_FACTOR),
-            );
-        }
-        demand
-    }
-}
-
-/// Counts bytes as waiting until it is dropped.
-struct Waiting<'a> {
-    traffic: &'a Traffic,
-    bytes: u64,
-}
-
-impl<'a> Waiting<'a> {
-    fn new(traffic: &'a Traffic, bytes: u64) -> Self {
-        traffic.waiting_bytes.fetch_add(bytes, Ordering::Relaxed);
-        Self { traffic, bytes }
-    }
-}
-
-impl Drop for Waiting<'_> {
-    fn drop(&mut self) {
-        self.traffic
-            .waiting_bytes
-            .fetch_sub(self.bytes, Ordering::Relaxed);
-    }
-}
 
 /// Charges one forwarded connection's traffic to the token buckets on the way to its peer.
 #[derive(Debug)]
