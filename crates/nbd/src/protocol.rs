@@ -1,12 +1,8 @@
 //! The constants of the NBD specification, the request header, and the mapping of error numbers.
 //! All integers on the wire are big-endian.
 
-use std::io;
-
-use bytes::{Buf, BufMut};
+use bytes::BufMut;
 use tidewater_device::Error;
-
-use crate::error::ProtocolError;
 
 pub(crate) mod magic {
     pub(crate) const GREETING: u64 = u64::from_be_bytes(*b"NBDMAGIC");
@@ -126,20 +122,6 @@ pub(crate) struct Command {
 
 impl Command {
     pub(crate) const BYTES: usize = 28;
-
-    pub(crate) fn decode(mut header: &[u8]) -> io::Result<Self> {
-        let magic = header.try_get_u32()?;
-        if magic != magic::REQUEST {
-            return Err(ProtocolError::RequestMagic { magic }.into());
-        }
-        Ok(Self {
-            flags: header.try_get_u16()?,
-            kind: header.try_get_u16()?,
-            cookie: header.try_get_u64()?,
-            offset: header.try_get_u64()?,
-            length: header.try_get_u32()?,
-        })
-    }
 
     pub(crate) fn encode(&self, header: &mut impl BufMut) {
         header.put_u32(magic::REQUEST);

@@ -7,13 +7,14 @@ use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use tidewater_device::{BlockDevice, Error, PAYLOAD_BYTES_MAX, Request};
 use tokio::io::{AsyncBufRead, AsyncReadExt};
 
 use super::budget::{ALLOWANCE_BYTES, Budget};
 use super::reply::{Dialect, EXTENTS_BYTES_MAX};
-use crate::protocol::{Command, REQUESTS_IN_FLIGHT_MAX, command, command_flag};
+use crate::error::ProtocolError;
+use crate::protocol::{Command, REQUESTS_IN_FLIGHT_MAX, command, command_flag, magic};
 
 /// The part of a command that the device runs as one request. It is the whole command unless memory
 /// is short.
@@ -251,7 +252,7 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
             }
             filled => filled?,
         }
-        let command = Command::decode(&self.header)?;
+        let command = decode_command(&self.header)?;
         self.header.clear();
         Poll::Ready(Ok((command.kind != command::DISCONNECT).then_some(command)))
     }
@@ -316,4 +317,19 @@ fn poll_fill(
         }
     }
     Poll::Ready(Ok(()))
+}
+
+/// Parses a request's header, as [`Command::encode`] writes it.
+fn decode_command(mut header: &[u8]) -> io::Result<Command> {
+    let magic = header.try_get_u32()?;
+    if magic != magic::REQUEST {
+        return Err(ProtocolError::RequestMagic { magic }.into());
+    }
+    Ok(Command {
+        flags: header.try_get_u16()?,
+        kind: header.try_get_u16()?,
+        cookie: header.try_get_u64()?,
+        offset: header.try_get_u64()?,
+        length: header.try_get_u32()?,
+    })
 }
