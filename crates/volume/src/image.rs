@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::buffer::Buffer;
+use crate::error::VolumeError;
 use crate::heat_map::WriteHeatMap;
 use crate::range_lock::{Access, RangeLock};
 use crate::state::{Cache, StateFile};
@@ -92,9 +93,13 @@ impl Image {
 
     /// Returns the space that the image takes on its file system, or 0 if that cannot be found out.
     pub fn allocated_bytes(&self) -> u64 {
-        self.file
-            .allocated_bytes()
-            .map_or(0, |bytes| bytes.min(self.size_bytes()))
+        match self.file.allocated_bytes() {
+            Ok(bytes) => bytes.min(self.size_bytes()),
+            Err(error) => {
+                tracing::debug!(%error, "cannot find out how much space an image takes");
+                0
+            }
+        }
     }
 
     /// Returns why this image takes no more writes. Only opening the volume anew clears that.
@@ -361,8 +366,10 @@ impl Image {
 
     /// Fails if the image or the state file has had a failure.
     pub(crate) fn check(&self) -> io::Result<()> {
-        self.failure()
-            .map_or(Ok(()), |failure| Err(io::Error::other(failure)))
+        self.failure().map_or(Ok(()), |failure| {
+            let failure = failure.to_owned();
+            Err(VolumeError::Failed { failure }.into())
+        })
     }
 }
 

@@ -18,6 +18,7 @@ mod attachments;
 mod buffer;
 mod confirmed;
 pub mod crash;
+mod error;
 mod extents;
 mod fingerprint;
 mod gate;
@@ -38,6 +39,7 @@ mod volume;
 mod write_op;
 
 pub use buffer::Buffer;
+pub use error::{Corruption, VolumeError};
 pub use gate::Gate;
 pub use guest::unblock;
 pub use image::Image;

@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, CopyLocation, HostName, KeepReason, MoveId, Predecessors};
 
-use crate::storage::{Directory, Slot, closed};
+use crate::error::VolumeError;
+use crate::storage::{Directory, Slot};
 
 const NOTES_FILE: &str = "notes";
 /// Older versions noted only the last host that the copy was about to hand over to.
@@ -106,7 +107,7 @@ impl NotesFile {
         change(&mut notes);
         if notes != self.get() {
             if *is_closed {
-                return Err(closed());
+                return Err(VolumeError::Closed.into());
             }
             Slot::create(&*self.directory, Path::new(NOTES_FILE), &notes)?;
             *self.durable.lock() = notes;

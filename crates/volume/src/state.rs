@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_device::DISK_BYTES_MAX;
 use tidewater_ownership::{CopyId, DiskId, DiskName, DurableEpochs, Epoch, Position, Sequence};
 
-use crate::storage::{Directory, Slot, closed, corrupt, reuse_or_create};
+use crate::error::{Corruption, VolumeError};
+use crate::storage::{Directory, Slot, reuse_or_create};
 
 pub(crate) const IDENTITY_FILE: &str = "identity";
 pub(crate) const STATE_FILE: &str = "state";
@@ -156,15 +157,19 @@ impl StateFile {
     }
 
     pub(crate) fn open(directory: &Arc<dyn Directory>) -> io::Result<Self> {
-        let (mut slot, mut state) = Slot::open(&**directory, Path::new(STATE_FILE))?
-            .ok_or_else(|| corrupt("the state file is missing"))?;
+        let (mut slot, mut state) =
+            Slot::open(&**directory, Path::new(STATE_FILE))?.ok_or(Corruption::StateMissing)?;
         let State {
             size_bytes,
             sequence,
             ..
         } = state;
         if size_bytes > DISK_BYTES_MAX || sequence.0 > COUNT_MAX {
-            return Err(corrupt("the state file has an impossible size or sequence"));
+            return Err(Corruption::ImpossibleState {
+                size_bytes,
+                sequence,
+            }
+            .into());
         }
         let marker = Path::new(LOSS_MARKER_FILE);
         let has_marker = directory.open(marker)?.is_some();
@@ -216,7 +221,7 @@ impl StateFile {
             if matches!(stored.cache, Cache::Held(_)) && state.cache == Cache::Lost {
                 self.create_loss_marker();
             }
-            return Err(closed());
+            return Err(VolumeError::Closed.into());
         };
         state.assert_follows(&stored);
         slot.store(&state).inspect_err(|error| {
@@ -239,7 +244,7 @@ impl StateFile {
     pub(crate) fn check_open(&self) -> io::Result<()> {
         match *self.slot.lock() {
             Some(_) => Ok(()),
-            None => Err(closed()),
+            None => Err(VolumeError::Closed.into()),
         }
     }
 

@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::snapshot::CopyOnWriteImage;
 use crate::crash;
+use crate::error::{Corruption, VolumeError};
 use crate::state::RecoveryPoint;
-use crate::storage::{Directory, File, Reader, Writer, corrupt, sync_and_evict};
+use crate::storage::{Directory, File, Reader, Writer, sync_and_evict};
 use crate::units::ByteRange;
 use crate::write_op::WriteOp;
 
@@ -79,7 +80,7 @@ impl Journal {
         let mut last = None;
         for segment in [first, first.saturating_add(1)] {
             let file = directory.open(Path::new(JOURNAL_FILES[file_index(segment)]))?;
-            let file = file.ok_or_else(|| corrupt("a standby's journal is missing"))?;
+            let file = file.ok_or(Corruption::JournalMissing)?;
             // Nothing is applied unless it could be applied again after a power cut.
             sync_and_evict(&*file)?;
             let salt = salt.wrapping_add(segment);
@@ -90,14 +91,15 @@ impl Journal {
             while let Some((entry, payload)) = reader.read()? {
                 match entry {
                     Entry::Write(bytes) => {
-                        let impossible = || corrupt("a standby's journal has an impossible write");
-                        let write = writes
-                            .push_mut(WriteOp::from_record(bytes, payload).ok_or_else(impossible)?);
+                        let write = writes.push_mut(
+                            WriteOp::from_record(bytes, payload)
+                                .ok_or(Corruption::ImpossibleJournalWrite)?,
+                        );
                         cost_bytes += write.cost_bytes();
                         if write.bytes().end > image.image.size_bytes()
                             || cost_bytes > POINT_BYTES_MAX
                         {
-                            return Err(impossible());
+                            return Err(Corruption::ImpossibleJournalWrite.into());
                         }
                     }
                     Entry::Point(point) => {
@@ -133,10 +135,9 @@ impl Journal {
     }
 
     pub(super) fn push(&mut self, write: WriteOp) -> io::Result<()> {
-        if self.cost_bytes + write.cost_bytes() > POINT_BYTES_MAX {
-            return Err(io::Error::other(
-                "the sender made a point too large to stage",
-            ));
+        let bytes = self.cost_bytes + write.cost_bytes();
+        if bytes > POINT_BYTES_MAX {
+            return Err(VolumeError::PointTooLarge { bytes }.into());
         }
         self.writer
             .append(&Entry::Write(write.bytes()), write.payload())?;

@@ -10,8 +10,9 @@ use std::sync::Arc;
 
 use super::snapshot::CopyOnWriteImage;
 use crate::crash;
+use crate::error::Corruption;
 use crate::image::Image;
-use crate::storage::{Directory, Reader, Writer, corrupt, sync_and_evict};
+use crate::storage::{Directory, Reader, Writer, sync_and_evict};
 use crate::units::{
     BlockBitmap, BlockRange, BlockSet, ByteRange, Runs, block_count, overlap, pieces, within,
 };
@@ -61,21 +62,19 @@ impl Spill {
         let [data, index] = SPILL_FILES.map(|name| {
             directory
                 .open(Path::new(name))?
-                .ok_or_else(|| corrupt(format_args!("no {name} file")))
+                .ok_or_else(|| io::Error::from(Corruption::SpillFileMissing { name }))
         });
         let data = data?;
         let index = index?;
         if index_bytes > 0 && data.length()? < size_bytes {
-            return Err(corrupt("a standby's spill has been cut short"));
+            return Err(Corruption::SpillCutShort.into());
         }
         data.set_length(size_bytes)?;
         sync_and_evict(&*data)?;
         let present = BlockBitmap::new(block_count(size_bytes));
         let mut reader = Reader::new(Arc::clone(&index), salt);
         while reader.offset() < index_bytes {
-            let (runs, _) = reader
-                .read::<Runs>()?
-                .ok_or_else(|| corrupt("a spill's index"))?;
+            let (runs, _) = reader.read::<Runs>()?.ok_or(Corruption::SpillIndex)?;
             let runs = runs
                 .iter()
                 .filter_map(|run| run.overlap(present.whole_disk()));

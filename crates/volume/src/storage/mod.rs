@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use tidewater_ownership::CopyId;
 
+use crate::error::VolumeError;
 use crate::units::ByteRange;
 
 pub use limits::Limits;
@@ -186,7 +187,7 @@ pub trait Directory: Debug + Send + Sync {
     /// Returns a random salt for a file of records. A guest that could predict the salt could write
     /// data that passes for a record.
     fn salt(&self) -> io::Result<u64> {
-        getrandom::u64().map_err(|error| io::Error::other(format!("no randomness: {error}")))
+        getrandom::u64().map_err(|error| VolumeError::NoRandomness(error).into())
     }
 
     /// Returns the size limits for the copy in this directory.
@@ -204,19 +205,7 @@ pub(crate) fn sync_and_evict(file: &dyn File) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns the error for damaged metadata, which [`is_corrupt`] recognizes.
-pub(crate) fn corrupt(what: impl std::fmt::Display) -> io::Error {
-    io::Error::new(
-        io::ErrorKind::InvalidData,
-        format!("corrupt metadata: {what}"),
-    )
-}
-
-/// Returns the error for a change to the files of a copy that has been closed.
-pub(crate) fn closed() -> io::Error {
-    io::Error::other("the copy has been closed")
-}
-
+/// Whether `error` reports a damaged file, as every [`Corruption`](crate::Corruption) does.
 pub(crate) fn is_corrupt(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidData
 }

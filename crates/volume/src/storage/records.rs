@@ -17,7 +17,8 @@ use crc_fast::crc32_iscsi as crc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{File, Reserve, corrupt, is_out_of_space};
+use super::{File, Reserve, is_out_of_space};
+use crate::error::{Corruption, VolumeError};
 use crate::units::{in_memory, pieces};
 
 const HEADER_BYTES: usize = 28;
@@ -92,7 +93,7 @@ impl Writer {
     /// Appends a record without syncing it. After an error, the next record takes this one's place.
     pub fn append(&mut self, value: &impl Serialize, payload: &[u8]) -> io::Result<()> {
         self.append_encoded(
-            &postcard::to_stdvec(value).map_err(io::Error::other)?,
+            &postcard::to_stdvec(value).map_err(VolumeError::Encoding)?,
             payload,
         )
     }
@@ -100,8 +101,7 @@ impl Writer {
     fn append_encoded(&mut self, value: &[u8], payload: &[u8]) -> io::Result<()> {
         let length = value.len() + payload.len();
         if length > BODY_BYTES_MAX {
-            let message = format!("a record of {length} bytes could not be read back");
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+            return Err(VolumeError::RecordTooLarge { bytes: length }.into());
         }
         let mut header = [0; HEADER_BYTES];
         let (fields, mut check) = header.split_at_mut(HEADER_BYTES - 4);
@@ -211,10 +211,10 @@ impl Reader {
                 .filter(|(bytes, _)| bytes.starts_with(&salt))
                 .filter_map(|(bytes, offset)| self.parse(bytes, offset));
             if headers.any(|header| header.durable > self.offset) {
-                return Err(corrupt(format_args!(
-                    "a log is damaged at byte {}",
-                    self.offset
-                )));
+                return Err(Corruption::DamagedLog {
+                    offset: self.offset,
+                }
+                .into());
             }
         }
         Ok(Writer {

@@ -18,7 +18,8 @@ use crc_fast::crc32_iscsi as crc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Directory, FORMAT_VERSION, File, closed, corrupt};
+use super::{Directory, FORMAT_VERSION, File};
+use crate::error::{Corruption, VolumeError};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
 const HEADER_BYTES: usize = 24;
@@ -62,16 +63,18 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         let mut both = vec![0; 2 * COPY_BYTES];
         file.read_at(&mut both, 0)?;
         let (revision, version, encoded) = (both.chunks(COPY_BYTES).filter_map(parse).max())
-            .ok_or_else(|| corrupt(format_args!("{} fails its checksum", name.display())))?;
+            .ok_or_else(|| Corruption::Checksum {
+                file: name.to_owned(),
+            })?;
         if version != FORMAT_VERSION {
-            let message = format!(
-                "{} has format {version}, and this version reads format {FORMAT_VERSION}; run \
-                 the version that wrote it",
-                name.display()
-            );
-            return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+            return Err(VolumeError::UnsupportedFormat {
+                file: name.to_owned(),
+                found: version,
+                supported: FORMAT_VERSION,
+            }
+            .into());
         }
-        let value = postcard::from_bytes(encoded).map_err(corrupt)?;
+        let value = postcard::from_bytes(encoded).map_err(Corruption::Undecodable)?;
         let (first, second) = both.split_at(COPY_BYTES);
         for (damaged, sound, offset) in [(first, second, 0), (second, first, COPY_BYTES as u64)] {
             if parse(damaged).is_none() {
@@ -102,9 +105,10 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
     }
 
     fn write(&mut self, value: &T, bytes_max: usize) -> io::Result<()> {
-        let encoded = postcard::to_stdvec(value).map_err(io::Error::other)?;
-        if HEADER_BYTES + encoded.len() > bytes_max {
-            return Err(io::Error::other("a value is too large for its file"));
+        let encoded = postcard::to_stdvec(value).map_err(VolumeError::Encoding)?;
+        let bytes = HEADER_BYTES + encoded.len();
+        if bytes > bytes_max {
+            return Err(VolumeError::ValueTooLarge { bytes, bytes_max }.into());
         }
         self.revision += 1;
         let mut checked = Vec::new();
@@ -155,7 +159,7 @@ impl<T: Serialize + DeserializeOwned> LazySlot<T> {
         match self {
             Self::Absent => *self = Self::Open(Slot::create(directory, name, value)?),
             Self::Open(slot) => slot.store_large(value)?,
-            Self::Closed => return Err(closed()),
+            Self::Closed => return Err(VolumeError::Closed.into()),
         }
         Ok(())
     }

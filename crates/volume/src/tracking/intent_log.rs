@@ -14,6 +14,7 @@ use tidewater_ownership::{CopyId, Sequence};
 use super::backlog::{CheckpointDelta, ResumeState};
 use super::peer_tracker::PeerTracker;
 use crate::crash;
+use crate::error::VolumeError;
 use crate::state::StateFile;
 use crate::storage::{Directory, Writer, reuse_or_create};
 use crate::units::{BlockRange, Runs};
@@ -108,8 +109,7 @@ impl IntentLog {
 
     /// Makes `entries` durable.
     pub(crate) fn record(&mut self, entries: &[Entry]) -> io::Result<()> {
-        let broken = || io::Error::other("the intent log could not be written");
-        let mut writer = self.current.take().ok_or_else(broken)?;
+        let mut writer = self.current.take().ok_or(VolumeError::IntentLogBroken)?;
         append(&mut writer, entries)?;
         self.prepare(&mut writer)?;
         writer.sync()?;

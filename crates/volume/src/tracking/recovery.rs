@@ -9,9 +9,10 @@ use tidewater_ownership::{CopyId, Sequence};
 use super::backlog::ResumeState;
 use super::intent_log::{Entry, file_name};
 use super::staging_log::Batch;
+use crate::error::Corruption;
 use crate::image::Image;
 use crate::state::COUNT_MAX;
-use crate::storage::{Directory, Reader, corrupt, sync_and_evict};
+use crate::storage::{Directory, Reader, sync_and_evict};
 use crate::units::{BlockBitmap, BlockRange, Runs, block_count};
 use crate::write_op::{WriteOp, net_effect};
 
@@ -54,7 +55,7 @@ pub(crate) fn recover(
 ) -> io::Result<Recovered> {
     let file = directory
         .open(&file_name(salt))?
-        .ok_or_else(|| corrupt("no intent log"))?;
+        .ok_or(Corruption::IntentLogMissing)?;
     // The log's last entry may be only in the page cache, and recovery is about to rely on it.
     sync_and_evict(&*file)?;
     let mut reader = Reader::new(file, salt);
@@ -66,7 +67,7 @@ pub(crate) fn recover(
         _,
     )) = reader.read()?
     else {
-        return Err(corrupt("the intent log has no beginning"));
+        return Err(Corruption::IntentLogWithoutBeginning.into());
     };
     let mut replay = Replay::new(block_count(image.size_bytes()), sequence);
     while let Some((entry, _)) = reader.read()? {
@@ -75,9 +76,11 @@ pub(crate) fn recover(
     let mut log = reader.finish()?;
     log.set_reserve(Some(directory.reserve()));
     if !(sequence_min..Sequence(COUNT_MAX)).contains(&replay.sequence) {
-        return Err(corrupt(
-            "the intent log has been cut short, or ends on an impossible batch",
-        ));
+        return Err(Corruption::IntentLogEnd {
+            sequence: replay.sequence,
+            sequence_min,
+        }
+        .into());
     }
 
     let last = replay.sequence;
@@ -88,7 +91,7 @@ pub(crate) fn recover(
             .iter()
             .any(|write| write.bytes().end > image.size_bytes())
         {
-            return Err(corrupt("a staged write lies outside the disk"));
+            return Err(Corruption::StagedWriteOutsideDisk.into());
         }
         let runs: Runs = batch.writes.iter().map(WriteOp::blocks).collect();
         if sequence == last {

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
+use crate::error::Corruption;
 use crate::storage::{
-    Directory, File, Reader, Reservation, Reserve, Writer, corrupt, is_out_of_space,
-    reuse_or_create,
+    Directory, File, Reader, Reservation, Reserve, Writer, is_out_of_space, reuse_or_create,
 };
 use crate::units::{BLOCK_BYTES, ByteRange, overlap};
 use crate::write_op::WriteOp;
@@ -122,8 +122,7 @@ impl Batch {
                 let write = WriteOp::from_record(bytes, payload);
                 let write = write
                     .filter(|write| batch.cost_bytes + write.cost_bytes() <= BATCH_COST_BYTES_MAX);
-                batch
-                    .push(write.ok_or_else(|| corrupt("the staging log has an impossible write"))?);
+                batch.push(write.ok_or(Corruption::ImpossibleStagedWrite)?);
             }
         }
         Ok(batch)

@@ -16,6 +16,7 @@ use tidewater_ownership::{
 
 use crate::attachments::AttachmentsFile;
 use crate::confirmed::ConfirmedFile;
+use crate::error::VolumeError;
 use crate::gate::Gate;
 use crate::history::HistoryFile;
 use crate::image::Image;
@@ -151,9 +152,8 @@ impl Volume {
         let file = open_image(&*directory, &identity)?;
         let Some(file) = file.filter(|file| file.length().is_ok_and(|bytes| bytes >= size_bytes))
         else {
-            let image = identity.image.display();
-            let message = format!("{image} is missing, or has been cut short");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            let image = identity.image.clone();
+            return Err(VolumeError::ImageMissing { image }.into());
         };
         let kept = match cache {
             Cache::Empty => true,
@@ -536,10 +536,11 @@ fn open_image(directory: &dyn Directory, identity: &Identity) -> io::Result<Opti
         return Ok(None);
     };
     if identity.image.is_absolute() {
-        file.lock_for(identity.copy).map_err(|error| {
-            let image = identity.image.display();
-            io::Error::new(error.kind(), format!("cannot lock {image}: {error}"))
-        })?;
+        file.lock_for(identity.copy)
+            .map_err(|cause| VolumeError::CannotLock {
+                image: identity.image.clone(),
+                cause,
+            })?;
     }
     Ok(Some(file))
 }

@@ -14,6 +14,7 @@ use super::journal::Journal;
 use super::snapshot::{CopyOnWriteImage, SnapshotReader};
 use super::spill::{SPILL_FILES, Spill};
 use crate::crash;
+use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 use crate::storage::Directory;
@@ -260,10 +261,16 @@ impl Replica {
     /// can be read. The caller must check the data against the sender's hashes.
     pub fn read_seed(&self, bytes: ByteRange) -> Option<Bytes> {
         let seed = self.seed.lock().clone()?;
-        self.image
+        // A seed only saves traffic: the sender sends whatever the seed does not supply. A broken
+        // seed fails for every range, so its errors are logged at the debug level.
+        let read = self
+            .image
             .is_hole(&bytes)
-            .ok()?
-            .then(|| seed.read_once(bytes).ok())?
+            .and_then(|is_hole| is_hole.then(|| seed.read_once(bytes)).transpose());
+        read.unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot use the seed image for a range");
+            None
+        })
     }
 
     /// Records that the stream so far equals the disk at `point`. Unless `durably` is set, a power
@@ -337,9 +344,9 @@ impl Replica {
                     store(state);
                 })
             }
-            StagingArea::Journal(journal) if journal.has_unsealed_writes() => Err(
-                io::Error::other("the sender began a checkpoint in the middle of a recovery point"),
-            ),
+            StagingArea::Journal(journal) if journal.has_unsealed_writes() => {
+                Err(VolumeError::CheckpointInsidePoint.into())
+            }
             _ => self
                 .apply_to_image(inner)
                 .and_then(|()| self.state.update(store)),
@@ -429,9 +436,7 @@ impl Replica {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
         if matches!(inner.area, StagingArea::Unknown) {
-            return Err(io::Error::other(
-                "the copy is recovering from an earlier error",
-            ));
+            return Err(VolumeError::Recovering.into());
         }
         step(inner).inspect_err(|_| inner.area = StagingArea::Unknown)
     }
@@ -531,9 +536,14 @@ impl Replica {
             .reserve()
             .wanted_bytes()
             .max(HEADROOM_BYTES_MIN);
-        if self.directory.free_bytes()? < bytes + headroom_bytes {
-            let message = "No space left for this copy; it carries on once its host has room";
-            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        let free_bytes = self.directory.free_bytes()?;
+        let needed_bytes = bytes + headroom_bytes;
+        if free_bytes < needed_bytes {
+            return Err(VolumeError::NoHeadroom {
+                needed_bytes,
+                free_bytes,
+            }
+            .into());
         }
         Ok(())
     }

@@ -37,7 +37,9 @@ impl Descriptors {
     pub(super) fn exact(&self) -> Option<&fs::File> {
         self.exact.get().or_else(|| {
             let file = self.reopen(OFlags::empty())?;
-            rustix::fs::fadvise(&file, 0, None, Advice::Random).ok()?;
+            rustix::fs::fadvise(&file, 0, None, Advice::Random)
+                .inspect_err(|error| tracing::debug!(%error, "cannot turn read-ahead off"))
+                .ok()?;
             Some(self.exact.get_or_init(|| file))
         })
     }
@@ -56,10 +58,13 @@ impl Descriptors {
             .as_ref()
     }
 
+    /// Opens the file again with `flags`. A failure is not an error, because some file systems
+    /// refuse direct I/O and the plain descriptor can serve every read and write.
     fn reopen(&self, flags: OFlags) -> Option<fs::File> {
         let path = format!("/proc/self/fd/{}", self.plain.as_raw_fd());
         let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
         rustix::fs::open(path, flags, Mode::empty())
+            .inspect_err(|error| tracing::debug!(%error, ?flags, "cannot open a file again"))
             .ok()
             .map(fs::File::from)
     }

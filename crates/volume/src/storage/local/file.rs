@@ -64,6 +64,8 @@ impl LocalFile {
     /// writes to a huge image soon set the whole file system aside, and then syncs become very slow
     /// or fail for lack of space. An explicit allocation is not rounded up.
     fn allocate_if_isolated(&self, bytes: ByteRange) {
+        // A probe that fails only skips the allocation. The write that follows reports any real
+        // fault of the file.
         let is_at_risk = self.is_huge_on_ext4.get_or_init(|| {
             let system = rustix::fs::fstatfs(&self.open.plain);
             system.is_ok_and(|system| system.f_type == libc::EXT4_SUPER_MAGIC)

@@ -15,6 +15,8 @@ use std::path::{Component, Path};
 use rustix::fs::{CWD, Mode, OFlags, openat};
 use tidewater_ownership::CopyId;
 
+use crate::error::VolumeError;
+
 // These numbers are from QEMU's block/file-posix.c and its `BLK_PERM_*` flags.
 const USES: i64 = 100;
 const FORBIDS: i64 = 200;
@@ -69,8 +71,8 @@ impl ImportedFile {
             path.parent(),
             path.file_name(),
         ) else {
-            let message = format!("{} is not a resolved path of a file", path.display());
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+            let path = path.to_owned();
+            return Err(VolumeError::UnresolvedPath { path }.into());
         };
         let no_links = OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let directory_flags = no_links | OFlags::PATH | OFlags::DIRECTORY;
@@ -123,23 +125,22 @@ impl ImportedFile {
 /// other read-only tools would refuse to open the image.
 pub(super) fn lock(file: &fs::File, copy: CopyId) -> io::Result<()> {
     let own_byte = COPY_BYTES.start + copy.0.cast_signed().rem_euclid(COPY_BYTES.start);
-    let busy = |user: &str| io::Error::new(io::ErrorKind::ResourceBusy, user);
     for byte in [USES + READ, FORBIDS + WRITE, FORBIDS + RESIZE, own_byte] {
         match byte_lock(file, libc::F_OFD_SETLK, libc::F_RDLCK, byte..byte + 1) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                return Err(busy("another program has locked it"));
+                return Err(VolumeError::LockedByAnotherProgram.into());
             }
             locked => locked?,
         };
     }
     for byte in [USES + WRITE, USES + RESIZE] {
         if is_locked_by_another(file, byte..byte + 1)? {
-            return Err(busy("QEMU has it open for writing"));
+            return Err(VolumeError::OpenInQemu.into());
         }
     }
     for bytes in [COPY_BYTES.start..own_byte, own_byte + 1..COPY_BYTES.end] {
         if !bytes.is_empty() && is_locked_by_another(file, bytes)? {
-            return Err(busy("it is the image of another Tidewater disk"));
+            return Err(VolumeError::ImageOfAnotherDisk.into());
         }
     }
     Ok(())

@@ -33,7 +33,7 @@ impl LocalDirectory {
     /// Whether the kernel keeps a page from changing while it is being written back. Returns `None`
     /// if that cannot be told.
     pub fn has_stable_writes(&self) -> Option<bool> {
-        let device = rustix::fs::stat(&self.0).ok()?.st_dev;
+        let device = probe("stat", rustix::fs::stat(&self.0))?.st_dev;
         let major = rustix::fs::major(device);
         let minor = rustix::fs::minor(device);
         // A partition has its disk's queue.
@@ -42,11 +42,17 @@ impl LocalDirectory {
                 "/sys/dev/block/{major}:{minor}/{up}queue/stable_writes"
             ))
         };
-        read("")
-            .or_else(|_| read("../"))
-            .ok()
+        probe("stable_writes", read("").or_else(|_| read("../")))
             .map(|setting| setting.starts_with(b"1"))
     }
+}
+
+/// Returns the answer to a question about the file system, or logs why there is none. Some kernels
+/// and file systems cannot answer, so every caller has to handle an unknown answer anyway.
+fn probe<T>(name: &str, answer: Result<T, impl std::fmt::Display>) -> Option<T> {
+    answer
+        .inspect_err(|error| tracing::debug!(%error, name, "a probe of the file system failed"))
+        .ok()
 }
 
 impl Directory for LocalDirectory {
@@ -100,7 +106,10 @@ impl Directory for LocalDirectory {
     fn metadata(&self, name: &Path) -> Option<Metadata> {
         let path = self.0.join(name);
         let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
-        let file = rustix::fs::statx(rustix::fs::CWD, &path, AtFlags::empty(), wanted).ok()?;
+        let file = probe(
+            "statx",
+            rustix::fs::statx(rustix::fs::CWD, &path, AtFlags::empty(), wanted),
+        )?;
         let [created, changed, modified] = [file.stx_btime, file.stx_ctime, file.stx_mtime]
             .map(|time| (time.tv_sec, time.tv_nsec));
         Some(Metadata {
@@ -109,7 +118,8 @@ impl Directory for LocalDirectory {
             created,
             changed,
             was_last_written: changed == modified,
-            can_revert_while_mounted: rustix::fs::statfs(&path).ok()?.f_type == ZFS_MAGIC,
+            can_revert_while_mounted: probe("statfs", rustix::fs::statfs(&path))?.f_type
+                == ZFS_MAGIC,
         })
     }
 
@@ -117,12 +127,14 @@ impl Directory for LocalDirectory {
     /// was put back from a backup has another creation time.
     fn cache_identity(&self, name: &Path) -> Option<u64> {
         let wanted = UNIQUE_MOUNT_ID | StatxFlags::INO | StatxFlags::BTIME;
-        let file =
-            rustix::fs::statx(rustix::fs::CWD, self.0.join(name), AtFlags::empty(), wanted).ok()?;
+        let file = probe(
+            "statx",
+            rustix::fs::statx(rustix::fs::CWD, self.0.join(name), AtFlags::empty(), wanted),
+        )?;
         if file.stx_mask & UNIQUE_MOUNT_ID.bits() == 0 {
             return None;
         }
-        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+        let boot = probe("boot_id", fs::read("/proc/sys/kernel/random/boot_id"))?;
         let created = (file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
         let mut hasher = DefaultHasher::new();
         (boot, file.stx_mnt_id, file.stx_ino, created).hash(&mut hasher);

@@ -11,7 +11,10 @@ use io_uring::{IoUring, opcode, types};
 
 thread_local! {
     /// `None` where io_uring is missing or forbidden.
-    static RING: RefCell<Option<IoUring>> = IoUring::new(1).ok().into();
+    static RING: RefCell<Option<IoUring>> = IoUring::new(1)
+        .inspect_err(|error| tracing::debug!(%error, "io_uring is not available"))
+        .ok()
+        .into();
 }
 
 /// Reads, and returns how much was read. Returns `None` on any error, or if the read would have to

@@ -3,6 +3,7 @@
 use std::io;
 
 use super::Tracker;
+use crate::error::VolumeError;
 use crate::tracking::staging_log::{Staged, StagingFiles};
 use crate::write_op::WriteOp;
 
@@ -35,7 +36,11 @@ impl Tracker {
         let mut admission = self.admission.lock();
         let shared = self.shared.lock();
         if let Some((kind, message)) = &shared.fault {
-            return Err(io::Error::new(*kind, message.clone()));
+            return Err(VolumeError::TrackerFault {
+                kind: *kind,
+                message: message.clone(),
+            }
+            .into());
         }
         if shared.staging_log.is_full() {
             return Ok(Staged::Full);

@@ -19,6 +19,7 @@ use super::peer_tracker::PeerTracker;
 use super::recovery::{Recovered, recover};
 use super::staging_log::{Batch, STAGING_FILES, StagingFiles, StagingLog};
 use crate::crash;
+use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::{Cache, StateFile};
 use crate::storage::{Directory, is_corrupt, is_out_of_space};
@@ -500,13 +501,12 @@ impl Tracker {
             ..
         } = *self.shared.lock();
         if halted {
-            return Err(io::Error::other("change tracking has stopped"));
+            return Err(VolumeError::TrackingStopped.into());
         }
         if log.intents.is_broken() {
             if applied < log.logged {
-                return Err(io::Error::other(
-                    "the intent log waits for a batch to be applied",
-                ));
+                let logged = log.logged;
+                return Err(VolumeError::IntentLogAwaitsBatch { applied, logged }.into());
             }
             self.image.sync()?;
             log.intents.rewrite(&self.peer_trackers(), applied, true)?;

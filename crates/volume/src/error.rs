@@ -1,0 +1,240 @@
+//! The errors that this crate finds itself, as opposed to those that the operating system reports.
+//!
+//! The functions that find these errors also do I/O, so they return them inside an [`io::Error`].
+//! Callers decide what to do by that error's kind, which [`VolumeError::kind`] chooses.
+
+use std::io;
+use std::path::PathBuf;
+
+use tidewater_ownership::Sequence;
+
+/// Why an operation on a copy failed. This converts to an [`io::Error`] with the same text.
+#[derive(Debug, thiserror::Error)]
+pub enum VolumeError {
+    /// One of the copy's own files is damaged.
+    #[error("corrupt metadata: {0}")]
+    Corrupt(Corruption),
+    /// The image does not exist, or is shorter than the disk.
+    #[error("{} is missing, or has been cut short", image.display())]
+    ImageMissing {
+        /// The image's path.
+        image: PathBuf,
+    },
+    /// A file was written by a version of Tidewater with another stored format.
+    #[error("{} has format {found}, and this version reads format {supported}; run the version that \
+         wrote it", file.display())]
+    UnsupportedFormat {
+        /// The file's name.
+        file: PathBuf,
+        /// The format that the file has.
+        found: u32,
+        /// The format that this version reads.
+        supported: u32,
+    },
+    /// The copy has been closed, so its files may no longer change.
+    #[error("the copy has been closed")]
+    Closed,
+    /// An earlier failure of the image or the state file has stopped all writes to the copy.
+    #[error("{failure}")]
+    Failed {
+        /// The description of the first failure.
+        failure: String,
+    },
+    /// The path of an imported image is not absolute, or names no file.
+    #[error("{} is not a resolved path of a file", path.display())]
+    UnresolvedPath {
+        /// The path that was given.
+        path: PathBuf,
+    },
+    /// An imported image could not be locked.
+    #[error("cannot lock {}: {cause}", image.display())]
+    CannotLock {
+        /// The image's path.
+        image: PathBuf,
+        /// Why the lock was not taken. This error has the same kind.
+        cause: io::Error,
+    },
+    /// Another program holds an exclusive lock on an imported image.
+    #[error("another program has locked it")]
+    LockedByAnotherProgram,
+    /// QEMU's locks show that it may write to or resize an imported image.
+    #[error("QEMU has it open for writing")]
+    OpenInQemu,
+    /// Another copy's lock shows that the image has been imported already.
+    #[error("it is the image of another Tidewater disk")]
+    ImageOfAnotherDisk,
+    /// The tracker has halted, and logs no more batches.
+    #[error("change tracking has stopped")]
+    TrackingStopped,
+    /// The tracker's last attempt at its background work failed, so it admits no writes.
+    #[error("{message}")]
+    TrackerFault {
+        /// The kind of the original error, which this error has too.
+        kind: io::ErrorKind,
+        /// The text of the original error.
+        message: String,
+    },
+    /// An earlier write to the intent log failed, and the log has not been rewritten yet.
+    #[error("the intent log could not be written")]
+    IntentLogBroken,
+    /// A broken intent log cannot be rewritten until every batch in it has reached the image.
+    #[error("the intent log waits for a batch to be applied")]
+    IntentLogAwaitsBatch {
+        /// The last batch that has reached the image.
+        applied: Sequence,
+        /// The last batch in the log.
+        logged: Sequence,
+    },
+    /// The sender asked for a checkpoint while the journal held unsealed writes.
+    #[error("the sender began a checkpoint in the middle of a recovery point")]
+    CheckpointInsidePoint,
+    /// The writes of one recovery point are more than a standby's journal may hold.
+    #[error("the sender made a point too large to stage")]
+    PointTooLarge {
+        /// What the journal would hold with the refused write.
+        bytes: u64,
+    },
+    /// A step of the replica failed, and the replica has not been reloaded since.
+    #[error("the copy is recovering from an earlier error")]
+    Recovering,
+    /// A replica's write would use up the free space that its host must keep.
+    #[error("No space left for this copy; it carries on once its host has room")]
+    NoHeadroom {
+        /// The space for the write, plus the space that must stay free.
+        needed_bytes: u64,
+        /// The free space on the file system.
+        free_bytes: u64,
+    },
+    /// An encoded value does not fit in its slot file.
+    #[error("a value is too large for its file")]
+    ValueTooLarge {
+        /// The length of the value with its header.
+        bytes: usize,
+        /// The length that would have fitted.
+        bytes_max: usize,
+    },
+    /// A record is longer than a reader of the log would accept.
+    #[error("a record of {bytes} bytes could not be read back")]
+    RecordTooLarge {
+        /// The length of the record's body.
+        bytes: usize,
+    },
+    /// A value could not be encoded for storage.
+    #[error(transparent)]
+    Encoding(postcard::Error),
+    /// The operating system gave no random number for a salt.
+    #[error("no randomness: {0}")]
+    NoRandomness(getrandom::Error),
+}
+
+impl VolumeError {
+    /// Returns the kind of the [`io::Error`] that this converts to. `InvalidData` is reserved for
+    /// damaged files, because a copy that meets it may discard its tracking or its staged writes.
+    pub fn kind(&self) -> io::ErrorKind {
+        match self {
+            Self::Corrupt(_) | Self::ImageMissing { .. } => io::ErrorKind::InvalidData,
+            Self::UnsupportedFormat { .. } => io::ErrorKind::Unsupported,
+            Self::UnresolvedPath { .. } | Self::RecordTooLarge { .. } => {
+                io::ErrorKind::InvalidInput
+            }
+            Self::LockedByAnotherProgram | Self::OpenInQemu | Self::ImageOfAnotherDisk => {
+                io::ErrorKind::ResourceBusy
+            }
+            Self::NoHeadroom { .. } => io::ErrorKind::StorageFull,
+            Self::CannotLock { cause, .. } => cause.kind(),
+            Self::TrackerFault { kind, .. } => *kind,
+            Self::Closed
+            | Self::Failed { .. }
+            | Self::TrackingStopped
+            | Self::IntentLogBroken
+            | Self::IntentLogAwaitsBatch { .. }
+            | Self::CheckpointInsidePoint
+            | Self::PointTooLarge { .. }
+            | Self::Recovering
+            | Self::ValueTooLarge { .. }
+            | Self::Encoding(_)
+            | Self::NoRandomness(_) => io::ErrorKind::Other,
+        }
+    }
+}
+
+impl From<VolumeError> for io::Error {
+    fn from(error: VolumeError) -> Self {
+        Self::new(error.kind(), error)
+    }
+}
+
+/// The damage that was found in one of a copy's own files.
+#[derive(Debug, thiserror::Error)]
+pub enum Corruption {
+    /// The copy has an identity file, but no state file.
+    #[error("the state file is missing")]
+    StateMissing,
+    /// The state file holds a size or a sequence number above the limit.
+    #[error("the state file has an impossible size or sequence")]
+    ImpossibleState {
+        /// The stored size of the disk.
+        size_bytes: u64,
+        /// The stored sequence number.
+        sequence: Sequence,
+    },
+    /// Neither of the two copies of the value in a slot file is intact.
+    #[error("{} fails its checksum", file.display())]
+    Checksum {
+        /// The file's name.
+        file: PathBuf,
+    },
+    /// A stored value passes its checksum, but cannot be decoded.
+    #[error("{0}")]
+    Undecodable(postcard::Error),
+    /// A record cannot be read, although a later record shows that it had been synced.
+    #[error("a log is damaged at byte {offset}")]
+    DamagedLog {
+        /// Where the record starts in its file.
+        offset: u64,
+    },
+    /// No intent log was found.
+    #[error("no intent log")]
+    IntentLogMissing,
+    /// The intent log lacks the records with which every intent log starts.
+    #[error("the intent log has no beginning")]
+    IntentLogWithoutBeginning,
+    /// The intent log ends on a batch that is too early or too late to be the last one.
+    #[error("the intent log has been cut short, or ends on an impossible batch")]
+    IntentLogEnd {
+        /// The batch on which the log ends.
+        sequence: Sequence,
+        /// The earliest batch on which it could end.
+        sequence_min: Sequence,
+    },
+    /// A record in the staging log does not describe a valid write.
+    #[error("the staging log has an impossible write")]
+    ImpossibleStagedWrite,
+    /// A write in the staging log reaches beyond the end of the disk.
+    #[error("a staged write lies outside the disk")]
+    StagedWriteOutsideDisk,
+    /// The state file refers to a journal that does not exist.
+    #[error("a standby's journal is missing")]
+    JournalMissing,
+    /// A record in a standby's journal does not describe a valid write.
+    #[error("a standby's journal has an impossible write")]
+    ImpossibleJournalWrite,
+    /// The state file refers to a spill, and one of the spill's files does not exist.
+    #[error("no {name} file")]
+    SpillFileMissing {
+        /// The file's name.
+        name: &'static str,
+    },
+    /// A spill holds less than the state file says was synced.
+    #[error("a standby's spill has been cut short")]
+    SpillCutShort,
+    /// An entry in a spill's index is not valid.
+    #[error("a spill's index")]
+    SpillIndex,
+}
+
+impl From<Corruption> for io::Error {
+    fn from(damage: Corruption) -> Self {
+        VolumeError::Corrupt(damage).into()
+    }
+}
