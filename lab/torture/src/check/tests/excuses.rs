@@ -161,3 +161,22 @@ fn an_epoch_may_fall_only_if_both_its_owner_and_the_registry_were_lost() {
     assert_eq!(fall(Some(1), RegistryLost), [Epoch]);
     assert_eq!(fall(None, RegistryLost), [Epoch]);
 }
+
+#[test]
+fn a_restore_may_forget_a_standby_that_an_evacuation_sent_elsewhere_before_any_view_showed_it() {
+    let read_then_restore = |evacuated: &str, is_viewed_in_between| {
+        breaches(|scenario| {
+            scenario.show(1, "ash", 0.0);
+            scenario.evacuate(evacuated);
+            scenario.read_afresh("dogwood", Frozen, &[Zero]);
+            if is_viewed_in_between {
+                scenario.show(1, "ash", 0.0);
+            }
+            scenario.fault(RegistryRestored);
+            scenario.show(1, "ash", 0.0);
+        })
+    };
+    assert_eq!(read_then_restore("cedar", false), []);
+    assert_eq!(read_then_restore("cedar", true), [StaleCopyRead]);
+    assert_eq!(read_then_restore("birch", false), [StaleCopyRead]);
+}
