@@ -27,3 +27,13 @@ A stricter acceptance test waited for `standby_reseeding` after damaging a stand
 `current` on its owner's word, and was stopped before its own next report. The controller counted only the standby's own reports as proof
 that it had once had a point. It now also counts the owner's report, provided that the standby's host has reported since. Without that
 condition, an old report from the end of a first seeding could raise the alert.
+
+## An evacuation's move that nobody listed
+
+Seed 2012312928 reported `OwnerChanged`. The controller's log shows that the change was legitimate. Another disk's operator had evacuated
+the owner, and the controller started that move as soon as an earlier one was aborted. The move committed 43 ms later, and a restore
+replaced the registry 2.5 s after that. The move appears nowhere in the history.
+
+The checker now accepts a change of owner without a listed move only if the epoch rose by exactly one, the former owner was evacuated
+during its epoch, no restore came between that order and the change, and a restore followed before the next calm. In that case it cannot
+check the destination. Listing the moves just before each restore would keep that check, but would only narrow the race.

@@ -43,11 +43,23 @@ pub(super) fn check(
             end: view.span.end,
         };
         let goes_there = |job: &Move| job.to.as_ref() == Some(&view.value.owner);
+        let is_erased_evacuation = || {
+            let earlier = owners.by_start.iter().rfind(|seen| {
+                seen.span.end < last.span.start && seen.value.epoch != last.value.epoch
+            });
+            let tenure = Span {
+                start: earlier.map_or(0, |seen| seen.span.start),
+                end: view.span.end,
+            };
+            view.value.epoch == last.value.epoch + 1
+                && handoffs.may_have_evacuated_unseen(&last.value.owner, tenure)
+        };
         if last.value.owner != view.value.owner
             // A restore erases the history of moves.
             && !handoffs.restores.overlap(between)
             && !handoffs.may_have_promoted(between)
             && !handoffs.may_have_moved(between, goes_there)
+            && !is_erased_evacuation()
         {
             let evidence = || format!("from {:?} to {:?}", last.value, view.value);
             findings.add(Breach::OwnerChanged, view.span.end, evidence);

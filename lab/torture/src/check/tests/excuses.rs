@@ -91,6 +91,31 @@ fn a_move_that_a_restore_erased_explains_no_later_change_of_owner() {
 }
 
 #[test]
+fn an_unlisted_move_is_believed_only_if_its_source_was_evacuated_and_a_restore_then_erased_it() {
+    let change_owner = |evacuated, epoch, then: fn(&mut Scenario)| {
+        breaches(|scenario| {
+            scenario.evacuate(evacuated);
+            scenario.show(1, "ash", 0.0);
+            scenario.show(epoch, "birch", 0.0);
+            then(scenario);
+        })
+    };
+    fn restore(scenario: &mut Scenario) {
+        scenario.fault(RegistryRestored);
+    }
+    fn restore_after_a_calm(scenario: &mut Scenario) {
+        let calm = scenario.tick();
+        scenario.history.calms.push(calm);
+        restore(scenario);
+    }
+    assert_eq!(change_owner("ash", 2, restore), []);
+    assert_eq!(change_owner("ash", 2, |_| {}), [OwnerChanged]);
+    assert_eq!(change_owner("ash", 2, restore_after_a_calm), [OwnerChanged]);
+    assert_eq!(change_owner("ash", 3, restore), [OwnerChanged]);
+    assert_eq!(change_owner("cedar", 2, restore), [OwnerChanged]);
+}
+
+#[test]
 fn a_clock_jump_is_no_reason_to_refuse_a_promotion() {
     let refuse = |of_the_owner, other| {
         breaches(|scenario| {
