@@ -62,3 +62,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [simulated-failover](simulated-failover.md) | the simulation runs a sync standby's enrollment and failover, with attached guests |
 | [newer-destinations](newer-destinations.md) | a move's destination that outlives the owner's data is kept |
 | [reverted-standbys](reverted-standbys.md) | a former owner is kept if its standby took over without writes that it had confirmed |
+| [late-loss-after-failed-sync](late-loss-after-failed-sync.md) | a failed sync loses unflushed writes when the copy is reopened, and the checker allows for that |

@@ -137,6 +137,8 @@ pub(super) struct Ledger<'a> {
     flushes: Vec<(Span, Observer<'a>)>,
     /// When a write that was visible, but not acknowledged or not flushed, may have vanished.
     pub(super) possible_losses: Vec<Span>,
+    /// When a device failed the writes that syncs sent to it.
+    failing_syncs: Vec<Span>,
 }
 
 impl<'a> Ledger<'a> {
@@ -159,6 +161,7 @@ impl<'a> Ledger<'a> {
             zeroes: vec![Vec::new(); SECTORS as usize],
             flushes: Vec::new(),
             possible_losses: possible_losses.chain(cuts.iter().copied()).collect(),
+            failing_syncs: spans(|kind| kind == FaultKind::FailingSyncs).collect(),
         };
         let mut writes = Vec::new();
         for connection in &disk.connections {
@@ -291,6 +294,31 @@ impl<'a> Ledger<'a> {
             return None;
         };
         Some(&self.writes[*self.by_stamp.get(&stamp)?])
+    }
+
+    /// Whether failing syncs may have lost `content` between a read that saw it and a read that did
+    /// not. The page cache goes on showing such a write until the agent reopens the copy, which may
+    /// be after the device has recovered, but is before any flush succeeds. The write's connection
+    /// must have ended, because that is how its guest learns of the loss.
+    pub(super) fn may_be_lost_on_reopening(
+        &self,
+        content: Content,
+        seen: Span,
+        gone: Span,
+    ) -> bool {
+        self.write_of(content).is_some_and(|write| {
+            let unflushed = Span {
+                start: write.sent,
+                end: seen.start,
+            };
+            seen.end < write.flushed
+                && write.is_at_risk_by(seen.start)
+                && write.connection.span.end < gone.end
+                && self
+                    .failing_syncs
+                    .iter()
+                    .any(|fault| fault.overlaps(unflushed))
+        })
     }
 
     pub(super) fn describe(&self, content: Content) -> String {

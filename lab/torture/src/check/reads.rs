@@ -91,6 +91,7 @@ pub(super) fn check<'a>(
                 && other != content
                 && origin.lands_by < earlier.span.start
                 && earlier.span.end < start
+                && !ledger.may_be_lost_on_reopening(other, earlier.span, reading.span)
                 && !ledger.possible_losses.iter().any(|loss| {
                     loss.overlaps(Span {
                         start: earlier.span.start,

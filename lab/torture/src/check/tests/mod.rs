@@ -400,3 +400,36 @@ fn a_stale_copys_host_serves_a_point_only_if_evacuations_sent_the_standby_there_
     assert_eq!(read_birch(&["birch", "cedar"], &[], false), [StaleCopyRead]);
     assert_eq!(read_birch(&[], &["cedar", "birch"], false), [StaleCopyRead]);
 }
+
+#[test]
+fn a_failed_sync_may_lose_a_visible_write_until_a_flush_succeeds() {
+    let see_then_lose = |fault, before: fn(&mut Scenario), after: fn(&mut Scenario)| {
+        breaches(|scenario| {
+            scenario.write(0, 0, Stamp(1));
+            scenario.fault(fault);
+            before(scenario);
+            scenario.read_afresh("ash", Copy, &[Stamp(1)]);
+            scenario.read_afresh("ash", Follow, &[Zero]);
+            after(scenario);
+        })
+    };
+    let nothing = |_: &mut Scenario| {};
+    let flush = |scenario: &mut Scenario| {
+        let other = scenario.open("ash", Copy);
+        scenario.flush(other);
+    };
+    let keep_writing = |scenario: &mut Scenario| {
+        scenario.write(0, 1, Stamp(2));
+    };
+    let failing_syncs = FaultKind::FailingSyncs;
+    assert_eq!(see_then_lose(failing_syncs, nothing, nothing), []);
+    assert_eq!(see_then_lose(failing_syncs, flush, nothing), [Diverged]);
+    assert_eq!(
+        see_then_lose(failing_syncs, nothing, keep_writing),
+        [Diverged]
+    );
+    assert_eq!(
+        see_then_lose(FaultKind::PowerCut, nothing, nothing),
+        [Diverged]
+    );
+}

@@ -1,0 +1,15 @@
+# A failed sync loses writes when the copy is reopened
+
+Date: 2027-01-04. Status: in force.
+
+Torture reported `Diverged` with seed 271302685. The owner's device failed writes from 88.66 s to 90.51 s. A write at 90.21 s,
+which no flush had covered, was read back at 91.48 s. At 91.67 s the agent reopened the copy because a sync had failed,
+claimed a new epoch with `lost_writes`, and dropped its guests. The write was gone at 91.75 s. The promises allow that loss.
+The checker assumed that it happens while the device fails, but the page cache shows the write until the copy is reopened.
+
+The checker now lets such a write vanish later, if syncs failed while it was unflushed, it was seen before any later flush
+succeeded, and its connection ended before the read that missed it was answered. Lengthening the fault by a fixed time was
+rejected, because that would excuse every write in that time, and the delay has no fixed bound.
+
+The agent reopens a copy when it reconciles a disk. Here that came just as a controller returned from an outage, so the
+outage may have delayed the reopening. That was not investigated.
