@@ -52,6 +52,9 @@ struct State {
     /// The free space of a disk that has filled up. With `None` there is no limit.
     room_bytes: Option<u64>,
     has_dropped_writes: bool,
+    /// Whether a power cut, an I/O error or a lack of space has struck since
+    /// [`Disk::forget_faults`]. A kill does not count.
+    has_met_fault: bool,
     hides_cache_identity: bool,
     fails_syncs: bool,
     /// The sectors of the image that cannot be read until they are rewritten.
@@ -201,6 +204,17 @@ impl Disk {
         self.0.lock().has_dropped_writes
     }
 
+    /// Returns whether a power cut or an injected storage fault has struck since
+    /// [`Disk::forget_faults`].
+    pub(crate) fn has_met_fault(&self) -> bool {
+        self.0.lock().has_met_fault
+    }
+
+    /// Makes [`Disk::has_met_fault`] disregard the faults that have struck so far.
+    pub(crate) fn forget_faults(&self) {
+        self.0.lock().has_met_fault = false;
+    }
+
     /// Brings the host up again, and returns whether the image's unsynced writes may be gone. Files
     /// that were open before must not be used afterwards.
     pub fn restart(&self) -> bool {
@@ -211,6 +225,7 @@ impl Disk {
         if lost_power {
             state.files.lose_power();
             state.boots += 1;
+            state.has_met_fault = true;
         }
         std::mem::take(&mut state.has_dropped_writes) || lost_power
     }
@@ -273,7 +288,10 @@ impl Disk {
         match state.armed.take().filter(|_| state.crash.is_none()) {
             None => {}
             Some((fault, left @ 1..)) => state.armed = Some((fault, left - 1)),
-            Some((Fault::Error, 0)) => return Err(io::Error::other("simulated I/O error")),
+            Some((Fault::Error, 0)) => {
+                state.has_met_fault = true;
+                return Err(io::Error::other("simulated I/O error"));
+            }
             Some((Fault::Full, 0)) => state.room_bytes = Some(0),
             Some((crash, 0)) => state.crash = Some(crash),
         }
@@ -283,7 +301,9 @@ impl Disk {
     }
 
     fn take_room(&self, bytes: u64) -> io::Result<()> {
-        if let Some(room_bytes) = &mut self.0.lock().room_bytes {
+        let state = &mut *self.0.lock();
+        if let Some(room_bytes) = &mut state.room_bytes {
+            state.has_met_fault |= *room_bytes < bytes;
             *room_bytes = room_bytes
                 .checked_sub(bytes)
                 .ok_or(io::ErrorKind::StorageFull)?;

@@ -170,6 +170,15 @@ impl Cluster {
             other => panic!("an owner answers a read: {other:?}"),
         };
         let admits_loss = no_loss_since > self.no_loss_since;
+        assert!(
+            !admits_loss || host.disk.has_met_fault(),
+            "an owner admits a loss only after a power cut or a storage fault on its host"
+        );
+        // Earlier faults justify no later admission, unless the image is still failed. The next
+        // process must then admit that failure.
+        if host.volume.image().failure().is_none() {
+            host.disk.forget_faults();
+        }
         self.no_loss_since = no_loss_since;
         if node == STANDBY && self.takeover.is_none() {
             self.ledgers[STANDBY] = self.ledgers[FIRST_OWNER].clone();
