@@ -591,18 +591,38 @@ fn a_former_owner_that_is_ahead_only_by_unflushed_writes_seeds_the_new_standby()
         flush_across_reports(cluster, &image, NEW)?;
         write(&connect(cluster, "ash", "db")?, 3)?;
         birch.cut_power(PowerLoss::Total)?;
+        // The standby may have synced that write by chance, but it cannot receive this one.
+        let guest = connect(cluster, "ash", "db")?;
+        let last_write = std::thread::spawn(move || write(&guest, 4));
+        wait_until("the owner to be ahead", TIMEOUT, || {
+            let mut first = [0];
+            former_image.read_exact_at(&mut first, 0)?;
+            Ok(first == [4])
+        })?;
         ash.kill();
+        let reply = last_write.join().expect("the guest does not panic");
+        ensure!(
+            reply.is_err(),
+            "a write was acknowledged without the standby"
+        );
         cluster.node("controller-0").start()?;
         birch.start()?;
         wait_for("the failover", TIMEOUT, || {
             cluster.operate("standby promote db")
         })?;
+        let promoted = read(cluster, "birch", "db")?;
+        ensure!(
+            [NEW, 3].contains(&promoted),
+            "the new owner reads {promoted}"
+        );
 
         ash.start()?;
         cluster
             .cli()
             .wait_for_standby("db", StandbyState::Current)?;
         await_no_old_copy(cluster)?;
+        assert_eq!(read(cluster, "birch", "db")?, promoted);
+        assert_eq!(read(cluster, "ash", "db")?, promoted);
         let standby_image = std::fs::metadata(cluster.image("db", "ash")?)?;
         assert_eq!(standby_image.ino(), former_image.metadata()?.ino());
         Ok(())
