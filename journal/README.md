@@ -63,3 +63,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [newer-destinations](newer-destinations.md) | a move's destination that outlives the owner's data is kept |
 | [reverted-standbys](reverted-standbys.md) | a former owner is kept if its standby took over without writes that it had confirmed |
 | [late-loss-after-failed-sync](late-loss-after-failed-sync.md) | a failed sync loses unflushed writes when the copy is reopened, and the checker allows for that |
+| [campaigns](campaigns.md) | every long torture run and what it reported; which checks catch which mutants; the handoff's pause |

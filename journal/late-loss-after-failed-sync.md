@@ -4,7 +4,8 @@ Date: 2027-01-04. Status: in force.
 
 Torture reported `Diverged` with seed 271302685. The owner's device failed writes from 88.66 s to 90.51 s. A write at 90.21 s,
 which no flush had covered, was read back at 91.48 s. At 91.67 s the agent reopened the copy because a sync had failed,
-claimed a new epoch with `lost_writes`, and dropped its guests. The write was gone at 91.75 s. The promises allow that loss.
+claimed a new epoch with `lost_writes`, and dropped its guests. The write was gone at 91.75 s. No flushed write was lost, and the
+guests were told. But promise 1 names only power loss as a cause for losing an unflushed write, so this goes beyond its wording.
 The checker assumed that it happens while the device fails, but the page cache shows the write until the copy is reopened.
 
 The checker now lets such a write vanish later, if syncs failed while it was unflushed, it was seen before any later flush

@@ -1,0 +1,59 @@
+# Torture runs on many machines for a few minutes, and every report is explained
+
+Date: 2027-01-05. Status: in force.
+
+## The problem
+
+One cluster makes about 25 faults a minute, and the bugs that remain need two or three of them to coincide. On one machine, a run of
+3,000 faults takes a quarter of an hour and all of its cores. So independent clusters were run on 12 to 20 machines at once, which gives
+about 5,000 faults in four minutes. Each machine ran this, a third of them with `--tls` and half with `--crash-at` and every crash point:
+
+    torture run --binary tidewater --clusters 3 --under /dev/shm --duration 240
+
+## Every run that was made
+
+| commit | faults | reports | cause |
+| --- | --- | --- | --- |
+| f0e5f51 | 3,555 | `HiddenLoss` | the product: [unrecorded-loss](unrecorded-loss.md) |
+| | | `Diverged` and others, then `NoRecovery` | the product, then the rig: [overtaken-owners](overtaken-owners.md) |
+| 959f5f1 | 5,296 | none | |
+| 477aab9 | 4,780 | `StaleCopyRead` | the checker: an evacuation had sent the standby there, and a restore forgot that before any listing showed it |
+| 68fdaba | 6,911 | `Diverged` | the checker: [late-loss-after-failed-sync](late-loss-after-failed-sync.md) |
+| | | `NoRecovery`, twice | the rig did not overrule a documented wait: [torture-faults](torture-faults.md) |
+| | | `OwnerChanged` | the checker: [narrower-excuses](narrower-excuses.md) |
+| fe26090 | 5,127 | none | |
+
+The last two runs had the same product code. Each change to the checker was reviewed by someone who had not written it. The review agreed
+with every diagnosis, but found that two of them are departures from the specification, and that two of the new rules could be
+stricter. `docs/reliability.md` lists those under the checks that are known to be loose.
+
+The clean run at 959f5f1 proved less than it seemed to. Shorter runs of only registry losses, and a check from outside with aimed
+faults, found further bugs in that same code within half an hour: see [seeding-in-doubt](seeding-in-doubt.md),
+[forced-starts-and-claims](forced-starts-and-claims.md), [reverted-standbys](reverted-standbys.md) and [newer-destinations](newer-destinations.md).
+Only one fault in fifty is the loss of a registry, so a long run of the default mix tries few of them.
+
+## Whether the checks find the worst bugs without a script aimed at them
+
+| flaw that was put back | mutant | caught by |
+| --- | --- | --- |
+| a late cutover takes the wrong epoch | `late-go` | the random simulation, and the model |
+| two owners after a restore | `no-replica-note` | torture's default mix, in one of three runs of 12 cluster-minutes |
+| a rolled-back owner does not wait for its replicas | `no-wait-for-replicas` | torture's default mix, in three of three such runs |
+| a replica lets that owner overwrite it | `no-restart-history` | the random simulation |
+| a flush does not advance the position | `flush-not-witnessed` | the random simulation |
+| a fenced guest is served | `no-guest-fence` | torture, within seconds |
+
+The two torture rows were run at 959f5f1, with the patch applied and the command above. `scripts/mutants` uses a scripted test for
+those two, because a random run may miss them.
+
+## The handoff's pause
+
+The pause was measured before and after the copy's task was rewritten, alternating, with 300 handoffs in each run. The first run of
+each build timed out and gave no figures.
+
+| build | the guest's wait: median | p99 | the pause as reported: median |
+| --- | --- | --- | --- |
+| 2cb3522 | 10.5 and 10.0 ms | 31 and 25 ms | 5.8 and 4.9 ms |
+| d43cadd | 10.7 and 10.4 ms | 28 and 27 ms | 5.1 and 4.6 ms |
+
+These two pairs show no difference beyond their own spread. The measurement was not repeated after the later fixes.
