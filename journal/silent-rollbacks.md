@@ -3,7 +3,7 @@
 Date: 2027-01-04. Status: in force.
 
 A review of [restores](restores.md) and [rollback](rollback.md) found several ways to lose flushed writes with no alert. Each was first
-reproduced by a test in `restored_owners.rs` or `rollbacks.rs`.
+reproduced by a test in `restored_owners.rs`, `rollbacks.rs` or `reverted_devices.rs`.
 
 ## The store is copied back in place
 

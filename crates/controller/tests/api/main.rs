@@ -30,3 +30,4 @@ mod monitoring;
 mod moves;
 mod restores;
 mod standbys;
+mod unconfirmed_restores;

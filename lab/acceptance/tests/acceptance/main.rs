@@ -45,6 +45,7 @@ mod progress;
 mod registries;
 mod resizing;
 mod restored_owners;
+mod reverted_devices;
 mod rollbacks;
 mod security;
 mod standbys;

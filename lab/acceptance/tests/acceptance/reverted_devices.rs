@@ -1,0 +1,270 @@
+//! Hosts that lose power, or whose block device is reverted to a snapshot. The tests in
+//! `rollbacks.rs` put a copy of a directory back instead.
+
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use tidewater_device::Request;
+use tidewater_rig::{
+    Cluster, FileSystem, PowerLoss, StandbyState, TIMEOUT, have_root, wait_for, wait_until,
+};
+
+use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
+use crate::rollbacks::{
+    NEW, OLD, add_standby, alert, connect, create_disk, ensure_owner_waits_for_birch, read, write,
+    write_and_flush,
+};
+
+/// Runs a scenario on hosts whose devices can lose power, or be reverted to a snapshot.
+fn with_faulty_devices(scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?
+        .namespaces()
+        .file_systems(FileSystem::Ext4, 512 * MIB);
+    run_scenario(hosts.faulty_devices(), scenario)
+}
+
+#[test]
+fn after_a_power_cut_an_owner_waits_for_a_dead_peer_only_if_no_controller_saw_it() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        let ash = cluster.node("ash");
+        let controller = cluster.node("controller-0");
+        create_disk(cluster)?;
+        let job = cluster.hold("db", "birch")?;
+        // The destination may get this write, and the owner loses it. That is no rollback.
+        write(&connect(cluster, "ash", "db")?, NEW)?;
+        cluster.node("birch").kill();
+        ash.cut_power(PowerLoss::Total)?;
+        ash.start()?;
+        write_and_flush(cluster, "ash", 3)?;
+
+        ash.cut_power(PowerLoss::Total)?;
+        controller.restart()?;
+        ash.start()?;
+        ensure_owner_waits_for_birch(cluster)?;
+        cluster.node("birch").start()?;
+        cluster.cli().move_complete(&job.id, &["--wait"])?;
+        assert_eq!(read(cluster, "birch", "db")?, 3);
+        Ok(())
+    })
+}
+
+#[test]
+fn after_a_power_cut_that_a_controller_saw_an_owner_carries_on_without_its_sync_standby()
+-> Result<()> {
+    with_faulty_devices(|cluster| {
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        write_and_flush(cluster, "ash", NEW)?;
+        cluster.node("ash").cut_power(PowerLoss::Total)?;
+        cluster.node("birch").kill();
+        cluster.node("ash").start()?;
+        assert_eq!(read(cluster, "ash", "db")?, NEW);
+        write_and_flush(cluster, "ash", 3)?;
+
+        cluster.node("birch").start()?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        assert_eq!(read(cluster, "birch", "db")?, 3);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_sync_standby_protects_a_flush_from_the_moment_that_it_is_acknowledged() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        let ash = cluster.node("ash");
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        let first_copy = cluster.image("db", "ash")?;
+        let guest = connect(cluster, "ash", "db")?;
+        // A report that never ends keeps the owner from raising its position for the next one.
+        cluster.node("controller-0").pause()?;
+        write(&guest, NEW)?;
+        let before_flush = ash.snapshot_device()?;
+        guest.execute(Request::Flush)?;
+        ash.kill();
+        cluster.node("controller-0").resume()?;
+        ash.roll_back_device(&before_flush)?;
+        ash.start()?;
+        assert_eq!(
+            wait_for("the owner", TIMEOUT, || read(cluster, "ash", "db"))?,
+            NEW
+        );
+        ensure!(
+            cluster.image("db", "ash")? != first_copy,
+            "the copy was not rebuilt"
+        );
+        Ok(())
+    })
+}
+
+/// Reverts the owner's device to a moment between a write and its flush.
+fn lose_a_flushed_write(cluster: &Cluster) -> Result<()> {
+    let ash = cluster.node("ash");
+    // Each raise of the position stores the state file, and a report follows it at once.
+    let state_file = cluster.image("db", "ash")?.with_file_name("state");
+    let await_raise = |step: &dyn Fn() -> Result<()>| {
+        let before = std::fs::read(&state_file)?;
+        step()?;
+        wait_until("the position to rise", TIMEOUT, || {
+            Ok(std::fs::read(&state_file)? != before)
+        })?;
+        anyhow::Ok(std::fs::File::open(&state_file)?.sync_data()?)
+    };
+    let guest = connect(cluster, "ash", "db")?;
+    // The first raise may be left over from an earlier write.
+    await_raise(&|| write(&guest, NEW))?;
+    await_raise(&|| write(&guest, NEW))?;
+    let before_flush = ash.snapshot_device()?;
+    await_raise(&|| guest.execute(Request::Flush).map(drop))?;
+    // A new disk is shown only once its host has reported it, so the position has been heard too.
+    cluster.cli().disk_create("other", MIB, "ash")?;
+    ash.roll_back_device(&before_flush)?;
+    ash.start()
+}
+
+#[test]
+fn a_device_reverted_to_between_a_write_and_its_flush_is_quarantined() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        create_disk(cluster)?;
+        lose_a_flushed_write(cluster)?;
+        alert(cluster, "copy_quarantined").map(drop)
+    })
+}
+
+#[test]
+fn a_device_reverted_to_between_a_write_and_its_flush_is_rebuilt_from_its_standby() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        let first_copy = cluster.image("db", "ash")?;
+        lose_a_flushed_write(cluster)?;
+        wait_until("a new copy", TIMEOUT, || {
+            Ok(cluster.image("db", "ash")? != first_copy)
+        })?;
+        assert_eq!(read(cluster, "ash", "db")?, NEW);
+        Ok(())
+    })
+}
+
+/// Writes and flushes `value` until the owner has stored a higher position three times. A whole round
+/// of the stores that precede a report has then followed the first flush.
+fn flush_across_reports(cluster: &Cluster, image: &Path, value: u8) -> Result<()> {
+    let state_file = image.with_file_name("state");
+    for _ in 0..3 {
+        write_and_flush(cluster, "ash", value)?;
+        let before = std::fs::read(&state_file)?;
+        wait_until("the position to rise", TIMEOUT, || {
+            write_and_flush(cluster, "ash", value)?;
+            Ok(std::fs::read(&state_file)? != before)
+        })?;
+    }
+    Ok(())
+}
+
+/// Waits until the disk has only its owner and its standby, and every alert has ended but the one
+/// which says that those two share a rack.
+fn await_no_old_copy(cluster: &Cluster) -> Result<()> {
+    wait_for("the old copy and the alerts to go", TIMEOUT, || {
+        let copies = cluster.cli().disk("db")?.copies;
+        let mut alerts = cluster.cli().alerts()?;
+        alerts.retain(|alert| alert.kind != "standby_shares_rack");
+        ensure!(
+            copies.len() == 2 && alerts.is_empty(),
+            "{copies:?} {alerts:?}"
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn a_former_owner_is_kept_if_its_standby_was_reverted_before_the_failover() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        let ash = cluster.node("ash");
+        let birch = cluster.node("birch");
+        let controller = cluster.node("controller-0");
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        let image = cluster.image("db", "ash")?;
+        controller.kill();
+        let old = birch.snapshot_device()?;
+        flush_across_reports(cluster, &image, NEW)?;
+        ash.cut_power(PowerLoss::Total)?;
+        birch.roll_back_device(&old)?;
+        controller.start()?;
+        birch.start()?;
+        // No survivor can know that the standby has gone back.
+        wait_for("the failover", TIMEOUT, || {
+            cluster.operate("standby promote db")
+        })?;
+        assert_eq!(read(cluster, "birch", "db")?, OLD);
+
+        ash.start()?;
+        ensure!(alert(cluster, "copy_kept")?.contains("--from ash"));
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        cluster.operate("disk recover db --as rescued --from ash")?;
+        assert_eq!(read(cluster, "ash", "rescued")?, NEW);
+
+        cluster.operate("disk discard-copy db --host ash")?;
+        await_no_old_copy(cluster)
+    })
+}
+
+#[test]
+fn a_former_owner_that_is_ahead_only_by_unflushed_writes_seeds_the_new_standby() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        let ash = cluster.node("ash");
+        let birch = cluster.node("birch");
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        let image = cluster.image("db", "ash")?;
+        // The open file keeps its inode number from being used again.
+        let former_image = std::fs::File::open(&image)?;
+        cluster.node("controller-0").kill();
+        flush_across_reports(cluster, &image, NEW)?;
+        write(&connect(cluster, "ash", "db")?, 3)?;
+        birch.cut_power(PowerLoss::Total)?;
+        // The standby may have synced that write by chance, but it cannot receive this one.
+        let guest = connect(cluster, "ash", "db")?;
+        let last_write = std::thread::spawn(move || write(&guest, 4));
+        wait_until("the owner to be ahead", TIMEOUT, || {
+            let mut first = [0];
+            former_image.read_exact_at(&mut first, 0)?;
+            Ok(first == [4])
+        })?;
+        ash.kill();
+        let reply = last_write.join().expect("the guest does not panic");
+        ensure!(
+            reply.is_err(),
+            "a write was acknowledged without the standby"
+        );
+        cluster.node("controller-0").start()?;
+        birch.start()?;
+        wait_for("the failover", TIMEOUT, || {
+            cluster.operate("standby promote db")
+        })?;
+        let promoted = read(cluster, "birch", "db")?;
+        ensure!(
+            [NEW, 3].contains(&promoted),
+            "the new owner reads {promoted}"
+        );
+
+        ash.start()?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        await_no_old_copy(cluster)?;
+        assert_eq!(read(cluster, "birch", "db")?, promoted);
+        assert_eq!(read(cluster, "ash", "db")?, promoted);
+        let standby_image = std::fs::metadata(cluster.image("db", "ash")?)?;
+        assert_eq!(standby_image.ino(), former_image.metadata()?.ino());
+        Ok(())
+    })
+}
