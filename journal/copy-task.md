@@ -21,7 +21,7 @@ so do the model checker and the simulation.
 | Where is the record? | The driver shows it to the machine, with the streams' states, as a `Situation`. | A machine that stored it would multiply the model's states by the record's versions. |
 | What does the task itself wait for? | Only what must be durable before the next decision. | It used to wait for stopped streams to end. One stuck thread would then hold up every timeout. |
 
-The ownership machine was kept as it was, so safety still rests on 300 lines that did not change.
+The ownership machine kept its rules. It lost one action, because the handoff machine now orders the cutover.
 The attachment fence is a machine of its own inside the gate, because every guest's request
 consults it, and those must not wait for the task.
 
