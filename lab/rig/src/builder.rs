@@ -1,6 +1,6 @@
 //! Describes a cluster, works out each node's command line, and starts the nodes.
 
-use std::{env, ffi::OsString, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::HashMap, env, ffi::OsString, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 
@@ -10,7 +10,7 @@ use crate::{
     etcd::MemberConfig,
     file_system::{FileSystem, MountOptions},
     network::Network,
-    node::{Launch, Node, Role},
+    node::{Launch, Machine, Node, Role},
     sandbox::Sandbox,
     security::{Authority, security_args},
     wait::{TIMEOUT, wait_for},
@@ -78,6 +78,9 @@ pub struct Builder {
     are_agents_nice: bool,
     file_systems: Option<(FileSystem, u64)>,
     has_faulty_devices: bool,
+    has_import_volumes: bool,
+    /// For each controller or etcd member that shares an agent's machine, the agent's name.
+    machines: HashMap<String, String>,
     has_adjustable_clocks: bool,
     args: Vec<(NodeSelector, OsString)>,
     env: Vec<(NodeSelector, (String, String))>,
@@ -98,6 +101,8 @@ impl Cluster {
             are_agents_nice: false,
             file_systems: None,
             has_faulty_devices: false,
+            has_import_volumes: false,
+            machines: HashMap::new(),
             has_adjustable_clocks: false,
             args: Vec::new(),
             env: Vec::new(),
@@ -179,6 +184,22 @@ impl Builder {
         }
     }
 
+    /// With `file_systems`, puts each agent's `Node::import_dir` on a file system of its own.
+    pub fn import_volumes(self) -> Self {
+        Self {
+            has_import_volumes: true,
+            ..self
+        }
+    }
+
+    /// Puts the `others`, such as `controller-0` and `etcd-0`, on the machine of the agent `host`.
+    /// They then share its device and its power supply, but each keeps its own address.
+    pub fn machine(mut self, host: &str, others: &[&str]) -> Self {
+        let pairs = others.iter().map(|&other| (other.into(), host.into()));
+        self.machines.extend(pairs);
+        self
+    }
+
     /// Gives each agent and controller a wall clock of its own, for `Node::set_clock_offset`.
     pub fn adjustable_clocks(self) -> Self {
         Self {
@@ -236,29 +257,22 @@ impl Builder {
         let create = || Authority::create(&self.binary, sandbox.path("certificates"));
         let authority = self.tls.then(create).transpose()?;
 
+        let mut machines = HashMap::new();
         let add = |(name, role): (String, Role)| {
             let place = network.add(if role == Role::Agent {
                 self.egress_mbit
             } else {
                 0
             })?;
-            let is_faulty = self.has_faulty_devices && role == Role::Agent;
-            let file_system = self.file_systems.map(|(kind, size_bytes)| MountOptions {
-                kind,
-                size_bytes,
-                is_faulty,
-            });
+            let machine_name = self.machines.get(&name).unwrap_or(&name);
+            if !machines.contains_key(machine_name) {
+                let machine = self.create_machine(machine_name, &sandbox, &network)?;
+                machines.insert(machine_name.clone(), machine);
+            }
+            let machine = Arc::clone(&machines[machine_name]);
             // etcd is written in Go, which reads the clock without the C library.
             let has_own_clock = self.has_adjustable_clocks && role != Role::Etcd;
-            Node::new(
-                &name,
-                role,
-                place,
-                file_system,
-                has_own_clock,
-                network.clone(),
-                sandbox.clone(),
-            )
+            Node::new(&name, role, place, machine, has_own_clock, sandbox.clone())
         };
         let nodes: Vec<_> = (0..members)
             .map(|index| (format!("etcd-{index}"), Role::Etcd))
@@ -289,6 +303,28 @@ impl Builder {
             network,
             sandbox,
         })
+    }
+
+    fn create_machine(
+        &self,
+        name: &str,
+        sandbox: &Sandbox,
+        network: &Arc<Network>,
+    ) -> Result<Arc<Machine>> {
+        let has_agent = self.hosts.iter().any(|(host, _)| host == name);
+        let file_system = self.file_systems.map(|(kind, size_bytes)| MountOptions {
+            kind,
+            size_bytes,
+            is_faulty: self.has_faulty_devices && has_agent,
+        });
+        let has_import_volume = self.has_import_volumes && has_agent;
+        Machine::create(
+            name,
+            sandbox.path(name),
+            file_system,
+            has_import_volume,
+            network.clone(),
+        )
     }
 
     fn launch(&self, node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Result<Launch> {
@@ -366,7 +402,7 @@ fn etcd_args(node: &Node, nodes: &[Node], authority: Option<&Authority>) -> Resu
         name: node.name().into(),
         data: node.data_dir(),
         client: node.listen_address(),
-        peer: (node.place().address(), 17403).into(),
+        peer: node.etcd_peer_address(),
     };
     let all: Vec<_> = nodes
         .iter()

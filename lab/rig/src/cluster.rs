@@ -68,6 +68,35 @@ impl Cluster {
         self.nodes.iter().filter(move |node| node.role() == role)
     }
 
+    /// The nodes that share a machine with the node `name`, including that one.
+    pub fn machine(&self, name: &str) -> impl DoubleEndedIterator<Item = &Node> {
+        let machine = self.node(name).machine_name();
+        self.nodes
+            .iter()
+            .filter(move |node| node.machine_name() == machine)
+    }
+
+    /// Starts every node on the machine of the node `name`, and does not wait for them to answer.
+    pub fn start_machine(&self, name: &str) -> Result<()> {
+        self.machine(name).try_for_each(Node::start)
+    }
+
+    /// Shuts the machine of the node `name` down in good order. Its processes are stopped with
+    /// SIGTERM, the agent first, and its file systems are synced and unmounted. Needs
+    /// `Builder::file_systems`.
+    pub fn shut_down_machine(&self, name: &str) -> Result<()> {
+        for node in self.machine(name).rev().filter(|node| node.is_running()) {
+            node.stop()?;
+        }
+        self.node(name).power_off()
+    }
+
+    /// Shuts the machine of the node `name` down in good order, and starts it again.
+    pub fn reboot_machine(&self, name: &str) -> Result<()> {
+        self.shut_down_machine(name)?;
+        self.start_machine(name)
+    }
+
     /// Issues a certificate, and returns the directory that holds it. A guest's `name` is the name
     /// of its disk.
     pub fn issue(&self, role: &str, name: &str) -> Result<PathBuf> {

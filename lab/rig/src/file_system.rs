@@ -14,13 +14,18 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::{
     ioctl::{Getter, Setter, ioctl},
     mount::{UnmountFlags, unmount},
 };
 
-use crate::{device::Device, fuse, image, process::Run, wait::wait_for};
+use crate::{
+    device::{self, Device},
+    fuse, image,
+    process::{Run, report_cleanup},
+    wait::wait_for,
+};
 
 /// The kind of file system that a node is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +77,30 @@ pub(crate) struct LoopMount {
     loop_device: Mutex<PathBuf>,
     pub(crate) kind: FileSystem,
     backing: PathBuf,
-    mount_point: PathBuf,
+    pub(crate) mount_point: PathBuf,
+}
+
+/// While this exists, nothing changes on a device.
+#[derive(Debug)]
+pub(crate) enum Frozen<'a> {
+    /// The FUSE server keeps every operation waiting.
+    Device {
+        _guard: MutexGuard<'a, device::State>,
+    },
+    /// The kernel has synced the file system at this mount point, and keeps its writers waiting.
+    FileSystem(&'a Path),
+}
+
+impl Drop for Frozen<'_> {
+    fn drop(&mut self) {
+        if let Self::FileSystem(mount_point) = self {
+            let thawed = Command::new("fsfreeze")
+                .arg("--unfreeze")
+                .arg(mount_point)
+                .run();
+            report_cleanup("thaw a file system", thawed.map_err(io::Error::other));
+        }
+    }
 }
 
 impl LoopMount {
@@ -84,14 +112,6 @@ impl LoopMount {
         } = options;
         let backing = mount_point.with_added_extension("device");
         File::create(&backing)?.set_len(size_bytes)?;
-        let (program, options): (_, &[&str]) = match kind {
-            FileSystem::Ext4 => (
-                "mkfs.ext4",
-                &["-q", "-b4096", "-m0", "-Elazy_journal_init=1"],
-            ),
-            FileSystem::Xfs => ("mkfs.xfs", &["-q"]),
-        };
-        Command::new(program).args(options).arg(&backing).run()?;
         let this = Self {
             device: is_faulty.then(Arc::default),
             loop_device: Mutex::default(),
@@ -99,8 +119,27 @@ impl LoopMount {
             backing,
             mount_point: mount_point.into(),
         };
+        this.erase()?;
         this.mount()?;
         Ok(this)
+    }
+
+    /// Makes an empty file system on the device, which must not be mounted.
+    pub(crate) fn erase(&self) -> Result<()> {
+        let size_bytes = self.backing.metadata()?.len();
+        File::create(&self.backing)?.set_len(size_bytes)?;
+        let (program, options): (_, &[&str]) = match self.kind {
+            FileSystem::Ext4 => (
+                "mkfs.ext4",
+                &["-q", "-b4096", "-m0", "-Elazy_journal_init=1"],
+            ),
+            FileSystem::Xfs => ("mkfs.xfs", &["-q"]),
+        };
+        Command::new(program)
+            .args(options)
+            .arg(&self.backing)
+            .run()
+            .map(drop)
     }
 
     /// Mounts the file system on a new loop device. The previous one cannot be used, because a
@@ -154,9 +193,22 @@ impl LoopMount {
             .context("this needs `Builder::faulty_devices`")
     }
 
-    /// Copies what the device holds at one instant. Its I/O waits meanwhile.
+    /// Keeps the device's contents as they are, until the result is dropped.
+    pub(crate) fn freeze(&self) -> Result<Frozen<'_>> {
+        if let Some(device) = &self.device {
+            return Ok(Frozen::Device {
+                _guard: device.freeze(),
+            });
+        }
+        Command::new("fsfreeze")
+            .arg("--freeze")
+            .arg(&self.mount_point)
+            .run()?;
+        Ok(Frozen::FileSystem(&self.mount_point))
+    }
+
+    /// Copies what the device holds. The caller has frozen it.
     pub(crate) fn copy_device_to(&self, snapshot: &Path) -> Result<()> {
-        let _frozen = self.device()?.freeze();
         Command::new("cp")
             .arg("--sparse=always")
             .arg(&self.backing)

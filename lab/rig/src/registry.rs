@@ -1,12 +1,13 @@
-//! Backing up a cluster's registry, and losing it.
+//! Backing up a cluster's registry, losing it, and replacing one of its etcd members.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::{
     cluster::Cluster,
     node::{Node, Role},
+    process::Run,
     wait::{TIMEOUT, wait_for},
 };
 
@@ -45,6 +46,69 @@ impl Cluster {
             })?;
         }
         Ok(())
+    }
+
+    /// Whether the etcd member `name` answers a read, which it can only do as part of a majority.
+    pub fn is_etcd_member_healthy(&self, name: &str) -> bool {
+        self.etcdctl([self.node(name)])
+            .and_then(|mut etcdctl| etcdctl.args(["get", "health"]).run())
+            .is_ok()
+    }
+
+    /// Replaces an etcd member as its operator would, and waits until it serves. A member that has
+    /// come back old or empty usually exits, and needs this. The others must be a majority.
+    pub fn replace_etcd_member(&self, name: &str) -> Result<()> {
+        let member = self.node(name);
+        let peer_url = format!("http://{}", member.etcd_peer_address());
+        let ask_the_others = |arguments: &[&str]| {
+            let others = self
+                .with_role(Role::Etcd)
+                .filter(|other| other.name() != name);
+            self.etcdctl(others)?.args(arguments).run()
+        };
+        // Each line of the list begins with a member's id, and contains the URL for its peers.
+        let listed_id = || -> Result<Option<String>> {
+            let list = ask_the_others(&["member", "list"])?;
+            let line = list.lines().find(|line| line.contains(&peer_url));
+            Ok(line.and_then(|line| Some(line.split_once(',')?.0.into())))
+        };
+        member.wipe()?;
+        wait_for("etcd to remove a member", TIMEOUT, || {
+            if let Some(id) = listed_id()? {
+                ask_the_others(&["member", "remove", &id])?;
+            }
+            Ok(())
+        })?;
+        wait_for("etcd to add a member", TIMEOUT, || {
+            if listed_id()?.is_none() {
+                ask_the_others(&["member", "add", name, "--peer-urls", &peer_url])?;
+            }
+            Ok(())
+        })?;
+        wait_for("the new etcd member to serve", TIMEOUT, || {
+            // It exits if the member that it asks has not yet heard that it was added.
+            member.start_with(|command| {
+                command.env("ETCD_INITIAL_CLUSTER_STATE", "existing");
+            })?;
+            ensure!(self.is_etcd_member_healthy(name), "it does not answer");
+            Ok(())
+        })
+    }
+
+    fn etcdctl<'a>(&self, members: impl IntoIterator<Item = &'a Node>) -> Result<Command> {
+        let mut etcdctl = self.client().command("etcdctl");
+        let mut scheme = "http";
+        if self.authority.is_some() {
+            scheme = "https";
+            let identity = self.issue("controller", "etcdctl")?;
+            etcdctl.arg("--cacert").arg(identity.join("ca-cert.pem"));
+            etcdctl.arg("--cert").arg(identity.join("client-cert.pem"));
+            etcdctl.arg("--key").arg(identity.join("client-key.pem"));
+        }
+        let url = |member: &Node| format!("{scheme}://{}", member.listen_address());
+        let endpoints: Vec<_> = members.into_iter().map(url).collect();
+        etcdctl.args(["--command-timeout=2s", "--endpoints", &endpoints.join(",")]);
+        Ok(etcdctl)
     }
 
     /// The controllers' `--store`.

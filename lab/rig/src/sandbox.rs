@@ -22,6 +22,7 @@ trap '' INT TERM HUP
 read -r verdict
 kill -s KILL -- "-$2"
 findmnt --list --noheadings --output TARGET | grep -F "$1/work/" | while read -r mount; do
+  fsfreeze --unfreeze "$mount"
   umount --lazy --no-canonicalize "$mount"
 done
 if [ "$verdict" = passed ]; then doomed=$1; else doomed=$1/work; fi

@@ -41,6 +41,9 @@ pub struct Disk {
     pub copies: Vec<DiskCopy>,
     /// The disk's standby, if it has one.
     pub standby: Option<Standby>,
+    /// What the disk waits for, if it is not yet safe to serve.
+    #[serde(default)]
+    pub waiting: Option<Waiting>,
     /// Any further fields.
     #[serde(flatten)]
     pub other: Other,
@@ -51,6 +54,28 @@ impl Disk {
     pub fn copy_on(&self, host: &str) -> Option<&DiskCopy> {
         self.copies.iter().find(|copy| copy.host == host)
     }
+}
+
+/// Why a disk is not served, and what an operator can choose from.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Waiting {
+    /// The hosts that the disk must hear from.
+    pub hosts: Vec<String>,
+    /// Why it waits, in words for an operator.
+    pub reason: String,
+    /// The copies that `disk force-start --use` could start it with.
+    pub candidates: Vec<Candidate>,
+}
+
+/// A copy that a waiting disk could be started with.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Candidate {
+    /// The host that has the copy.
+    pub host: String,
+    /// The epoch that the copy is at.
+    pub epoch: u64,
+    /// How far the copy has come within that epoch.
+    pub sequence: u64,
 }
 
 /// One host's copy of a disk.
@@ -200,4 +225,7 @@ pub struct Alert {
     pub since: serde_json::Value,
     /// What is wrong, in words for an operator.
     pub message: String,
+    /// For `disk_waiting`, the command line that ends the wait.
+    #[serde(default)]
+    pub command: Option<String>,
 }

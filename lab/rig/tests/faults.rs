@@ -243,6 +243,88 @@ fn a_snapshot_of_a_device_lacks_what_was_synced_after_it() {
     });
 }
 
+fn write_synced(path: &std::path::Path, contents: &str) {
+    fs::write(path, contents).unwrap();
+    File::open(path).unwrap().sync_all().unwrap();
+    File::open(path.parent().unwrap())
+        .unwrap()
+        .sync_all()
+        .unwrap();
+}
+
+#[test]
+fn a_machine_goes_back_with_everything_on_it_and_an_import_volume_goes_back_alone() {
+    if !have_root() {
+        return;
+    }
+    let shared = two_hosts()
+        .file_systems(FileSystem::Ext4, 64 << 20)
+        .machine("ash", &["controller-0"])
+        .import_volumes();
+    for builder in [shared.clone(), shared.faulty_devices()] {
+        let cluster = builder.build().unwrap();
+        let [ash, controller] = ["ash", "controller-0"].map(|name| cluster.node(name));
+        let files = [ash.data_dir(), controller.data_dir(), ash.import_dir()]
+            .map(|directory| directory.join("file"));
+        let write = |contents| files.iter().for_each(|file| write_synced(file, contents));
+        let read = || {
+            files
+                .each_ref()
+                .map(|file| fs::read_to_string(file).unwrap_or_default())
+        };
+        write("old");
+        let machine = ash.snapshot_device().unwrap();
+        let volume = ash.snapshot_import_volume().unwrap();
+        write("new");
+
+        ash.roll_back_import_volume(&volume).unwrap();
+        assert_eq!(read(), ["new", "new", "old"]);
+
+        files
+            .iter()
+            .for_each(|file| fs::write(file, "cached").unwrap());
+        cluster.shut_down_machine("controller-0").unwrap();
+        ash.restore_power().unwrap();
+        assert_eq!(read(), ["cached"; 3]);
+
+        ash.roll_back_device(&machine).unwrap();
+        controller.restore_power().unwrap();
+        assert_eq!(read(), ["old"; 3]);
+
+        ash.erase_device().unwrap();
+        assert_eq!(read(), [""; 3]);
+        write("usable");
+    }
+}
+
+#[test]
+fn an_etcd_member_that_was_emptied_can_be_replaced() {
+    if !have_root() {
+        return;
+    }
+    let cluster = two_hosts()
+        .store(Store::Etcd { members: 3 })
+        .file_systems(FileSystem::Xfs, 1 << 30)
+        .build()
+        .unwrap();
+    cluster
+        .with_role(Role::Etcd)
+        .for_each(|member| member.start().unwrap());
+    wait_until("a quorum", TIMEOUT, || {
+        Ok(cluster.is_etcd_member_healthy("etcd-0"))
+    })
+    .unwrap();
+
+    cluster.node("etcd-0").erase_device().unwrap();
+    cluster.replace_etcd_member("etcd-0").unwrap();
+
+    cluster.node("etcd-1").kill();
+    wait_until("a new quorum", TIMEOUT, || {
+        Ok(cluster.is_etcd_member_healthy("etcd-0"))
+    })
+    .unwrap();
+}
+
 #[test]
 fn a_full_file_system_refuses_new_blocks_until_it_is_freed() {
     on_faulty_devices(|ash, _, file| {

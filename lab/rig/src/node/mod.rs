@@ -1,5 +1,6 @@
-//! One machine of a cluster: its process, its directory and its link, and the faults of each.
+//! One node of a cluster: its process, its directory and its link, and the faults of each.
 
+mod machine;
 mod storage;
 
 use std::{
@@ -14,18 +15,19 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use rustix::fs::syncfs;
 
-pub use self::storage::DeviceSnapshot;
+pub(crate) use self::machine::Machine;
+use self::machine::{ProcessSlot, Resident};
+pub use self::storage::{DeviceSnapshot, ImportVolumeSnapshot};
 use crate::{
     clock::WallClock,
-    file_system::{LoopMount, MountOptions, PowerLoss},
-    network::Network,
+    file_system::PowerLoss,
     place::Place,
     process::{Process, Run},
     sandbox::Sandbox,
     threads::Thread,
     usage::Usage,
+    wait::{TIMEOUT, wait_for},
 };
 
 /// The program that a node runs.
@@ -51,31 +53,27 @@ pub(crate) struct Launch {
 #[derive(Debug)]
 pub struct Snapshot(tempfile::TempDir);
 
-/// One machine of a cluster, which runs at most one process at a time.
+/// One member of a cluster, which runs at most one process at a time.
 ///
 /// A test starts and stops the process, and makes faults, through the methods of this type. They
 /// all take `&self`, so that faults can come from any thread. The node's name, address and files
 /// stay the same across restarts.
+///
+/// A node has a machine to itself, unless `Builder::machine` says otherwise. Power cuts and faults
+/// of the device affect every node of the machine.
 #[derive(Debug)]
 pub struct Node {
     name: String,
     role: Role,
     place: Place,
     directory: PathBuf,
-    mount: Option<LoopMount>,
     clock: Option<WallClock>,
-    // This field is declared before the sandbox, so that the process ends before its directory is
-    // removed.
-    state: Mutex<State>,
-    network: Arc<Network>,
+    launch: Mutex<Launch>,
+    // These two fields are declared before the sandbox, so that the process ends before its
+    // directory is removed.
+    process: ProcessSlot,
+    machine: Arc<Machine>,
     sandbox: Arc<Sandbox>,
-}
-
-#[derive(Debug, Default)]
-struct State {
-    launch: Launch,
-    process: Option<Process>,
-    powered_off: bool,
 }
 
 impl Node {
@@ -83,39 +81,44 @@ impl Node {
         name: &str,
         role: Role,
         place: Place,
-        file_system: Option<MountOptions>,
+        machine: Arc<Machine>,
         has_own_clock: bool,
-        network: Arc<Network>,
         sandbox: Arc<Sandbox>,
     ) -> Result<Self> {
-        let directory = sandbox.path(name);
-        fs::create_dir(&directory).with_context(|| format!("is {name} named twice?"))?;
-        let create = |options| LoopMount::create(options, &directory);
-        let mount = file_system.map(create).transpose()?;
+        let directory = if machine.name == name {
+            machine.directory.clone()
+        } else {
+            machine.directory.join(name)
+        };
         let clock = has_own_clock
-            .then(|| WallClock::create(directory.with_added_extension("clock")))
+            .then(|| WallClock::create(sandbox.path(&format!("{name}.clock"))))
             .transpose()?;
-        let name = name.into();
-        let state = Mutex::default();
         let node = Self {
-            name,
+            name: name.into(),
             role,
             place,
             directory,
-            mount,
             clock,
-            state,
-            network,
+            launch: Mutex::default(),
+            process: ProcessSlot::default(),
+            machine,
             sandbox,
         };
-        fs::create_dir(node.data_dir())?;
-        fs::create_dir(node.import_dir())?;
-        node.sync_files()?;
+        node.machine.add(Resident {
+            place: node.place.clone(),
+            process: node.process.clone(),
+            directories: [node.data_dir(), node.import_dir()],
+        })?;
         Ok(node)
     }
 
     pub(crate) fn set_launch(&self, launch: Launch) {
-        self.state.lock().launch = launch;
+        *self.launch.lock() = launch;
+    }
+
+    /// The name of the node's machine: that of the agent that shares it, or else the node's own.
+    pub fn machine_name(&self) -> &str {
+        &self.machine.name
     }
 
     /// The host's name, or `controller-N` or `etcd-N`.
@@ -138,9 +141,13 @@ impl Node {
         self.directory.join("data")
     }
 
-    /// Where an agent may import images from. It is on the same file system as its data.
+    /// Where an agent may import images from. It is on the same file system as its data, unless the
+    /// cluster has `Builder::import_volumes`.
     pub fn import_dir(&self) -> PathBuf {
-        self.directory.join("import")
+        match &self.machine.import_volume {
+            Some(volume) => volume.mount_point.join("images"),
+            None => self.directory.join("import"),
+        }
     }
 
     /// The address that is given to `--listen`. For etcd, it is where clients connect.
@@ -151,6 +158,11 @@ impl Node {
     /// The address at which an agent serves NBD.
     pub fn nbd_address(&self) -> SocketAddr {
         (self.place.address(), 17402).into()
+    }
+
+    /// The address at which an etcd member's peers reach it.
+    pub(crate) fn etcd_peer_address(&self) -> SocketAddr {
+        (self.place.address(), 17403).into()
     }
 
     /// The NBD URI of this host's own copy of `disk`, without TLS.
@@ -170,8 +182,8 @@ impl Node {
 
     /// The id of the node's process, if that is running or paused.
     pub fn process_id(&self) -> Option<u32> {
-        let mut state = self.state.lock();
-        let process = state.process.as_mut()?;
+        let mut slot = self.process.lock();
+        let process = slot.as_mut()?;
         matches!(process.exit_status(), Ok(None)).then(|| process.id())
     }
 
@@ -182,7 +194,7 @@ impl Node {
 
     /// How the process ended, if it has ended by itself since it was last started.
     pub fn exit_status(&self) -> Option<ExitStatus> {
-        self.state.lock().process.as_mut()?.exit_status().ok()?
+        self.process.lock().as_mut()?.exit_status().ok()?
     }
 
     /// What the process has used since it was last started.
@@ -220,24 +232,19 @@ impl Node {
     /// Like [`Node::start`], but `adjust` can add arguments or environment variables. They apply
     /// only until the next restart.
     pub fn start_with(&self, adjust: impl FnOnce(&mut Command)) -> Result<()> {
-        self.restore_power()?;
-        let mut state = self.state.lock();
-        if let Some(process) = &mut state.process
+        let _powered = self.machine.power_on()?;
+        let mut slot = self.process.lock();
+        let launch = self.launch.lock();
+        if let Some(process) = &mut *slot
             && process.exit_status()?.is_none()
         {
             return Ok(());
         }
-        let mut command = self.place.command(&state.launch.program);
+        let mut command = self.place.command(&launch.program);
         command.env("TIDEWATER_STALL_DIR", self.stall_dir());
         command.envs(self.clock.iter().flat_map(WallClock::environment));
-        adjust(
-            command
-                .args(&state.launch.args)
-                .envs(state.launch.env.iter().cloned()),
-        );
-        let process = state
-            .process
-            .insert(self.sandbox.spawn(&self.name, &mut command)?);
+        adjust(command.args(&launch.args).envs(launch.env.iter().cloned()));
+        let process = slot.insert(self.sandbox.spawn(&self.name, &mut command)?);
         if self.clock.is_some() {
             process.leftovers = WallClock::leftovers(process.id());
         }
@@ -274,20 +281,17 @@ impl Node {
     /// Kills the process with SIGKILL, which keeps the page cache. Returns once the process is
     /// gone.
     pub fn kill(&self) {
-        self.state.lock().process = None;
+        *self.process.lock() = None;
     }
 
     /// Stops the process with SIGTERM, and returns how it ended.
     pub fn stop(&self) -> Result<ExitStatus> {
-        let mut process = self
-            .state
-            .lock()
-            .process
-            .take()
-            .context("it was not started")?;
+        let mut process = self.process.lock().take().context("it was not started")?;
         process.terminate()?;
         process.resume()?;
-        process.wait()
+        wait_for(&format!("{} to stop", self.name), TIMEOUT, || {
+            process.exit_status()?.context("it is still running")
+        })
     }
 
     /// Kills the process and starts it again.
@@ -299,51 +303,31 @@ impl Node {
     /// Stops the process with SIGSTOP, so that its connections stay open and silent. It does
     /// nothing if there is no process.
     pub fn pause(&self) -> Result<()> {
-        self.state
-            .lock()
-            .process
-            .as_mut()
-            .map_or(Ok(()), Process::pause)
+        self.process.lock().as_mut().map_or(Ok(()), Process::pause)
     }
 
     /// Lets a paused process run again.
     pub fn resume(&self) -> Result<()> {
-        self.state
-            .lock()
-            .process
-            .as_mut()
-            .map_or(Ok(()), Process::resume)
+        self.process.lock().as_mut().map_or(Ok(()), Process::resume)
     }
 
-    /// Cuts the node's power. The process sees no I/O error, its peers get no reset, and unsynced
+    /// Cuts the machine's power. The process sees no I/O error, its peers get no reset, and unsynced
     /// writes are lost. The node stays off until `start` or `restore_power`. Needs
     /// `Builder::file_systems`.
     pub fn cut_power(&self, loss: PowerLoss) -> Result<()> {
-        let mount = self
-            .mount
-            .as_ref()
-            .context("power cuts need `Builder::file_systems`")?;
-        let mut state = self.state.lock();
-        if state.powered_off {
-            return Ok(());
-        }
-        state.process.as_mut().map_or(Ok(()), Process::pause)?;
-        self.network.unplug(&self.place)?;
-        mount.shut_down(loss)?;
-        state.process = None;
-        state.powered_off = true;
-        mount.unmount()
+        self.machine.cut_power(loss)
     }
 
-    /// Brings back the node's files and link after a power cut, but does not start its process.
+    /// Syncs the machine's file systems and then switches it off, so that nothing is lost.
+    pub(crate) fn power_off(&self) -> Result<()> {
+        self.restore_power()?;
+        self.machine.sync()?;
+        self.cut_power(PowerLoss::Total)
+    }
+
+    /// Brings back the machine's files and links after a power cut, but starts no process.
     pub fn restore_power(&self) -> Result<()> {
-        let mut state = self.state.lock();
-        if let (true, Some(mount)) = (state.powered_off, &self.mount) {
-            mount.mount()?;
-            self.network.reboot(&self.place)?;
-            state.powered_off = false;
-        }
-        Ok(())
+        self.machine.power_on().map(drop)
     }
 
     /// Kills the process and empties the node's data directory.
@@ -352,7 +336,7 @@ impl Node {
         self.restore_power()?;
         fs::remove_dir_all(self.data_dir())?;
         fs::create_dir(self.data_dir())?;
-        self.sync_files()
+        self.machine.sync()
     }
 
     /// Copies the node's data and imported images, and keeps their holes. The process must be
@@ -360,7 +344,8 @@ impl Node {
     pub fn snapshot(&self) -> Result<Snapshot> {
         self.restore_power()?;
         let snapshot = tempfile::tempdir_in(self.sandbox.path(""))?;
-        copy_files(&self.directory, snapshot.path())?;
+        copy_directory(&self.data_dir(), &snapshot.path().join("data"))?;
+        copy_directory(&self.import_dir(), &snapshot.path().join("import"))?;
         Ok(Snapshot(snapshot))
     }
 
@@ -372,27 +357,14 @@ impl Node {
         );
         self.wipe()?;
         fs::remove_dir_all(self.import_dir())?;
-        copy_files(snapshot.0.path(), &self.directory)?;
-        self.sync_files()
-    }
-
-    /// Syncs the node's file system, so that the next power cut cannot undo what the rig did to the
-    /// files.
-    fn sync_files(&self) -> Result<()> {
-        if self.mount.is_some() {
-            let root = fs::File::open(&self.directory)?;
-            // The first call also reports writes that failed under a fault that has since ended.
-            syncfs(&root)
-                .or_else(|_earlier| syncfs(&root))
-                .context("cannot sync its files")?;
-        }
-        Ok(())
+        copy_directory(&snapshot.0.path().join("data"), &self.data_dir())?;
+        copy_directory(&snapshot.0.path().join("import"), &self.import_dir())?;
+        self.machine.sync()
     }
 }
 
-fn copy_files(from: &Path, to: &Path) -> Result<()> {
+fn copy_directory(from: &Path, to: &Path) -> Result<()> {
     let mut copy = Command::new("cp");
-    copy.args(["--archive", "--sparse=auto"])
-        .args([from.join("data"), from.join("import")]);
-    copy.arg(to).run().map(drop)
+    copy.args(["--archive", "--sparse=auto", "--no-target-directory"]);
+    copy.args([from, to]).run().map(drop)
 }

@@ -19,9 +19,13 @@ use crate::{
     file_system::{FileSystem, LoopMount, PowerLoss},
 };
 
-/// What a node's device held at one instant. It lacks whatever was only in the page cache.
+/// What a machine's devices held at one instant.
 #[derive(Debug)]
-pub struct DeviceSnapshot(TempPath);
+pub struct DeviceSnapshot(Vec<TempPath>);
+
+/// What an agent's import volume held at one instant.
+#[derive(Debug)]
+pub struct ImportVolumeSnapshot(TempPath);
 
 impl Node {
     /// Starts a fault of the node's device, in place of any earlier one. It lasts until
@@ -40,7 +44,7 @@ impl Node {
 
     /// The kind of its own file system, if it has one.
     pub fn file_system(&self) -> Option<FileSystem> {
-        self.mount.as_ref().map(|mount| mount.kind)
+        self.machine.mount.as_ref().map(|mount| mount.kind)
     }
 
     /// Every file under the node's data directory.
@@ -99,29 +103,72 @@ impl Node {
         Ok(())
     }
 
-    /// Copies the node's device as it is now, as a storage array would, while the node runs.
-    /// Needs `Builder::faulty_devices`.
+    /// Copies the machine's devices as they are now, as a storage array would, while its nodes run.
+    ///
+    /// On an agent's machine with `Builder::faulty_devices`, the copy lacks whatever was only in the
+    /// page cache. Any other file system is frozen for the copy, which syncs it first.
     pub fn snapshot_device(&self) -> Result<DeviceSnapshot> {
-        let snapshot = NamedTempFile::new_in(self.sandbox.path(""))?.into_temp_path();
-        self.loop_mount()?.copy_device_to(&snapshot)?;
-        Ok(DeviceSnapshot(snapshot))
+        self.loop_mount()?;
+        let frozen: Result<Vec<_>> = self.machine.mounts().map(LoopMount::freeze).collect();
+        let _frozen = frozen?;
+        let copies = self.machine.mounts().map(|mount| self.copy_device(mount));
+        Ok(DeviceSnapshot(copies.collect::<Result<_>>()?))
     }
 
-    /// Cuts the node's power, unless it is off, and puts a snapshot in place of its device.
-    /// `start` then boots from the snapshot.
+    /// Cuts the machine's power, unless it is off, and puts a snapshot in place of its devices.
+    /// Every node of the machine goes back in time, and `start` then boots from the snapshot.
     pub fn roll_back_device(&self, snapshot: &DeviceSnapshot) -> Result<()> {
         self.cut_power(PowerLoss::Total)?;
-        self.loop_mount()?.replace_device_with(&snapshot.0)
+        let mut pairs = self.machine.mounts().zip(&snapshot.0);
+        pairs.try_for_each(|(mount, copy)| mount.replace_device_with(copy))
+    }
+
+    /// Cuts the machine's power, and gives it new, empty devices. It starts no process.
+    pub fn erase_device(&self) -> Result<()> {
+        self.cut_power(PowerLoss::Total)?;
+        self.machine.mounts().try_for_each(LoopMount::erase)?;
+        self.machine.create_directories()
+    }
+
+    /// Copies only the agent's import volume. Needs `Builder::import_volumes`.
+    pub fn snapshot_import_volume(&self) -> Result<ImportVolumeSnapshot> {
+        let volume = self.import_volume()?;
+        let _frozen = volume.freeze()?;
+        self.copy_device(volume).map(ImportVolumeSnapshot)
+    }
+
+    /// Kills the agent unless it has been stopped, and mounts a snapshot in place of its import
+    /// volume. The file system that holds its data stays mounted, and keeps everything.
+    pub fn roll_back_import_volume(&self, snapshot: &ImportVolumeSnapshot) -> Result<()> {
+        let volume = self.import_volume()?;
+        self.kill();
+        let _powered = self.machine.power_on()?;
+        volume.shut_down(PowerLoss::Total)?;
+        volume.unmount()?;
+        volume.replace_device_with(&snapshot.0)?;
+        volume.mount()
+    }
+
+    fn copy_device(&self, mount: &LoopMount) -> Result<TempPath> {
+        let copy = NamedTempFile::new_in(self.sandbox.path(""))?.into_temp_path();
+        mount.copy_device_to(&copy)?;
+        Ok(copy)
+    }
+
+    fn import_volume(&self) -> Result<&LoopMount> {
+        let volume = self.machine.import_volume.as_ref();
+        volume.context("this needs `Builder::import_volumes`")
     }
 
     fn loop_mount(&self) -> Result<&LoopMount> {
-        self.mount
+        self.machine
+            .mount
             .as_ref()
             .context("faults of storage need `Builder::file_systems`")
     }
 
     fn filler_path(&self) -> PathBuf {
-        self.directory.join("filler")
+        self.machine.directory.join("filler")
     }
 }
 
