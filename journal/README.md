@@ -16,7 +16,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [convergence](convergence.md) | mirror while it is free, then passes; hot regions last; how a link is shared, and its rate found |
 | [large-writes](large-writes.md) | why moves of thin disks under 32 MiB writes never ended; a trip back that survives a crash |
 | [forwarding](forwarding.md) | forwarded requests are paced, and no sender runs a link into debt |
-| [verification](verification.md) | `disk verify` holds no lock; a guest's wait for a sync standby is bounded |
+| [verification](verification.md) | `disk verify` holds no lock, and repairs only on request; a guest's wait for a sync standby is bounded |
 | [data-path](data-path.md) | direct or cached I/O, huge pages, io_uring, compression; the rivals are in f142a75 and 9c090a1 |
 | [device](device.md) | copying yields to guests that wait on the same disk; direct I/O for guests is c8852cc |
 | [standby](standby.md) | cutting and staging points; one that was rolled back |

@@ -1,6 +1,6 @@
 # Verifying beside a running stream, and how long a guest waits for a sync standby
 
-Date: 2027-01-04. Status: in force.
+Date: 2027-01-04, extended on 2027-01-05. Status: in force.
 
 ## The problem
 
@@ -50,6 +50,24 @@ answers the guest. The timeout decides when to ask, so no promise rests on it.
 
 The two values are judgements and were not measured. The stream follows one wait at a time, so a request can wait for up to twice the
 timeout, and then for the controller's answer. With no controller in reach it waits on, as it does for a silent standby.
+
+## Repairing only on request
+
+At first every verification sent the differing blocks again. Then an imported image was reverted to a snapshot, and `disk verify`
+overwrote the standby, which was the only good copy. A comparison cannot tell which side is wrong, so only `--repair` now changes a copy.
+
+That leaves a replica which is known to differ, and something must remember it.
+
+| option | why not, or why |
+| --- | --- |
+| The owner's mirror remembers it | A restart of the owner forgets it, and the owner is dead exactly when the standby is promoted. |
+| The leader remembers it | An election forgets it. |
+| A field of the disk record | No agent needs it, and every record and cutover would carry it. |
+| An entry of its own in the registry (kept) | It outlives both. It raises `copy_differs`, and keeps that replica from becoming the owner. |
+
+A repair lifts the refusals at once, since a handoff first sends every dirty block, but only another verification ends the alert. Two gaps
+remain. A move that is not held can hand over before the finding is stored, and an emptied owner is still rebuilt from a standby that
+differs, because no other copy is left. In the first case the alert goes on naming the copy.
 
 ## What is left
 

@@ -404,8 +404,10 @@ pub struct RackGrant {
 /// in [`Report::host_tasks`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HostTask {
-    /// For the owner: compare each replica with what it should hold.
+    /// For the owner: compare each replica with what it should hold, and change nothing.
     Verify(DiskId),
+    /// For the owner: compare each replica likewise, and send it the blocks that differ.
+    Repair(DiskId),
     /// Fails unless the host's file system allows this copy's image such a size.
     Fit {
         /// The copy that is to grow.
@@ -429,9 +431,11 @@ pub struct Verified {
 pub struct Comparison {
     /// The replica's host.
     pub host: HostName,
+    /// The replica's copy.
+    pub copy: CopyId,
     /// How many bytes were compared.
     pub bytes_compared: u64,
-    /// How many bytes differed. The owner sends them again.
+    /// How many bytes differed.
     pub bytes_different: u64,
 }
 

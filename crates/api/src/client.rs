@@ -207,9 +207,16 @@ impl Client {
     }
 
     /// Compares the disk's replicas with its owner. Copies that differ are a result, not an error.
-    pub async fn verify_disk(&self, disk: &DiskName) -> ClientResult<Verification> {
-        self.send_without_body(Method::POST, &format!("/v1/disks/{disk}/verify"))
-            .await
+    pub async fn verify_disk(
+        &self,
+        disk: &DiskName,
+        options: VerifyOptions,
+    ) -> ClientResult<Verification> {
+        let path = format!("/v1/disks/{disk}/verify");
+        self.call(RetryPolicy::WaitForLeader, Method::POST, &path, |request| {
+            request.query(&options)
+        })
+        .await
     }
 
     /// Lets a guest on `host` use the disk. Returns once the disk's owner enforces any fence that

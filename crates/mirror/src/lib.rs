@@ -39,4 +39,4 @@ pub use sender::error::{CommandError, Error};
 pub use sender::handle::{Mirror, MirrorConfig, MirrorStats, Purpose, Status};
 pub use sender::planner::{IdleState, Item, Outbound, SendAllowance};
 pub use sender::reader::Reader;
-pub use sender::verification::{Comparison, HashedStep, StepReader, VerifyAction};
+pub use sender::verification::{Comparison, HashedStep, StepReader, VerifyAction, VerifyMode};

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_mirror::wire::FrameWriter;
 use tidewater_mirror::{
-    Content, Cutover, Error, HandoffTarget, Message, Outbound, ReceiverHello, Span, receive,
+    Content, Cutover, Error, HandoffTarget, Message, Outbound, ReceiverHello, Span, VerifyMode,
+    receive,
 };
 use tidewater_ownership::{Attempt, DiskRecord, Epoch, MoveId, MoveStats};
 use tidewater_volume::{BLOCK_BYTES, Runs, WriteOp};
@@ -187,7 +188,7 @@ fn hear_replies(
             ReceiverStep::Trim { sector } => {
                 volume.write_blocking(&WriteOp::zero(data(sector).bytes()))?
             }
-            ReceiverStep::Verify => drop(outbound.verify(now, 0, &PACE)?),
+            ReceiverStep::Verify => drop(outbound.verify(VerifyMode::Repair, now, 0, &PACE)?),
             ReceiverStep::Prepare => outbound.prepare(Epoch(1)),
             ReceiverStep::Go => {
                 volume.apply_staged()?;

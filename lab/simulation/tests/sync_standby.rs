@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use tidewater_mirror::{Comparison, Inbound, Item, Outbound, SendAllowance, Step, VerifyAction};
+use tidewater_mirror::{
+    Comparison, Inbound, Item, Outbound, SendAllowance, Step, VerifyAction, VerifyMode,
+};
 use tidewater_ownership::CopyId;
 use tidewater_simulation::{Disk, interleaved, new_identity};
 use tidewater_volume::{BLOCK_BYTES, BlockRange, Runs, Volume, WriteOp};
@@ -101,7 +103,9 @@ impl Pair {
     }
 
     fn verify(&mut self) -> VerifyAction {
-        self.outbound.verify(self.now, 0, &self.allowance).unwrap()
+        self.outbound
+            .verify(VerifyMode::Repair, self.now, 0, &self.allowance)
+            .unwrap()
     }
 
     /// Does what the verification asks for, and returns its result once it has ended.

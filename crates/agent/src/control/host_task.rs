@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use tidewater_api::agent::{HostTask, Verified};
+use tidewater_mirror::VerifyMode;
 use tidewater_ownership::{CopyId, DiskId};
 use tidewater_volume::unblock;
 
@@ -31,7 +32,8 @@ enum HostTaskError {
 /// Runs the task with the number `id`, and has its result reported.
 pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
     let result = match host_task {
-        HostTask::Verify(disk) => verify(&host, disk).await,
+        HostTask::Verify(disk) => verify(&host, disk, VerifyMode::Count).await,
+        HostTask::Repair(disk) => verify(&host, disk, VerifyMode::Repair).await,
         HostTask::Fit { copy, size_bytes } => check_fit(&host, copy, size_bytes).await,
         HostTask::ForceStart(copy) => force_start(&host, copy),
     };
@@ -41,12 +43,12 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
     host.context.report_due.notify_one();
 }
 
-async fn verify(host: &Host, disk: DiskId) -> Result<Verified, HostTaskError> {
+async fn verify(host: &Host, disk: DiskId, mode: VerifyMode) -> Result<Verified, HostTaskError> {
     let owner = host
         .disk(disk)
         .and_then(|disk| disk.copy(disk.record_cache.record()?.owner.copy))
         .ok_or(HostTaskError::OwnerNotHere)?;
-    Ok(copy::verify(&owner).await?)
+    Ok(copy::verify(&owner, mode).await?)
 }
 
 fn force_start(host: &Host, id: CopyId) -> Result<Verified, HostTaskError> {

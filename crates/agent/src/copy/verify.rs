@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewater_api::agent::{Comparison, Verified};
+use tidewater_mirror::VerifyMode;
 use tidewater_ownership::{CopyLocation, HostName};
 use tokio::time::timeout;
 
@@ -20,8 +21,8 @@ pub(crate) enum VerifyError {
     Unreachable(HostName),
 }
 
-/// Compares each replica with the owner, one after another. Blocks that differ are sent again.
-pub(crate) async fn verify(copy: &LocalCopy) -> Result<Verified, VerifyError> {
+/// Compares each replica with the owner, one after another.
+pub(crate) async fn verify(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified, VerifyError> {
     let record = copy
         .record_cache
         .record()
@@ -29,12 +30,16 @@ pub(crate) async fn verify(copy: &LocalCopy) -> Result<Verified, VerifyError> {
         .ok_or(VerifyError::NotServing)?;
     let mut compared = Vec::new();
     for replica in record.replicas() {
-        compared.push(compare(copy, replica).await?);
+        compared.push(compare(copy, replica, mode).await?);
     }
     Ok(Verified { compared })
 }
 
-async fn compare(copy: &LocalCopy, replica: &CopyLocation) -> Result<Comparison, VerifyError> {
+async fn compare(
+    copy: &LocalCopy,
+    replica: &CopyLocation,
+    mode: VerifyMode,
+) -> Result<Comparison, VerifyError> {
     let unreachable = || VerifyError::Unreachable(replica.host.clone());
     let mirror = copy.mirror(replica.copy).ok_or_else(unreachable)?;
     let mut status = mirror.status();
@@ -42,12 +47,13 @@ async fn compare(copy: &LocalCopy, replica: &CopyLocation) -> Result<Comparison,
     if timeout(CONNECT_TIMEOUT, connected).await.is_err() {
         return Err(unreachable());
     }
-    let comparison = mirror.verify().await.map_err(|error| {
+    let comparison = mirror.verify(mode).await.map_err(|error| {
         tracing::debug!(%error, "the verification did not finish");
         unreachable()
     })?;
     Ok(Comparison {
         host: replica.host.clone(),
+        copy: replica.copy,
         bytes_compared: comparison.bytes_compared,
         bytes_different: comparison.bytes_different,
     })

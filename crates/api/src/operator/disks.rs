@@ -322,6 +322,15 @@ pub struct AddStandby {
     pub sync: bool,
 }
 
+/// The query of a request to verify a disk.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct VerifyOptions {
+    /// Overwrite each block that differs with the owner's. Without this, no copy is changed.
+    #[serde(default)]
+    pub repair: bool,
+}
+
 /// The result of comparing a disk's replicas with its owner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Verification {
@@ -330,7 +339,7 @@ pub struct Verification {
     pub disk: DiskName,
     /// Whether no difference was found. It is also true if there was no replica to compare.
     pub equal: bool,
-    /// `host`, `bytes_compared` and `bytes_different`, for each replica.
+    /// `host`, `copy`, `bytes_compared` and `bytes_different`, for each replica.
     #[schema(value_type = Vec<Object>)]
     pub compared: Vec<crate::agent::Comparison>,
 }

@@ -61,6 +61,8 @@ pub enum AlertKind {
     CopyKept,
     /// A host has a copy that may own its disk, and the registry knows nothing of that copy.
     CopyUnknown,
+    /// `disk verify` found that a replica differs from its owner.
+    CopyDiffers,
 
     // What the trouble above does to standbys and moves.
     /// A disk has no standby any more, because the standby's host was removed.
@@ -94,6 +96,7 @@ impl AlertKind {
         Self::OwnerWaiting,
         Self::CopyKept,
         Self::CopyUnknown,
+        Self::CopyDiffers,
         Self::StandbyLost,
         Self::StandbyReseeding,
         Self::StandbyError,

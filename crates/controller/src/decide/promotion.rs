@@ -16,6 +16,8 @@ pub(crate) enum PromotionObstacle {
     Refused(Refusal),
     #[error("the disk is frozen until {0} reports, since the registry was restored")]
     Frozen(HostName),
+    #[error("a verification found that the standby differs from the owner")]
+    Differs,
     #[error("{0} is down")]
     StandbyDown(HostName),
     #[error(
@@ -56,6 +58,9 @@ pub(crate) fn check_promotion<'a>(
     }
     if let Some(host) = cluster.catalog.freezing(record) {
         return Err(PromotionObstacle::Frozen(host.clone()));
+    }
+    if assess::differs(cluster, record, location) {
+        return Err(PromotionObstacle::Differs);
     }
     if !is_owner_alive && standby.in_sync_from.is_none() {
         return Err(match standby.mode {

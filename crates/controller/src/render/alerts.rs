@@ -139,6 +139,7 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
     check_kept_copies(cluster, &mut firing);
     check_written_off_disks(cluster, &mut firing);
     check_lost_standbys(cluster, &mut firing);
+    check_differences(cluster, &mut firing);
     // The message names a silent host if there is one. A host that has reported may only be waiting
     // for what a silent host knows.
     if let Some(first) = restore::awaited_hosts(cluster)
@@ -214,6 +215,28 @@ fn check_lost_standbys(cluster: &Cluster, firing: &mut Firing) {
              {disk}`, or `tidewater standby remove {disk}` if it needs none"
         );
         firing.about_disk(AlertKind::StandbyLost, record, host, message);
+    }
+}
+
+/// Alerts on each copy that a verification found to differ, for as long as the disk relies on it.
+fn check_differences(cluster: &Cluster, firing: &mut Firing) {
+    for record in cluster.catalog.records(cluster.catalog.differences.keys()) {
+        let found = &cluster.catalog.differences[&record.id];
+        let (disk, owner) = (&record.name, &found.owner);
+        let in_use = record.replicas().chain([&record.owner]);
+        for CopyLocation { host, .. } in in_use.filter(|copy| found.replicas.contains(copy)) {
+            let advice = if found.was_repair {
+                format!("A repair was started. Run `tidewater disk verify {disk}` to confirm it")
+            } else {
+                format!(
+                    "Either may be the wrong one, so check the storage of both hosts. If the \
+                     owner's is right, run `tidewater disk verify {disk} --repair`. If a standby's \
+                     is, make a disk of it with `tidewater disk recover {disk} --as NEW`"
+                )
+            };
+            let message = format!("the copies of {disk} on {owner} and {host} differ. {advice}");
+            firing.about_disk(AlertKind::CopyDiffers, record, host, message);
+        }
     }
 }
 

@@ -30,6 +30,7 @@ pub(crate) struct Catalog {
     pub names: BTreeMap<DiskName, Versioned<NameEntry>>,
     pub tombstones: BTreeMap<DiskId, Versioned<Tombstone>>,
     pub lost_standbys: BTreeMap<DiskId, Versioned<LostStandby>>,
+    pub differences: BTreeMap<DiskId, Versioned<Difference>>,
     pub moves: HashMap<MoveId, Versioned<MoveEntry>>,
     pub evacuations: BTreeMap<String, Versioned<EvacuationEntry>>,
     pub hosts: BTreeMap<HostName, Versioned<HostEntry>>,
@@ -161,6 +162,9 @@ impl Catalog {
             }
             LostStandby::PREFIX => {
                 set(&mut self.lost_standbys, change)?;
+            }
+            Difference::PREFIX => {
+                set(&mut self.differences, change)?;
             }
             HighWaterMarksEntry::PREFIX => {
                 set(&mut self.stored_high_water_marks, change)?;

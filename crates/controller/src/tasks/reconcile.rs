@@ -237,11 +237,15 @@ fn why_promotion_fails(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Op
     }
 }
 
-/// Why the move gives up, if it has been without contact for its `--give-up` time.
+/// Why the move gives up, if its destination is known to be wrong, or if it has been without
+/// contact for its `--give-up` time. A held move's destination can still be repaired.
 fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
     // Without its destination the owner would stop waiting, and only an operator may decide that.
     if cluster.reported_wait(record).is_some() {
         return None;
+    }
+    if !job.held && assess::differs(cluster, record, &job.to) {
+        return Some(format!("its copy on {} was found to differ", job.to.host));
     }
     let seconds = job.give_up_seconds;
     if assess::silent_seconds(cluster, record, job) < seconds.max(1) as f64 {

@@ -201,10 +201,18 @@ async fn lists_are_paged_and_filtered(cluster: Cluster) {
 
 async fn verification_is_a_task_for_the_owner(cluster: Cluster) {
     cluster.create("db", "ash").await;
-    assert!(cluster.client.verify_disk(&name("db")).await.unwrap().equal);
+    assert!(
+        cluster
+            .client
+            .verify_disk(&name("db"), Default::default())
+            .await
+            .unwrap()
+            .equal
+    );
     cluster.agents["ash"].script(|report| {
         let compared = vec![Comparison {
             host: name("birch"),
+            copy: tidewater_ownership::CopyId(1),
             bytes_compared: 8192,
             bytes_different: 4096,
         }];
@@ -214,7 +222,14 @@ async fn verification_is_a_task_for_the_owner(cluster: Cluster) {
             })
         });
     });
-    assert!(!cluster.client.verify_disk(&name("db")).await.unwrap().equal);
+    assert!(
+        !cluster
+            .client
+            .verify_disk(&name("db"), Default::default())
+            .await
+            .unwrap()
+            .equal
+    );
     until(async || {
         cluster.agents["ash"]
             .state

@@ -193,6 +193,39 @@ fn the_shipped_rules_fire_as_described() {
 }
 
 #[test]
+fn every_kind_of_alert_has_a_rule_and_an_entry_in_the_runbook() {
+    let read = |path| std::fs::read_to_string(repository().join(path)).unwrap();
+    let (rules, runbook) = (read("deploy/prometheus-rules.yml"), read("docs/runbook.md"));
+    let in_rules: Vec<_> = rules
+        .split("tidewater_alerts{kind=")
+        .skip(1)
+        .flat_map(|selector| selector.split('"').nth(1).unwrap().split('|'))
+        .collect();
+    for kind in tidewater_api::AlertKind::ALL {
+        let kind = kind.to_string();
+        // The rule for lag reads the gauge, which also names the disk.
+        let has_rule = match kind.as_str() {
+            "standby_lag" => rules.contains("tidewater_standby_lag_seconds"),
+            kind => in_rules
+                .iter()
+                .any(|pattern| match pattern.strip_suffix(".*") {
+                    Some(prefix) => kind.starts_with(prefix),
+                    None => *pattern == kind,
+                }),
+        };
+        assert!(
+            has_rule,
+            "deploy/prometheus-rules.yml has no rule for {kind}"
+        );
+        let is_entry = |line: &str| line.starts_with("| `") && line.contains(&format!("`{kind}`"));
+        assert!(
+            runbook.lines().any(is_entry),
+            "the table in docs/runbook.md has no row for {kind}"
+        );
+    }
+}
+
+#[test]
 fn the_checked_in_description_is_that_of_the_api() {
     let path = repository().join("docs/openapi.json");
     let actual = tidewater_controller::openapi_json() + "\n";

@@ -16,7 +16,7 @@ use crate::pacing::token_bucket::PriorityTokenBucket;
 use crate::sender::cutover::{Cutover, StandbySeed, export_standby_state};
 use crate::sender::error::CommandError;
 use crate::sender::planner::IdleState;
-use crate::sender::verification::{Comparison, HashedStep};
+use crate::sender::verification::{Comparison, HashedStep, VerifyMode};
 
 /// Why a peer is mirrored to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +91,7 @@ pub(crate) enum Command {
     /// See [`Mirror::send_cutover`].
     Cutover(Cutover, oneshot::Sender<DiskRecord>),
     /// See [`Mirror::verify`].
-    Verify(oneshot::Sender<Comparison>),
+    Verify(VerifyMode, oneshot::Sender<Comparison>),
     /// The read for a step of a verification has ended, on another thread.
     Hashed(io::Result<HashedStep>),
 }
@@ -241,9 +241,9 @@ impl Mirror {
         Ok((standby_seed, result))
     }
 
-    /// Compares the peer with this copy. Blocks that differ are sent again.
-    pub async fn verify(&self) -> Result<Comparison, CommandError> {
-        self.request(Command::Verify).await
+    /// Compares the peer with this copy.
+    pub async fn verify(&self, mode: VerifyMode) -> Result<Comparison, CommandError> {
+        self.request(|done| Command::Verify(mode, done)).await
     }
 
     /// Gives a command to the running stream, and waits for its result.

@@ -27,12 +27,21 @@ const STEP_SPANS_MAX: usize = 256;
 /// After that the step gives up the far end of its range, which a later step covers.
 const CHANGED_RUNS_MAX: usize = 4096;
 
+/// What a verification does about the blocks that differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VerifyMode {
+    /// It only counts them, because either copy may be the one that is wrong.
+    Count,
+    /// It also marks them as dirty, so that this copy's blocks replace the peer's.
+    Repair,
+}
+
 /// The result of a verification.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Comparison {
     /// How much of the disk was compared. Blocks that were being sent anyway do not count.
     pub bytes_compared: u64,
-    /// The size of the blocks that differed, and were marked to be sent again.
+    /// The size of the blocks that differed.
     pub bytes_different: u64,
 }
 
@@ -72,6 +81,7 @@ pub struct HashedStep {
 /// verification began.
 #[derive(Debug)]
 pub(crate) struct Verification {
+    pub mode: VerifyMode,
     /// The blocks that no frame has covered yet.
     remaining: BlockRange,
     /// The end of the extent of data that the last step stopped in. Finding it again can be slow.
@@ -134,8 +144,9 @@ impl StepReader {
 
 impl Verification {
     /// Starts a verification of `blocks`, all of which the first pass must have reached.
-    pub(crate) fn new(blocks: BlockRange) -> Self {
+    pub(crate) fn new(blocks: BlockRange, mode: VerifyMode) -> Self {
         Self {
+            mode,
             remaining: blocks,
             data_end: 0,
             step: None,

@@ -5,7 +5,9 @@ use std::path::{self, PathBuf};
 use anyhow::ensure;
 use clap::{Args, Subcommand};
 use tidewater_api::units::parse_size;
-use tidewater_api::{AddStandby, Client, CreateDisk, DiskFilter, ImportDisk, RecoverDisk};
+use tidewater_api::{
+    AddStandby, Client, CreateDisk, DiskFilter, ImportDisk, RecoverDisk, VerifyOptions,
+};
 use tidewater_ownership::{AttachMode, DiskName, HostName};
 
 use crate::output::Output;
@@ -98,6 +100,9 @@ pub(crate) enum DiskCommand {
     Verify {
         /// The disk's name
         disk: DiskName,
+        /// Overwrite each block that differs with the owner's. Without this, no copy is changed
+        #[arg(long)]
+        repair: bool,
     },
     /// Make an owner that is waiting for another host start serving without it. The disk may then
     /// lack flushed writes that only the other host holds
@@ -209,14 +214,15 @@ impl DiskCommand {
                 };
                 output.answer(&deleted, format!("Deleted {disk}."))
             }
-            Self::Verify { disk } => {
-                let verification = client.verify_disk(&disk).await?;
+            Self::Verify { disk, repair } => {
+                let verification = client.verify_disk(&disk, VerifyOptions { repair }).await?;
                 output.show(&verification)?;
-                ensure!(
-                    verification.equal,
-                    "the copies of {disk} differ. The owner is sending those blocks again: check \
-                     the storage of both hosts, then verify again"
-                );
+                let advice = if repair {
+                    "The owner is sending those blocks again. Verify again to confirm the repair"
+                } else {
+                    "Nothing was changed. `tidewater alerts` says what to do"
+                };
+                ensure!(verification.equal, "the copies of {disk} differ. {advice}");
                 Ok(())
             }
             Self::ForceStart { disk } => output.show(&client.force_start_disk(&disk).await?),

@@ -1,15 +1,16 @@
 //! `disk verify` beside the guest and the stream that it shares.
 
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
 use tidewater_acceptance::{Connection, Pattern};
-use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_until};
+use tidewater_rig::{Cluster, Role, StandbyState, TIMEOUT, wait_until};
 
 use crate::harness::{ClusterExt, finish, with_cluster};
-use crate::kept_copies::read_mark;
+use crate::kept_copies::{await_alert, read_mark};
 
 /// Outlasts every test, so whatever waits for the stalled thread fails the test.
 const FOR_GOOD: Duration = Duration::from_secs(3600);
@@ -22,19 +23,71 @@ fn add_sync_standby(cluster: &Cluster) -> Result<()> {
         .map(drop)
 }
 
+/// Changes a byte of the image on `host` that no guest writes, and returns the image.
+fn damage(cluster: &Cluster, host: &str) -> Result<File> {
+    let path = cluster.image("db", host)?;
+    let image = File::options().read(true).write(true).open(path)?;
+    image.write_all_at(&[1], 1 << 20)?;
+    Ok(image)
+}
+
+#[test]
+fn a_standby_that_differs_is_left_alone_and_distrusted_until_it_is_repaired() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        let image = damage(cluster, "birch")?;
+        for _ in 0..2 {
+            ensure!(cluster.refusal("disk verify db")?.contains("differ"));
+        }
+        let mut byte = [0];
+        image.read_exact_at(&mut byte, 1 << 20)?;
+        assert_eq!(byte, [1]);
+
+        for controller in cluster.with_role(Role::Controller) {
+            controller.restart()?;
+        }
+        await_alert(cluster, "copy_differs", "disk verify db --repair")?;
+        ensure!(cluster.refusal("standby promote db")?.contains("differs"));
+
+        cluster.refusal("disk verify db --repair")?;
+        await_alert(cluster, "copy_differs", "to confirm it")?;
+        cluster.cli().disk_verify("db")?;
+        ensure!(!cluster.alert_kinds()?.contains(&"copy_differs".into()));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_move_does_not_hand_over_to_a_copy_that_differs_until_it_is_repaired() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        let complete = format!("move complete {} --wait", cluster.hold("db", "birch")?.id);
+        let image = damage(cluster, "birch")?;
+        cluster.refusal("disk verify db")?;
+        ensure!(cluster.refusal(&complete)?.contains("differ"));
+
+        cluster.refusal("disk verify db --repair")?;
+        cluster.operate(&complete)?;
+        let mut byte = [1];
+        image.read_exact_at(&mut byte, 1 << 20)?;
+        assert_eq!(byte, [0]);
+        cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
 #[test]
 fn a_damaged_block_on_a_sync_standby_is_found_and_repaired_under_a_guest() -> Result<()> {
     with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         add_sync_standby(cluster)?;
         let mut writing = guest.start(&cluster.node("ash").copy_uri("db"), Pattern::Overlapping)?;
-        // The guest never writes this block.
-        let image = std::fs::File::options()
-            .write(true)
-            .open(cluster.image("db", "birch")?)?;
-        image.write_all_at(&[1], 1 << 20)?;
+        damage(cluster, "birch")?;
 
-        assert_eq!(finish(cluster.begin("disk verify db")?)?.0, Some(1));
+        assert_eq!(
+            finish(cluster.begin("disk verify db --repair")?)?.0,
+            Some(1)
+        );
         writing.wait_for_more()?;
         cluster.cli().disk_verify("db")?;
         writing.stop()
@@ -84,12 +137,9 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
         add_sync_standby(cluster)?;
         let epoch = cluster.cli().disk("db")?.epoch;
         let owner = cluster.node("ash");
-        let image = std::fs::File::options()
-            .write(true)
-            .open(cluster.image("db", "birch")?)?;
-        image.write_all_at(&[1], 1 << 20)?;
+        damage(cluster, "birch")?;
         owner.stall_at("claim-before-read", FOR_GOOD)?;
-        let mut verification = cluster.begin("disk verify db")?;
+        let mut verification = cluster.begin("disk verify db --repair")?;
         wait_until("the repair to hang", TIMEOUT, || {
             Ok(!owner.is_stall_pending("claim-before-read"))
         })?;
@@ -121,7 +171,7 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
         cluster
             .cli()
             .wait_for_standby("db", StandbyState::Current)?;
-        let (code, verdict) = finish(cluster.begin("disk verify db")?)?;
+        let (code, verdict) = finish(cluster.begin("disk verify db --repair")?)?;
         ensure!(
             code == Some(1) && verdict["equal"] == false,
             "the damage was not reported: {verdict}"

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tidewater_device::{Reply, Request, SECTOR_BYTES};
-use tidewater_mirror::{Error, SendAllowance, VerifyAction};
+use tidewater_mirror::{Error, SendAllowance, VerifyAction, VerifyMode};
 use tidewater_ownership::{Change, CopyId, DiskRecord, Event, Mode, Position, Requester};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, BlockRange, ByteRange, Staged, Volume, WriteOp};
@@ -399,7 +399,10 @@ impl World {
             .is_some_and(|stream| stream.is_verifying && !stream.has_sent_cutover())
         {
             self.on_stream(peer, |stream| {
-                match stream.outbound.verify(now, 0, &allowance)? {
+                match stream
+                    .outbound
+                    .verify(VerifyMode::Repair, now, 0, &allowance)?
+                {
                     VerifyAction::Wait => {}
                     VerifyAction::Read(reader) => stream.unhashed = Some(reader),
                     VerifyAction::Finish(comparison) => {

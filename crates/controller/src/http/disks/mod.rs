@@ -1,5 +1,4 @@
-//! The calls on disks. This module shows, verifies and deletes them, and its submodules do the
-//! rest.
+//! The calls on disks. This module shows and deletes them, and its submodules do the rest.
 
 pub(super) mod attachments;
 pub(super) mod creation;
@@ -8,20 +7,18 @@ mod host_tasks;
 mod in_use;
 pub(super) mod recovery;
 pub(super) mod resizing;
+mod verification;
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use tidewater_api::agent::HostTask;
-use tidewater_api::{DeleteOptions, Disk, DiskFilter, Page, Paging, Verification};
+use tidewater_api::{DeleteOptions, Disk, DiskFilter, Page, Paging};
 use tidewater_ownership::{DiskName, DiskRecord, HostName, Role};
 use utoipa_axum::routes;
 
-use self::host_tasks::{HostTaskHandle, HostTaskState};
 use self::in_use::{await_guest_counts, expect_unused};
 use crate::cluster::Cluster;
 use crate::controller::Caller;
 use crate::decide;
-use crate::failure::ApiError;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
 use crate::render;
 use crate::tasks::plan_once;
@@ -30,7 +27,7 @@ pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_disks))
         .routes(routes!(show_disk, delete_disk))
-        .routes(routes!(verify_disk))
+        .routes(routes!(verification::verify_disk))
 }
 
 /// Disks, by name.
@@ -133,46 +130,4 @@ async fn delete_disk(
         tracing::warn!(%disk, %error, "cannot plan after deleting a disk");
     }
     Ok(Json(deleted))
-}
-
-/// Has the owner compare each replica with what it should hold.
-#[utoipa::path(post, path = "/v1/disks/{disk}/verify", tag = "disks", params(("disk" = String, Path)),
-    responses((status = OK, body = Verification)))]
-async fn verify_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<Verification> {
-    controller.await_hosts().await;
-    let (id, owner) = controller
-        .read_current(|cluster| {
-            cluster
-                .record(&disk)
-                .map(|record| (record.id, record.owner.clone()))
-        })
-        .await?;
-    let refuse = |why: &str| ApiError::conflict(format!("cannot verify {disk}: {why}"));
-    let host_task = HostTaskHandle::new(&controller, &owner.host, HostTask::Verify(id))
-        .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
-    let outcome = controller.until(|cluster| {
-        let record = cluster
-            .catalog
-            .disks
-            .get(&id)
-            .filter(|record| record.owner == owner && !record.deleted);
-        match (host_task.state(cluster), record) {
-            (HostTaskState::Done(outcome), _) => Some(outcome.map_err(|why| refuse(&why))),
-            (HostTaskState::Running, Some(record)) => cluster
-                .is_owner_lost(record)
-                .then(|| Err(refuse(&format!("{} does not serve it", owner.host)))),
-            _ => Some(Err(ApiError::unavailable(
-                "the disk changed hands while it was verified",
-            ))),
-        }
-    });
-    let compared = outcome.await?.compared;
-    let equal = compared
-        .iter()
-        .all(|comparison| comparison.bytes_different == 0);
-    Ok(Json(Verification {
-        disk,
-        equal,
-        compared,
-    }))
 }

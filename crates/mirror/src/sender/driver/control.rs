@@ -15,7 +15,7 @@ use crate::sender::error::Error;
 use crate::sender::handle::{Command, Purpose, Status, unix_millis};
 use crate::sender::planner::pre_sync::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
 use crate::sender::planner::{Item, Outbound, SendAllowance};
-use crate::sender::verification::{Comparison, VerifyAction};
+use crate::sender::verification::{Comparison, VerifyAction, VerifyMode};
 
 /// A sync standby that is silent for this long is reported as lost. This is a judgement between
 /// stalling guests and ending their protection too readily.
@@ -38,7 +38,8 @@ pub(super) struct ControlLoop<'a> {
     // The next three fields are the commands that are under way.
     prepared: Option<(oneshot::Sender<()>, Instant)>,
     final_throttle: Option<FinalThrottle>,
-    verified: Vec<oneshot::Sender<Comparison>>,
+    /// The verification that is running has the mode of the first of these.
+    verified: Vec<(VerifyMode, oneshot::Sender<Comparison>)>,
     has_sent_cutover: bool,
 }
 
@@ -161,7 +162,7 @@ impl<'a> ControlLoop<'a> {
                     arrived: outbound.arrived(),
                 });
             }
-            Some(Command::Verify(done)) => self.verified.push(done),
+            Some(Command::Verify(mode, done)) => self.verified.push((mode, done)),
             Some(Command::Hashed(step)) => outbound.hashed(step?),
             Some(Command::Cutover(cutover, cas_result)) => {
                 crash::point("stream-before-go");
@@ -173,9 +174,11 @@ impl<'a> ControlLoop<'a> {
         if !self.has_sent_cutover {
             // A verification step just ahead of the cutover would add the peer's read to the
             // guest's pause.
-            if !self.verified.is_empty() && self.prepared.is_none() && self.final_throttle.is_none()
+            if let Some(&(mode, _)) = self.verified.first()
+                && self.prepared.is_none()
+                && self.final_throttle.is_none()
             {
-                self.advance_verification(outbound.verify(now, unix_millis, &allowance)?);
+                self.advance_verification(outbound.verify(mode, now, unix_millis, &allowance)?);
             }
             outbound.plan_frames(now, unix_millis, &allowance)?;
         }
@@ -219,7 +222,8 @@ impl<'a> ControlLoop<'a> {
                 });
             }
             VerifyAction::Finish(comparison) => {
-                for done in self.verified.drain(..) {
+                let finished = self.verified[0].0;
+                for (_, done) in self.verified.extract_if(.., |(mode, _)| *mode == finished) {
                     respond(done, comparison);
                 }
             }

@@ -44,7 +44,7 @@ use crate::protocol::error::ProtocolError;
 use crate::protocol::message::{Frame, Key, Message, ReceiverHello};
 use crate::sender::error::Error;
 use crate::sender::reader::Reader;
-use crate::sender::verification::Verification;
+use crate::sender::verification::{Verification, VerifyMode};
 
 /// A peer that is silent for this long is stalled, and causes no more backpressure. This is a
 /// judgement of how long a guest should wait for a peer that may be dead.
@@ -426,7 +426,8 @@ impl Outbound {
             .clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
     }
 
-    /// Handles the peer's acknowledgement of its next frame. The `differing` blocks become dirty.
+    /// Handles the peer's acknowledgement of its next frame. The `differing` blocks become dirty,
+    /// unless they were found by a verification that only counts them.
     pub fn applied(&mut self, differing: &Runs, now: Instant) -> Result<(), Error> {
         let blocks = self.peer_tracker.backlog().unscanned().end;
         if differing
@@ -439,8 +440,12 @@ impl Outbound {
             return Err(ProtocolError::TooManyReplies.into());
         };
         let mut backlog = self.peer_tracker.backlog();
-        for run in differing {
-            backlog.mark(*run);
+        let mode = self.verification.as_ref().map(|running| running.mode);
+        if !matches!(
+            (&action, mode),
+            (AckAction::Comparison, Some(VerifyMode::Count))
+        ) {
+            differing.iter().for_each(|run| backlog.mark(*run));
         }
         match (action, &mut self.standby, &mut self.verification) {
             (AckAction::Writes { cost_bytes }, ..) => {

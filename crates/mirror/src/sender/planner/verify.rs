@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use super::in_flight::AckAction;
 use super::{Outbound, SendAllowance};
-use crate::sender::verification::{HashedStep, Verification, VerifyAction};
+use crate::sender::verification::{HashedStep, Verification, VerifyAction, VerifyMode};
 
 use tidewater_volume::BlockRange;
 
@@ -14,19 +14,18 @@ use tidewater_volume::BlockRange;
 const UNACKNOWLEDGED_STEPS_MAX: usize = 3;
 
 impl Outbound {
-    /// Advances the comparison with the peer, and starts one if none is under way. It reads
-    /// nothing itself. Blocks that are found to differ become dirty, and are copied meanwhile.
+    /// Advances the comparison with the peer, and starts one in `mode` if none is under way. It
+    /// reads nothing itself. Blocks that are to be repaired are copied while it goes on.
     pub fn verify(
         &mut self,
+        mode: VerifyMode,
         now: Instant,
         unix_millis: u64,
         allowance: &SendAllowance,
     ) -> io::Result<VerifyAction> {
         if self.verification.is_none() {
-            self.verification = Some(Verification::new(BlockRange::new(
-                0,
-                self.peer_tracker.backlog().unscanned().start,
-            )));
+            let scanned = BlockRange::new(0, self.peer_tracker.backlog().unscanned().start);
+            self.verification = Some(Verification::new(scanned, mode));
         }
         // The pre-sync of a handoff goes first. A step would add a checkpoint to each of its
         // rounds.

@@ -1,0 +1,93 @@
+//! The call that compares a disk's copies, and stores what it finds.
+
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use tidewater_api::agent::HostTask;
+use tidewater_api::{Verification, VerifyOptions};
+use tidewater_ownership::{CopyLocation, DiskName};
+
+use super::host_tasks::{HostTaskHandle, HostTaskState};
+use crate::controller::Caller;
+use crate::failure::ApiError;
+use crate::http::reply::{Reply, Shared};
+use crate::store::Difference;
+
+/// Has the owner compare each replica with what it should hold. A difference raises an alert, which
+/// lasts until a later verification finds none.
+#[utoipa::path(post, path = "/v1/disks/{disk}/verify", tag = "disks", params(("disk" = String, Path), VerifyOptions),
+    responses((status = OK, body = Verification)))]
+pub(super) async fn verify_disk(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(disk): Path<DiskName>,
+    Query(VerifyOptions { repair }): Query<VerifyOptions>,
+) -> Reply<Verification> {
+    controller.await_hosts().await;
+    let (id, owner) = controller
+        .read_current(|cluster| {
+            cluster
+                .record(&disk)
+                .map(|record| (record.id, record.owner.clone()))
+        })
+        .await?;
+    let refuse = |why: &str| ApiError::conflict(format!("cannot verify {disk}: {why}"));
+    let task = if repair {
+        HostTask::Repair(id)
+    } else {
+        HostTask::Verify(id)
+    };
+    let host_task = HostTaskHandle::new(&controller, &owner.host, task)
+        .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
+    let outcome = controller.until(|cluster| {
+        let record = cluster
+            .catalog
+            .disks
+            .get(&id)
+            .filter(|record| record.owner == owner && !record.deleted);
+        match (host_task.state(cluster), record) {
+            (HostTaskState::Done(outcome), _) => Some(outcome.map_err(|why| refuse(&why))),
+            (HostTaskState::Running, Some(record)) => cluster
+                .is_owner_lost(record)
+                .then(|| Err(refuse(&format!("{} does not serve it", owner.host)))),
+            _ => Some(Err(ApiError::unavailable(
+                "the disk changed hands while it was verified",
+            ))),
+        }
+    });
+    let compared = outcome.await?.compared;
+    let differing = compared
+        .iter()
+        .filter(|replica| replica.bytes_different > 0);
+    let difference = Difference {
+        owner: owner.host.clone(),
+        replicas: differing
+            .map(|replica| CopyLocation {
+                host: replica.host.clone(),
+                copy: replica.copy,
+            })
+            .collect(),
+        was_repair: repair,
+    };
+    let equal = difference.replicas.is_empty();
+    // A retry compares the copies anew, so it must store its own finding.
+    let caller = Caller {
+        is_retry: false,
+        ..caller.without_request()
+    };
+    if !equal || controller.read(|cluster| cluster.catalog.differences.contains_key(&id)) {
+        let decision = controller.decide(&caller, |cluster| {
+            let record = cluster.record(&disk)?;
+            let update = cluster.new_update().expect(&record.id, Some(record));
+            Ok(match equal {
+                true => (update.delete::<Difference>(&id), ()),
+                false => (update.put(&id, &difference), ()),
+            })
+        });
+        decision.await?;
+    }
+    Ok(Json(Verification {
+        disk,
+        equal,
+        compared,
+    }))
+}
