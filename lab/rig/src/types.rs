@@ -64,6 +64,7 @@ pub struct Waiting {
     /// Why it waits, in words for an operator.
     pub reason: String,
     /// The copies that `disk force-start --use` could start it with.
+    #[serde(default)]
     pub candidates: Vec<Candidate>,
 }
 

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use serde_json::Value;
 use tidewater_rig::{CopyRole, Node, wait_for};
 
 use super::{Aftermath, Nemesis, weighted};
@@ -171,16 +170,12 @@ impl<'a> Nemesis<'a> {
             let Ok(view) = self.harness.view(&subject.name) else {
                 continue;
             };
-            let awaited = view
-                .other
-                .get("waiting")
-                .and_then(|wait| wait["hosts"].as_array());
-            let has_nothing_newer = |host: &Value| {
-                let mut copies = view.copies.iter().filter(|copy| *host == *copy.host);
+            let awaited = view.waiting.as_ref().map(|wait| &wait.hosts);
+            let has_nothing_newer = |host: &String| {
+                let mut copies = view.copies.iter().filter(|copy| *host == copy.host);
                 copies.all(|copy| copy.role == CopyRole::Stale && copy.epoch < view.epoch)
             };
-            let was_given_up = |host: &Value| {
-                let host = host.as_str().unwrap_or_default();
+            let was_given_up = |host: &String| {
                 self.harness.record(&view.name, |history| {
                     replicas::was_given_up(history, host, round)
                 })
