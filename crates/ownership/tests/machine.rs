@@ -106,7 +106,7 @@ impl Rig {
                     self.pending_cas = Some(change)
                 }
                 Effect::Ownership(Action::Open(_)) => self.are_guests_waiting = false,
-                Effect::Ownership(_) => {}
+                Effect::Ownership(_) | Effect::EndOutbound(_) => {}
             }
         }
     }

@@ -123,7 +123,7 @@ fn a_rolled_back_standby_that_finds_itself_owner_fences_the_former_owner_for_goo
     };
     let actions = OwnershipMachine::new(OWNER, 512, before_failover, false)
         .step(Event::RecordReceived(record(2)));
-    let Action::Persist(epochs) = actions[0] else {
+    let [Action::EndInbound, Action::Persist(epochs), ..] = actions[..] else {
         panic!("{actions:?}")
     };
     assert!(!OwnershipMachine::new(OWNER, 512, epochs, false).accepts_stream(Epoch(1)));
@@ -154,10 +154,13 @@ fn a_standby_admits_the_writes_that_it_finds_lost_while_it_fences_the_owner() {
     let actions = machine.step(Event::OwnerSilent { from });
     assert!(matches!(
         actions[..],
-        [Action::Persist(DurableEpochs {
-            fence: Epoch(2),
-            ..
-        })]
+        [
+            Action::EndInbound,
+            Action::Persist(DurableEpochs {
+                fence: Epoch(2),
+                ..
+            })
+        ]
     ));
     assert!(matches!(
         requested_change(machine.step(fenced)),

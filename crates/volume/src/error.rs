@@ -94,6 +94,9 @@ pub enum VolumeError {
         /// What the journal would hold with the refused write.
         bytes: u64,
     },
+    /// A stream tried to write to a copy that has won an epoch.
+    #[error("the copy has owned the disk, and takes no replicated writes")]
+    NotReplica,
     /// A step of the replica failed, and the replica has not been reloaded since.
     #[error("the copy is recovering from an earlier error")]
     Recovering,
@@ -145,6 +148,7 @@ impl VolumeError {
             Self::TrackerFault { kind, .. } => *kind,
             Self::Closed
             | Self::Failed { .. }
+            | Self::NotReplica
             | Self::TrackingStopped
             | Self::IntentLogBroken
             | Self::IntentLogAwaitsBatch { .. }

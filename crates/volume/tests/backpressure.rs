@@ -49,7 +49,8 @@ async fn a_newcomers_large_write_that_waits_for_the_registry_does_not_hold_up_th
         .enforce_attachments(&record.attachments())
         .await;
     volume.gate().open();
-    volume.backpressure().set_limit(SIZE_BYTES);
+    volume.backpressure().grant(Some(CopyId(2)));
+    volume.backpressure().set_limit(CopyId(2), Some(SIZE_BYTES));
 
     let write = |attachment, bytes| {
         let request = Request::Write {

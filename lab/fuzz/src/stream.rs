@@ -11,7 +11,7 @@ use tidewater_mirror::{
     Content, Cutover, Error, HandoffTarget, Message, Outbound, ReceiverHello, Span, VerifyMode,
     receive,
 };
-use tidewater_ownership::{Attempt, DiskRecord, Epoch, MoveId, MoveStats};
+use tidewater_ownership::{Attempt, Epoch, MoveId, MoveStats};
 use tidewater_volume::{BLOCK_BYTES, Runs, WriteOp};
 
 use crate::copies::{Copy, PACE, PEER, SIZE_BYTES, data, send};
@@ -54,15 +54,6 @@ struct Unreachable;
 impl HandoffTarget for Unreachable {
     async fn prepare(&self, _from: Epoch) -> io::Result<()> {
         Ok(())
-    }
-
-    async fn commit_handoff(
-        &self,
-        _from: Epoch,
-        _id: MoveId,
-        _tally: MoveStats,
-    ) -> io::Result<DiskRecord> {
-        Err(io::ErrorKind::TimedOut.into())
     }
 
     fn heard(&self, _bytes_received: u64) {}

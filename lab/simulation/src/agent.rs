@@ -94,6 +94,7 @@ impl Agent {
         while let Some(event) = next_event.take() {
             for effect in agent.machine.step(Input::Ownership(event)) {
                 match effect {
+                    Effect::Ownership(Action::EndInbound) => {}
                     Effect::Ownership(Action::Persist(epochs)) => persist(volume, epochs)?,
                     Effect::Ownership(Action::CompareAndSwap(change)) => {
                         let won = registry.compare_and_swap(&change);

@@ -21,6 +21,7 @@ impl CopyTask {
     /// Carries out one action. `no_loss_since` is from the record that led to it, if one did.
     pub(super) async fn perform(&mut self, action: Action, no_loss_since: Option<Epoch>) {
         match action {
+            Action::EndInbound => self.inbound.end().await,
             Action::Persist(epochs) => self.persist(epochs).await,
             Action::CompareAndSwap(change) => self.start_cas(change),
             Action::Open(epoch) => {
@@ -39,23 +40,15 @@ impl CopyTask {
         }
     }
 
-    /// Stores `epochs`. If that raises the fence, it first ends any stream of a lower epoch and
-    /// makes all that the stream brought durable.
+    /// Stores `epochs`. If that raises the fence, it first makes all that the last stream brought
+    /// durable.
     async fn persist(&mut self, epochs: DurableEpochs) {
         let is_fencing = epochs.fence > self.copy.volume.epochs().fence;
-        let must_end_stream = is_fencing
-            && self
-                .inbound
-                .as_ref()
-                .is_none_or(|inbound| inbound.epoch < epochs.fence);
-        if must_end_stream {
-            self.stop_inbound().await;
-        }
         if epochs.validity == Validity::Stale {
             crash::point("source-before-retire");
         }
         self.retry_until_done("store its state", move |volume| {
-            if must_end_stream {
+            if is_fencing {
                 volume.replica().reset_to_last_point()?;
             }
             volume.persist_epochs(epochs)
@@ -67,8 +60,8 @@ impl CopyTask {
     async fn open(&mut self, epoch: Epoch, no_loss_since: Epoch) {
         crash::point("owner-before-open");
         let copy = Arc::clone(&self.copy);
-        if !copy.has_opened() && copy.volume.replica().point().is_some() {
-            self.retry_until_done("stop being a standby", |volume| {
+        if !copy.has_opened() {
+            self.retry_until_done("stop being a replica", |volume| {
                 volume.replica().become_owner()
             })
             .await;
@@ -103,9 +96,6 @@ impl CopyTask {
         }
         self.copy.volume.refuse();
         self.outgoing.stop_all_but(&[]);
-        if let Some(inbound) = &self.inbound {
-            inbound.stop.cancel();
-        }
         if self.machine.ownership().epochs().validity == Validity::Quarantined {
             tracing::error!("this copy is older than it has been seen to be, and will not serve");
         } else {
@@ -170,9 +160,9 @@ impl CopyTask {
     ) {
         let copy = &self.copy;
         // Copies that are starting share a few permits, so that a host does not need a thread for
-        // each. A handoff never waits for one: its source has opened, and its destination has a
-        // stream.
-        let is_starting = !copy.has_opened() && self.inbound.is_none();
+        // each. A handoff never waits for one: its source has opened, and its destination has had
+        // a stream.
+        let is_starting = !copy.has_opened() && copy.received.borrow().bytes == 0;
         let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
         loop {
             let permit = if is_starting {

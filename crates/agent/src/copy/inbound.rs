@@ -5,15 +5,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_mirror::{HandoffTarget, receive};
-use tidewater_ownership::{
-    DiskRecord, Epoch, Event, MoveId, MoveStats, ReplicaAhead, RestartHistory,
-};
+use tidewater_mirror::{CutoverMessage, HandoffTarget, answer_cutover, receive};
+use tidewater_ownership::{DiskRecord, Epoch, Event, ReplicaAhead, RestartHistory};
 use tidewater_transport::{Connection, LowWaterReader, on_own_thread};
 use tidewater_volume::{crash, unblock};
 use tokio::sync::oneshot;
-use tokio::task::JoinHandle;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::Instrument;
 
 use super::error::CopyError;
@@ -22,39 +19,60 @@ use super::task::{Command, CopyTask};
 use crate::peer::handshake::{PeerResponse, send_response};
 
 /// The one peer connection that is writing to this replica, or reading its recovery point.
-#[derive(Debug)]
-pub(super) struct InboundStream {
-    /// A fence above this epoch ends the connection.
-    pub epoch: Epoch,
-    pub stop: CancellationToken,
-    ended: JoinHandle<()>,
-}
+///
+/// A cutover is the *result* of its stream, and is delivered only once that stream has stopped
+/// writing. So no stream is running when a cutover makes the copy ask for the disk, and the cutover
+/// of a stream that was ended or replaced is never delivered.
+#[derive(Debug, Default)]
+pub(super) struct InboundSlot(Option<(DropGuard, oneshot::Receiver<ArrivedCutover>)>);
 
-impl InboundStream {
-    /// Starts `serving`, which must end soon after `stop` is cancelled.
-    pub(super) fn start(
-        epoch: Epoch,
-        stop: CancellationToken,
-        serving: impl Future<Output = io::Result<io::Result<()>>> + Send + 'static,
-    ) -> Self {
-        let ended = async move {
+/// A cutover message, and where to send the record that answers it.
+type ArrivedCutover = (Box<CutoverMessage>, oneshot::Sender<DiskRecord>);
+
+impl InboundSlot {
+    /// Runs `serve` on a thread of its own. It must end soon after its token is cancelled, and must
+    /// keep its sender for as long as it uses the volume. The slot must be empty.
+    pub(super) fn start<Work: Future<Output = io::Result<()>> + 'static>(
+        &mut self,
+        thread_name: &str,
+        connection: Connection,
+        serve: impl FnOnce(Connection, CancellationToken, oneshot::Sender<ArrivedCutover>) -> Work
+        + Send
+        + 'static,
+    ) {
+        assert!(self.0.is_none(), "a replica has one stream at a time");
+        let stop = CancellationToken::new();
+        let (result, ended) = oneshot::channel();
+        self.0 = Some((stop.clone().drop_guard(), ended));
+        let serving = on_own_thread(thread_name, connection, move |connection| {
+            serve(connection, stop, result)
+        });
+        let logged = async move {
             if let Err(error) = serving.await.flatten() {
                 tracing::info!(%error, "the stream ended");
             }
         };
-        Self {
-            epoch,
-            stop,
-            ended: tokio::spawn(ended.in_current_span()),
-        }
+        tokio::spawn(logged.in_current_span());
     }
 
     /// Ends the connection, and waits until it can write and acknowledge nothing more.
-    pub(super) async fn stop(self) {
-        self.stop.cancel();
-        if let Err(error) = self.ended.await {
-            tracing::error!(%error, "the stream's task failed");
+    pub(super) async fn end(&mut self) {
+        if let Some((stop, ended)) = self.0.take() {
+            drop(stop);
+            ended.await.ok();
         }
+    }
+
+    /// Waits until a stream ends with a cutover. Dropping the returned future loses nothing.
+    pub(super) async fn cutover(&mut self) -> ArrivedCutover {
+        if let Some((_, ended)) = &mut self.0 {
+            let result = ended.await;
+            self.0 = None;
+            if let Ok(arrived) = result {
+                return arrived;
+            }
+        }
+        std::future::pending().await
     }
 }
 
@@ -123,7 +141,7 @@ impl CopyTask {
                 response,
             });
         }
-        self.stop_inbound().await;
+        self.inbound.end().await;
         if let Some(response) = self.check_history(history).await {
             return Err(Refused {
                 connection,
@@ -132,38 +150,23 @@ impl CopyTask {
         }
 
         let receiver = Receiver(Arc::clone(&self.copy));
-        let stop = self.copy.stopped.child_token();
-        let stopped = stop.clone();
         let revoked = self.copy.context.security.revoked(connection.peer());
-        let serving = on_own_thread("receive", *connection, async move |mut connection| {
-            send_response(&mut connection, &PeerResponse::Mirror).await?;
-            let stop = async {
-                tokio::select! {
-                    () = stopped.cancelled() => {}
-                    () = revoked => {}
-                }
-            };
-            let copy = &receiver.0;
-            let result = receive(
-                LowWaterReader::new(connection),
-                &copy.volume,
-                &receiver,
-                stop,
-            )
-            .await;
-            copy.received
-                .send_modify(|received| received.last_frame_at = None);
-            result
-        });
-        self.inbound = Some(InboundStream::start(proven, stop, serving));
+        let serve = move |connection, stop, result| receiver.run(connection, revoked, stop, result);
+        self.inbound.start("receive", *connection, serve);
         Ok(())
     }
 
-    /// Ends the stream that is writing here, and waits until it has.
-    pub(super) async fn stop_inbound(&mut self) {
-        if let Some(inbound) = self.inbound.take() {
-            inbound.stop().await;
-        }
+    /// Passes a cutover to the state machine. If the copy then asks for the disk, the source is sent
+    /// the result. Otherwise its connection is closed.
+    pub(super) async fn take_cutover(&mut self, (cutover, reply): ArrivedCutover) {
+        self.cutover_reply = Some(reply);
+        self.raise(Event::Cutover {
+            from: cutover.checkpoint.position.epoch,
+            id: cutover.id,
+            move_stats: cutover.move_stats,
+        })
+        .await;
+        self.cutover_reply = None;
     }
 
     /// Returns what to tell an owner at `epoch` whose stream the state machine does not accept.
@@ -212,6 +215,33 @@ impl CopyTask {
 /// What a stream's thread may ask of the copy that it writes to.
 struct Receiver(Arc<LocalCopy>);
 
+impl Receiver {
+    /// Receives one stream. If that ends with a cutover, it then waits for the task's answer.
+    async fn run(
+        self,
+        mut connection: Connection,
+        revoked: impl Future<Output = ()>,
+        stop: CancellationToken,
+        result: oneshot::Sender<ArrivedCutover>,
+    ) -> io::Result<()> {
+        send_response(&mut connection, &PeerResponse::Mirror).await?;
+        let mut connection = LowWaterReader::new(connection);
+        let stop = async { stop.run_until_cancelled(revoked).await.unwrap_or_default() };
+        let received = receive(&mut connection, &self.0.volume, &self, stop).await;
+        self.0
+            .received
+            .send_modify(|received| received.last_frame_at = None);
+        let Some(cutover) = received? else {
+            return Ok(());
+        };
+        crash::point("destination-before-commit");
+        let (reply, answer) = oneshot::channel();
+        result.send((cutover, reply)).ok();
+        let record = answer.await.or(Err(CopyError::CannotTakeDisk))?;
+        answer_cutover(connection, record).await
+    }
+}
+
 impl HandoffTarget for Receiver {
     async fn prepare(&self, from: Epoch) -> io::Result<()> {
         crash::point("destination-before-prepare");
@@ -223,21 +253,6 @@ impl HandoffTarget for Receiver {
             self.0.raise(Event::Prepare(from)).await;
         }
         Ok(())
-    }
-
-    async fn commit_handoff(
-        &self,
-        from: Epoch,
-        id: MoveId,
-        move_stats: MoveStats,
-    ) -> io::Result<DiskRecord> {
-        let event = Box::new(Event::Cutover {
-            from,
-            id,
-            move_stats,
-        });
-        let record = self.0.ask(|reply| Command::Commit(event, reply)).await;
-        record.ok_or_else(|| CopyError::CannotTakeDisk.into())
     }
 
     fn heard(&self, bytes: u64) {

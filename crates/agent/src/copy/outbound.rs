@@ -1,6 +1,7 @@
 //! Keeps a stream running from an owner to each of its replicas.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,8 +12,10 @@ use tidewater_ownership::{
 };
 use tidewater_transport::on_own_thread;
 use tidewater_volume::unblock;
-use tokio::sync::watch;
+use tokio::runtime::Handle;
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
@@ -24,11 +27,17 @@ use crate::peer::socket_route::SocketRoute;
 
 /// The longest pause between two tries to connect to a replica. It is a judgement.
 const RETRY_MAX: Duration = Duration::from_millis(700);
+/// How often a stream's thread is checked for being stuck. It is a judgement.
+const THREAD_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A stream whose thread does not respond for this long counts as lost. A silent replica gets the
+/// same time.
+const THREAD_STUCK_AFTER: Duration = Duration::from_millis(1500);
 
 /// The streams from an owner to its replicas.
 ///
 /// A stream that has been told to stop may take any time to end, because its thread may be stuck.
-/// Nothing here waits for that, so the copy's task stays free to act on its timeouts.
+/// Nothing here waits for that, so the copy's task stays free to act on its timeouts. A stream whose
+/// thread is stuck counts as lost, so that the task releases the guests that wait for it.
 pub(super) struct Streams {
     copy: Arc<LocalCopy>,
     running: BTreeMap<CopyId, Running>,
@@ -48,6 +57,7 @@ pub(super) struct Streams {
 struct Running {
     status: watch::Receiver<Status>,
     stop: CancellationToken,
+    hang_up: watch::Sender<()>,
 }
 
 impl Streams {
@@ -106,6 +116,14 @@ impl Streams {
             self.copy.status.send_modify(|status| {
                 status.outgoing.remove(&replica);
             });
+        }
+    }
+
+    /// Tells the current stream to `replica` to end, and does not wait for it. Another follows it.
+    pub(super) fn hang_up(&self, replica: CopyId) {
+        if let Some((stream, mirror)) = self.running.get(&replica).zip(self.copy.mirror(replica)) {
+            stream.hang_up.send_replace(());
+            mirror.report_lost();
         }
     }
 
@@ -197,11 +215,13 @@ impl Streams {
             mirror.count_from(baseline.mirror_bytes);
         }
         let stop = copy.stopped.child_token();
+        let hang_up = watch::Sender::new(());
         self.running.insert(
             to.copy,
             Running {
                 status: mirror.status(),
                 stop: stop.clone(),
+                hang_up: hang_up.clone(),
             },
         );
         let outgoing = Outgoing {
@@ -218,6 +238,7 @@ impl Streams {
             to: to.clone(),
             mirror,
             stop,
+            hang_up,
         };
         self.senders.spawn(sender.keep_sending().instrument(span));
     }
@@ -231,9 +252,7 @@ async fn forget_all_but(copy: Arc<LocalCopy>, kept: Vec<CopyId>) -> bool {
         return true;
     };
     tracing::warn!(%error, "cannot stop tracking for a replica that has gone");
-    copy.stopped
-        .run_until_cancelled(tokio::time::sleep(RETRY_MAX))
-        .await;
+    copy.stopped.run_until_cancelled(sleep(RETRY_MAX)).await;
     false
 }
 
@@ -243,6 +262,8 @@ struct Sender {
     to: CopyLocation,
     mirror: Arc<Mirror>,
     stop: CancellationToken,
+    /// Each change ends the stream that is running, but not those after it.
+    hang_up: watch::Sender<()>,
 }
 
 impl Sender {
@@ -320,14 +341,37 @@ impl Sender {
         let stop = self.stop.clone();
         let route = SocketRoute::new(&connection, copy.context.config.uplink.is_some());
         let revoked = copy.context.security.revoked(connection.peer());
-        on_own_thread("send", connection, async move |connection| {
+        let mut hang_up = self.hang_up.subscribe();
+        let (started, runtime) = oneshot::channel();
+        let sending = on_own_thread("send", connection, async move |connection| {
+            started.send(Handle::current()).ok();
             tokio::select! {
                 biased;
                 () = stop.cancelled() => Ok(()),
+                _ = hang_up.changed() => Ok(()),
                 () = revoked => Err(Error::PeerRevoked),
                 result = mirror.send(connection, &route) => result,
             }
-        })
-        .await?
+        });
+        tokio::select! {
+            result = sending => result?,
+            never = self.watch_thread(runtime) => match never {},
+        }
+    }
+
+    /// Reports the stream as lost whenever its thread does not run an empty task in time. The stream
+    /// publishes its own status and limits, so one that is stuck would otherwise seem well for ever.
+    async fn watch_thread(&self, runtime: oneshot::Receiver<Handle>) -> Infallible {
+        let Ok(runtime) = runtime.await else {
+            return std::future::pending().await;
+        };
+        loop {
+            sleep(THREAD_CHECK_INTERVAL).await;
+            let mut probe = runtime.spawn(async {});
+            while timeout(THREAD_STUCK_AFTER, &mut probe).await.is_err() {
+                tracing::warn!("the stream's thread is stuck, so the stream counts as lost");
+                self.mirror.report_lost();
+            }
+        }
     }
 }

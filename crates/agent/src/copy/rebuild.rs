@@ -13,14 +13,15 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_device::{Reply, Request};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{CopyLocation, Epoch, Event, ReplicaAhead};
-use tidewater_transport::{Connection, on_own_thread};
+use tidewater_transport::Connection;
 use tidewater_volume::{ByteRange, SnapshotReader, Volume, WriteOp, crash, pieces, unblock};
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::error::CopyError;
 use super::handle::LocalCopy;
-use super::inbound::{InboundStream, Refused};
+use super::inbound::Refused;
 use super::standby::is_current;
 use super::task::{Command, CopyTask};
 use crate::context::Backoff;
@@ -95,16 +96,14 @@ impl CopyTask {
             size_bytes: snapshot.size_bytes(),
             history: self.copy.volume.restart_history(),
         };
-        let stop = self.copy.stopped.child_token();
-        let stopped = stop.clone();
         let revoked = self.copy.context.security.revoked(connection.peer());
-        let serving = on_own_thread("lend", *connection, async move |mut connection| {
+        let serve = async move |mut connection, stop: CancellationToken, _in_use| {
             send_response(&mut connection, &offer).await?;
             let device = SnapshotDevice(snapshot);
             let served = tidewater_nbd::transmit(connection, &device, revoked);
-            stopped.run_until_cancelled(served).await.unwrap_or(Ok(()))
-        });
-        self.inbound = Some(InboundStream::start(epoch.next(), stop, serving));
+            stop.run_until_cancelled(served).await.unwrap_or(Ok(()))
+        };
+        self.inbound.start("lend", *connection, serve);
         Ok(())
     }
 
@@ -118,7 +117,7 @@ impl CopyTask {
         if !is_fenced || self.copy.stopped.is_cancelled() || !is_current(&self.copy) {
             return Err(CopyError::PointNotCurrent);
         }
-        self.stop_inbound().await;
+        self.inbound.end().await;
         let volume = Arc::clone(&self.copy.volume);
         unblock(move || volume.replica().open_snapshot(0))
             .await?

@@ -80,7 +80,7 @@ impl CopyTask {
         if self.outgoing.is_stopping() {
             return;
         }
-        self.stop_inbound().await;
+        self.inbound.end().await;
         let volume = Arc::clone(&self.copy.volume);
         match unblock(move || volume.grow(size_bytes)).await {
             Ok(()) => {

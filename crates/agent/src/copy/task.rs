@@ -16,7 +16,7 @@ use tracing::Instrument;
 use super::error::CopyError;
 use super::handle::{LocalCopy, LocalRole};
 use super::handoff::{HandoffResult, ThrottleGuard};
-use super::inbound::{InboundStream, Refused};
+use super::inbound::{InboundSlot, Refused};
 use super::operation::Operation;
 use super::outbound::Streams;
 use super::seed::SeedSlot;
@@ -34,10 +34,8 @@ const QUEUED_COMMANDS_MAX: usize = 8;
 #[derive(Debug)]
 pub(super) enum Command {
     /// Pass the event to the state machine, and reply once its actions have been carried out.
+    /// The event is dropped if its sender has ended meanwhile, so that none outlives its stream.
     Raise(Box<Event>, oneshot::Sender<()>),
-    /// Pass an [`Event::Cutover`] to the state machine. If the copy then asks for the disk, reply with
-    /// the record as it was after that compare-and-swap.
-    Commit(Box<Event>, oneshot::Sender<DiskRecord>),
     /// Take a stream from an owner, in place of any other.
     TakeStream {
         /// The newest epoch that the registry is known to have given out.
@@ -73,7 +71,7 @@ pub(super) struct CopyTask {
     pub must_reconcile: bool,
 
     pub outgoing: Streams,
-    pub inbound: Option<InboundStream>,
+    pub inbound: InboundSlot,
 
     /// The check for a rollback, and the record that it is for.
     pub startup: Operation<(Finding, CachedRecord)>,
@@ -125,7 +123,7 @@ pub(crate) fn start(
         record: None,
         must_reconcile: true,
         outgoing: Streams::new(&copy),
-        inbound: None,
+        inbound: InboundSlot::default(),
         startup: Operation::default(),
         cas: Operation::default(),
         cutover_reply: None,
@@ -172,15 +170,13 @@ impl CopyTask {
 
         copy.volume.gate().close();
         // Dropping the operations first keeps any of them from acting while the streams end.
-        let (inbound, outgoing) = self.into_streams();
-        if let Some(inbound) = inbound {
-            inbound.stop().await;
-        }
+        let (mut inbound, outgoing) = self.into_streams();
+        inbound.end().await;
         outgoing.stop_all().await;
         copy.finished.cancel();
     }
 
-    fn into_streams(self) -> (Option<InboundStream>, Streams) {
+    fn into_streams(self) -> (InboundSlot, Streams) {
         (self.inbound, self.outgoing)
     }
 
@@ -221,6 +217,7 @@ impl CopyTask {
             (finding, cached_record) = self.startup.finished() => {
                 self.finish_startup(finding, &cached_record).await;
             }
+            cutover = self.inbound.cutover() => self.take_cutover(cutover).await,
             Some(command) = self.commands.recv() => self.handle_command(command).await,
             has_ended = self.outgoing.changed() => self.must_reconcile |= has_ended,
             () = self.growth_retry.finished() => self.must_reconcile = true,
@@ -231,14 +228,10 @@ impl CopyTask {
     /// A reply that cannot be sent is dropped, because whoever asked has given up on it.
     async fn handle_command(&mut self, command: Command) {
         match command {
+            Command::Raise(_, done) if done.is_closed() => {}
             Command::Raise(event, done) => {
                 self.raise(*event).await;
                 done.send(()).ok();
-            }
-            Command::Commit(event, reply) => {
-                self.cutover_reply = Some(reply);
-                self.raise(*event).await;
-                self.cutover_reply = None;
             }
             Command::TakeStream {
                 registry_epoch,
@@ -291,15 +284,18 @@ impl CopyTask {
     }
 
     /// Shows the machine the current record and streams, from which it may start a handoff or a
-    /// failover.
+    /// failover, and decides which stream may slow the guest.
     async fn observe(&mut self) {
         let Some(record) = &self.record else { return };
-        let effects = self.machine.observe(&Situation {
+        let situation = Situation {
             record,
             streams: &self.outgoing.states(),
             is_controller_in_touch: self.copy.context.is_in_touch(),
             is_current_standby: standby::is_current(&self.copy),
-        });
+        };
+        let effects = self.machine.observe(&situation);
+        let holder = self.machine.may_slow_guest(&situation);
+        self.copy.volume.backpressure().grant(holder);
         self.apply(effects, None).await;
     }
 
@@ -320,6 +316,7 @@ impl CopyTask {
                 Effect::Enrollment(operation) => self.run_enrollment(operation),
                 Effect::Failover(operation) => self.run_failover(operation).await,
                 Effect::WaitForStandby(standby) => self.copy.volume.sync_acks().engage(standby),
+                Effect::EndOutbound(replica) => self.outgoing.hang_up(replica),
                 Effect::Announce(record) => self.copy.record_cache.update_from_peer(*record),
                 Effect::HandoffEnded { id, result } => self.report_handoff(id, result),
             }

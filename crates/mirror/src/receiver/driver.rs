@@ -12,12 +12,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidewater_ownership::{DiskRecord, Epoch, MoveId, MoveStats};
+use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_volume::{Buffer, Checkpoint, Runs, Volume, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Mutex, mpsc, watch};
 
-use crate::protocol::message::{Content, Message, Reply, Span};
+use crate::protocol::message::{Content, CutoverMessage, Message, Reply, Span};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use crate::receiver::inbound::{Inbound, Step};
 
@@ -36,20 +36,11 @@ const INLINE_BYTES_MAX: usize = 128 << 10;
 
 type Arrival = (Message, Bytes);
 
-/// What a receiver needs from the agent: the ownership steps of a handoff, and the state that
-/// outlives one stream.
+/// What a receiver needs from the agent: the preparation for a handoff, and the state that outlives
+/// one stream.
 pub trait HandoffTarget {
     /// Gets ready to ask for the epoch after `from`. An error ends the stream.
     fn prepare(&self, from: Epoch) -> impl Future<Output = io::Result<()>>;
-
-    /// Asks the registry for the epoch after `from`. Returns the disk record after that
-    /// compare-and-swap, whether or not this copy won.
-    fn commit_handoff(
-        &self,
-        from: Epoch,
-        id: MoveId,
-        move_stats: MoveStats,
-    ) -> impl Future<Output = io::Result<DiskRecord>>;
 
     /// Records that a frame has arrived, which brings the sender's count of bytes sent to
     /// `bytes_received`.
@@ -63,6 +54,7 @@ pub trait HandoffTarget {
 }
 
 /// Receives a stream into `volume` until the stream fails, a handoff ends it, or `stop` completes.
+/// After a handoff it returns the cutover message, which the caller must [`answer_cutover`].
 ///
 /// It blocks on the disk, so it needs a thread of its own. Once it has returned, nothing of the
 /// stream is still being written, and nothing more will be acknowledged.
@@ -71,7 +63,7 @@ pub async fn receive(
     volume: &Arc<Volume>,
     target: &impl HandoffTarget,
     stop: impl Future<Output = ()>,
-) -> io::Result<()> {
+) -> io::Result<Option<Box<CutoverMessage>>> {
     let (reader, writer) = tokio::io::split(connection);
     let receiver = Receiver {
         volume,
@@ -84,10 +76,10 @@ pub async fn receive(
     let (retire, to_retire) = watch::channel(());
     let result = tokio::select! {
         biased;
-        () = stop => Ok(()),
-        result = receiver.keep_saving(to_save) => result,
-        result = receiver.keep_retiring(to_retire) => result,
-        result = receiver.apply_frames(arrivals, target, &unsaved, &retire) => result,
+        () = stop => Ok(None),
+        Err(error) = receiver.keep_saving(to_save) => Err(error),
+        Err(error) = receiver.keep_retiring(to_retire) => Err(error),
+        cutover = receiver.apply_frames(arrivals, target, &unsaved, &retire) => cutover.map(Some),
         never = read_frames(reader, target, arrive) => match never {},
     };
     // Work on other threads holds these locks, so taking them waits until that work has ended.
@@ -103,6 +95,17 @@ pub async fn receive(
             .ok();
     }
     result
+}
+
+/// Sends the source the disk's record, as it was after this copy had asked for the next epoch.
+pub async fn answer_cutover(
+    connection: impl AsyncWrite + Unpin,
+    record: DiskRecord,
+) -> io::Result<()> {
+    crash::point("destination-before-verdict");
+    let reply = Reply::CasResult(Box::new(record));
+    FrameWriter::new(connection).write(&reply, &[]).await?;
+    Ok(())
 }
 
 /// Reads frames into `arrivals`. It never returns, because the loop that applies them ends the
@@ -144,14 +147,14 @@ struct Receiver<'a, W> {
 }
 
 impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
-    /// Sends the hello, and then applies and acknowledges frames in order.
+    /// Sends the hello, and then applies and acknowledges frames in order, up to the cutover.
     async fn apply_frames(
         &self,
         mut arrivals: mpsc::Receiver<io::Result<Arrival>>,
         target: &impl HandoffTarget,
         unsaved: &watch::Sender<Option<Checkpoint>>,
         retire: &watch::Sender<()>,
-    ) -> io::Result<()> {
+    ) -> io::Result<Box<CutoverMessage>> {
         let (mut inbound, hello) = Inbound::open(self.volume, target.bytes_received())?;
         self.reply(Reply::Hello(hello)).await?;
         let mut next = None;
@@ -218,15 +221,11 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                     }
                     target.prepare(epoch).await?;
                 }
-                Step::Cutover(cutover) => {
-                    let mut move_stats = cutover.move_stats;
+                Step::Cutover(mut cutover) => {
                     let micros = u64::try_from(arrived.elapsed().as_micros()).unwrap_or(0);
-                    move_stats.pause_micros = move_stats.pause_micros.saturating_add(micros);
-                    let record = target
-                        .commit_handoff(cutover.checkpoint.position.epoch, cutover.id, move_stats)
-                        .await?;
-                    crash::point("destination-before-verdict");
-                    return self.reply(Reply::CasResult(Box::new(record))).await;
+                    let pause_micros = &mut cutover.move_stats.pause_micros;
+                    *pause_micros = pause_micros.saturating_add(micros);
+                    return Ok(cutover);
                 }
             }
             self.reply(Reply::Applied {

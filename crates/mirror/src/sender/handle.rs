@@ -39,7 +39,7 @@ pub struct MirrorConfig {
     pub limit_bytes_per_second: Option<u64>,
     /// The stream's priority among bulk copies. The lowest value goes first.
     pub rank: u64,
-    /// Whether a handoff is wanted. Only then may the stream apply backpressure to the guest.
+    /// Whether a handoff is wanted.
     pub must_converge: bool,
 }
 
@@ -184,6 +184,15 @@ impl Mirror {
         self.status.subscribe()
     }
 
+    /// Publishes that the stream is lost. A stream that is still running publishes its own status
+    /// again at its next step.
+    pub fn report_lost(&self) {
+        self.status.send_replace(Status {
+            is_lost: true,
+            ..Status::default()
+        });
+    }
+
     /// Returns the current figures.
     pub fn stats(&self) -> MirrorStats {
         let stats = self.stats.lock().clone();
@@ -204,7 +213,7 @@ impl Mirror {
 
     /// Slows the guest until the writes that the peer lacks would take only a few milliseconds to
     /// send. A mirrored guest's writes then wait until the returned guard is dropped and the
-    /// stream's thread has noticed that. So they go on waiting for as long as that thread is stuck.
+    /// stream's thread has noticed that, or until the stream loses its grant of backpressure.
     pub async fn final_throttle(&self) -> Result<impl Sized + Send + use<>, CommandError> {
         let (sender, mut is_lag_small) = watch::channel(false);
         self.submit(Command::FinalThrottle(sender))?;

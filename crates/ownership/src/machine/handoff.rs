@@ -12,6 +12,10 @@
 //! Before the cutover is sent, an attempt can be given up by simply opening the gate. After it,
 //! the destination may be about to ask for the next epoch. So the source must ask for that epoch
 //! too (`Reclaiming`), and the registry lets exactly one of them win.
+//!
+//! An attempt that is given up keeps nothing that it held. Its final throttle ends with its
+//! operation. The cutover is a stream's last message, so an attempt that got that far also holds
+//! the stream, and ends it.
 
 use std::time::Duration;
 
@@ -359,6 +363,11 @@ impl Handoff {
 
     /// Reports that the attempt has failed, and waits before the next one.
     fn back_off(&mut self, attempt: Attempt, reason: HandoffAbort, context: &mut Context) {
+        // The stream was left alone until now. If the source could not reach a controller, a slow
+        // destination was the only copy that could have served again.
+        if matches!(self.phase, Phase::AwaitingCommit(_) | Phase::Reclaiming(..)) {
+            context.effects.push(Effect::EndOutbound(attempt.to));
+        }
         context.effects.push(Effect::HandoffEnded {
             id: attempt.id,
             result: Err(reason),

@@ -80,6 +80,9 @@ pub enum Effect {
     /// Reply to no guest's request before this standby has confirmed it, until the next
     /// [`Action::Open`].
     WaitForStandby(CopyId),
+    /// Tell the stream to this replica to end, and count it as lost from now on. Do not wait for
+    /// it, because its thread may be stuck. A new stream may follow once it has ended.
+    EndOutbound(CopyId),
     /// Tell the rest of the host about this record, which was derived from a peer's response.
     Announce(Box<DiskRecord>),
     /// Report how an attempt at a handoff has ended.
@@ -108,7 +111,8 @@ pub struct Situation<'a> {
 /// How far a stream from an owner has brought its replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum StreamState {
-    /// The replica is disconnected, or slower than a guest should wait for.
+    /// The replica is disconnected, or it or the stream's thread is slower than a guest should wait
+    /// for.
     Lost,
     /// The replica answers, but lacks more than the guest's latest writes.
     Behind,
@@ -172,6 +176,14 @@ impl CopyMachine {
         self.enrollment.awaited().is_none_or(|standby| {
             standby == replica || stream_state(streams, standby) != StreamState::Lost
         })
+    }
+
+    /// Returns the replica whose stream may apply backpressure to the guest in `situation`. The
+    /// driver must release the guest from any other stream, without the help of that stream.
+    pub fn may_slow_guest(&self, situation: &Situation) -> Option<CopyId> {
+        let job = situation.record.moving.as_ref()?;
+        let is_moving = job.admitted && self.ownership.is_live();
+        (is_moving && situation.stream(job.to.copy) != StreamState::Lost).then_some(job.to.copy)
     }
 
     /// Takes one input, and returns what must be done about it.

@@ -103,7 +103,8 @@ pub enum Event {
 
     /// On a move's destination: the source, which is at this epoch, will soon send the cutover.
     Prepare(Epoch),
-    /// On a move's destination: the cutover has arrived, and every write before it is durable.
+    /// On a move's destination: the stream has ended with a cutover, and every write before it is
+    /// durable.
     Cutover {
         /// The source's epoch.
         from: Epoch,
@@ -149,8 +150,11 @@ pub enum Event {
 /// order, and finishes each one before it starts the next.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
-    /// Store these epochs durably. If the fence has risen, first stop any stream from an owner of a
-    /// lower epoch, and make the data that it delivered durable.
+    /// End the stream that writes to this copy, if there is one, and wait until it can write and
+    /// acknowledge nothing more. Never deliver an event that it had yet to deliver.
+    EndInbound,
+    /// Store these epochs durably. If the fence has risen, first make the data that the last stream
+    /// delivered durable.
     Persist(DurableEpochs),
     /// Start to request this change from the registry, and retry until a controller responds.
     /// Report the response with [`Event::CasResult`].
@@ -251,7 +255,13 @@ impl OwnershipMachine {
     #[must_use]
     pub fn step(&mut self, event: Event) -> Vec<Action> {
         let before = self.epochs;
-        let actions = self.handle(event);
+        let was_accepting = self.accepts_stream(before.fence);
+        let mut actions = self.handle(event);
+        // A stream lasts only for as long as the copy would accept it. So it ends before the fence
+        // rises, before the copy asks for an epoch, and when the copy is retired.
+        if was_accepting && !self.accepts_stream(before.fence) {
+            actions.insert(0, Action::EndInbound);
+        }
         self.epochs.assert_follows(&before);
         if self.gate != GateState::Closed {
             assert!(

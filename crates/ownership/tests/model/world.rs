@@ -254,7 +254,7 @@ impl World {
                 agent.waits_for = Some(standby);
                 self.mirror(copy, standby);
             }
-            Effect::Announce(_) | Effect::HandoffEnded { .. } => {}
+            Effect::EndOutbound(_) | Effect::Announce(_) | Effect::HandoffEnded { .. } => {}
         }
     }
 
@@ -271,10 +271,11 @@ impl World {
     fn perform(&mut self, copy: CopyId, action: Action) {
         let agent = &mut self[copy];
         match action {
-            Action::Persist(epochs) => {
-                agent.directory.epochs = epochs;
-                agent.inbound.take_if(|stream| stream.epoch < epochs.fence);
+            Action::EndInbound => {
+                agent.inbound = None;
+                agent.received_cutover = None;
             }
+            Action::Persist(epochs) => agent.directory.epochs = epochs,
             Action::CompareAndSwap(change) => {
                 agent.pending_cas = Some(PendingCas {
                     change: change.clone(),

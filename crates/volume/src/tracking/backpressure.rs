@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use tidewater_ownership::CopyId;
 use tokio::sync::{Mutex, MutexGuard, Notify};
 
 /// Smaller writes need not wait for each other to be counted. A connection's 256 requests of this
@@ -12,12 +13,14 @@ const LARGE_WRITE_BYTES: u64 = 64 << 10;
 /// Lets writes in only while their total cost is below a limit.
 ///
 /// The total is the sum of [`crate::WriteOp::cost_bytes`] over all writes that were staged since
-/// the volume was opened. A move's stream raises the limit as the destination catches up, and
-/// removes it when the stream ends. There is no limit at first.
+/// the volume was opened. The agent grants one replica's stream the right to set the limit, and can
+/// take that right back at any time. The stream raises the limit as its replica catches up.
 #[derive(Debug)]
 pub struct Backpressure {
     written: AtomicU64,
     limit: AtomicU64,
+    /// The replica whose stream may set the limit. The limit changes only under this lock.
+    holder: parking_lot::Mutex<Option<CopyId>>,
     raised: Notify,
     /// Serves waiting writes in the order of their arrival, so that no connection starves.
     queue: Mutex<()>,
@@ -29,6 +32,7 @@ impl Default for Backpressure {
         Self {
             written: 0.into(),
             limit: u64::MAX.into(),
+            holder: None.into(),
             raised: Notify::new(),
             queue: Mutex::new(()),
             held_micros: 0.into(),
@@ -42,16 +46,27 @@ impl Backpressure {
         self.written.load(Ordering::SeqCst)
     }
 
-    /// Lets writes in only while [`Backpressure::written`] is below `limit`.
-    pub fn set_limit(&self, limit: u64) {
-        if self.limit.swap(limit, Ordering::SeqCst) < limit {
-            self.raised.notify_waiters();
+    /// Lets only the stream to `replica` set a limit from now on, and removes any other's limit.
+    pub fn grant(&self, replica: Option<CopyId>) {
+        let mut holder = self.holder.lock();
+        if std::mem::replace(&mut *holder, replica) != replica {
+            self.replace_limit(u64::MAX);
         }
     }
 
-    /// Removes the limit.
-    pub fn release(&self) {
-        self.set_limit(u64::MAX);
+    /// Lets writes in only while [`Backpressure::written`] is below `limit`, if there is one. This
+    /// does nothing unless `replica` has the grant.
+    pub fn set_limit(&self, replica: CopyId, limit: Option<u64>) {
+        let holder = self.holder.lock();
+        if *holder == Some(replica) {
+            self.replace_limit(limit.unwrap_or(u64::MAX));
+        }
+    }
+
+    fn replace_limit(&self, limit: u64) {
+        if self.limit.swap(limit, Ordering::SeqCst) < limit {
+            self.raised.notify_waiters();
+        }
     }
 
     /// Returns for how long in all writes have been delayed.
@@ -99,10 +114,27 @@ mod tests {
 
     use super::*;
 
+    const REPLICA: CopyId = CopyId(2);
+
+    #[test]
+    fn a_stream_that_has_lost_its_grant_holds_no_write_even_if_it_sets_a_limit_again() {
+        let backpressure = Backpressure::default();
+        backpressure.grant(Some(REPLICA));
+        backpressure.set_limit(REPLICA, Some(0));
+        let context = &mut Context::from_waker(Waker::noop());
+        let mut write = pin!(backpressure.admit(512, || {}));
+        assert!(write.as_mut().poll(context).is_pending());
+
+        backpressure.grant(None);
+        backpressure.set_limit(REPLICA, Some(0));
+        assert!(write.poll(context).is_ready());
+    }
+
     #[test]
     fn two_large_writes_cannot_pass_on_the_same_room() {
         let backpressure = Backpressure::default();
-        backpressure.set_limit(1);
+        backpressure.grant(Some(REPLICA));
+        backpressure.set_limit(REPLICA, Some(1));
         let context = &mut Context::from_waker(Waker::noop());
         let first = pin!(backpressure.admit(32 << 20, || {})).poll(context);
         let mut second = pin!(backpressure.admit(32 << 20, || {}));
@@ -111,7 +143,7 @@ mod tests {
         backpressure.count(32 << 20);
         drop(first);
         assert!(second.as_mut().poll(context).is_pending());
-        backpressure.set_limit(33 << 20);
+        backpressure.set_limit(REPLICA, Some(33 << 20));
         assert!(second.poll(context).is_ready());
     }
 }

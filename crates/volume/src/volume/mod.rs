@@ -448,7 +448,7 @@ impl Volume {
     pub fn refuse(&self) {
         self.gate.refuse();
         self.sync_acks.abandon();
-        self.backpressure.release();
+        self.backpressure.grant(None);
     }
 
     /// Flushes the copy and records whether any write was lost. The gate must be drained for good.

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
 use tidewater_rig::{Cluster, MoveState, TIMEOUT, wait_until};
 
-use crate::harness::{ClusterExt, with_cluster};
+use crate::harness::{ClusterExt, GIB, with_cluster};
 
 const SOURCE: &str = "ash";
 const DESTINATION: &str = "birch";
@@ -137,6 +137,11 @@ fn the_destination_stalls_before_its_sync() -> Result<()> {
 }
 
 #[test]
+fn the_destination_stalls_before_it_tells_its_task_of_the_cutover() -> Result<()> {
+    stalls_at(DESTINATION, "destination-before-commit")
+}
+
+#[test]
 fn the_destination_stalls_before_its_swap() -> Result<()> {
     stalls_at(DESTINATION, "destination-before-swap")
 }
@@ -144,6 +149,43 @@ fn the_destination_stalls_before_its_swap() -> Result<()> {
 #[test]
 fn the_destination_stalls_after_its_swap() -> Result<()> {
     stalls_at(DESTINATION, "destination-after-swap")
+}
+
+/// One thread of `victim` stalls at `point` for longer than the test lasts. The guest must get to
+/// write more than a stream's window of 32 MiB, which shows that no backpressure is left.
+fn hangs_at(victim: &str, point: &str) -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", GIB, SOURCE)?;
+        let uri = cluster.node(SOURCE).follow_uri("db");
+        let id = cluster.hold("db", DESTINATION)?.id;
+        cluster.node(victim).stall_at(point, 10 * TIMEOUT)?;
+        cluster.cli().move_complete(&id, &[])?;
+        wait_until(&format!("a thread to reach {point}"), TIMEOUT, || {
+            Ok(!cluster.node(victim).is_stall_pending(point))
+        })?;
+
+        let guest = Connection::open(&uri)?;
+        for _ in 0..64 {
+            guest.write(0, &vec![1; 1 << 20])?;
+        }
+        assert_eq!(cluster.cli().disk("db")?.owner, SOURCE);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_destination_that_hangs_at_the_cutover_does_not_hold_the_guest() -> Result<()> {
+    hangs_at(DESTINATION, "destination-before-sync")
+}
+
+#[test]
+fn a_stream_that_is_stuck_before_the_cutover_does_not_hold_the_guest() -> Result<()> {
+    hangs_at(SOURCE, "stream-before-go")
+}
+
+#[test]
+fn a_stream_that_is_stuck_before_the_preparation_does_not_hold_the_guest() -> Result<()> {
+    hangs_at(SOURCE, "stream-before-prepare")
 }
 
 #[test]

@@ -13,7 +13,7 @@ use tidewater_ownership::{
 use tidewater_volume::Volume;
 
 use super::{Cluster, FIRST_OWNER, STANDBY};
-use crate::agent::{Message, Operation, open};
+use crate::agent::{Message, Operation, open, persist};
 use crate::disk::Fault;
 use crate::registry::Request;
 
@@ -222,19 +222,15 @@ impl Cluster {
     fn perform(&mut self, node: usize, effect: Effect) {
         let volume = Arc::clone(&self.nodes[node].host.volume);
         match effect {
-            Effect::Ownership(Action::Persist(epochs)) => {
-                let link = self.link.as_mut().filter(|link| link.is_receiving);
-                let is_fencing = epochs.fence > volume.epochs().fence
-                    && link.as_ref().is_none_or(|link| link.epoch < epochs.fence);
-                if let (true, Some(link)) = (is_fencing, link) {
+            Effect::Ownership(Action::EndInbound) => {
+                if let Some(link) = self.link.as_mut().filter(|_| node == STANDBY) {
                     link.is_receiving = false;
                 }
-                self.retry(node, |volume| {
-                    if is_fencing {
-                        volume.replica().reset_to_last_point()?;
-                    }
-                    volume.persist_epochs(epochs)
-                });
+            }
+            // The sender ends at any later step, as one whose thread is stuck does.
+            Effect::EndOutbound(_) => {}
+            Effect::Ownership(Action::Persist(epochs)) => {
+                self.retry(node, |volume| persist(volume, epochs));
             }
             Effect::Ownership(Action::CompareAndSwap(change)) => {
                 let sender = self.nodes[node].host.agent.id;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tidewater_mirror::{Error, SendAllowance};
-use tidewater_ownership::{Epoch, Event, HandoffAbort, HandoffEvent, StreamState};
+use tidewater_ownership::{Event, HandoffAbort, HandoffEvent, StreamState};
 use tidewater_volume::BLOCK_BYTES;
 
 use super::{Cluster, FIRST_OWNER, STANDBY};
@@ -19,8 +19,6 @@ const ALLOWANCE: SendAllowance = SendAllowance {
 /// One connection. Each end can go on for a while after the other has stopped.
 pub(super) struct Link {
     pub stream: Stream,
-    /// The owner's epoch when it connected. A fence above it stops the receiver.
-    pub epoch: Epoch,
     /// Whether the standby still applies frames. Replies that it sent earlier can arrive after it
     /// has stopped.
     pub is_receiving: bool,
@@ -53,7 +51,6 @@ impl Cluster {
             self.standby_position = stream.reported_position;
             self.link = Some(Link {
                 stream,
-                epoch,
                 is_receiving: true,
             });
         }

@@ -238,6 +238,9 @@ impl World {
                 volume.gate().open();
             }
             Effect::Ownership(Action::Refuse) => volume.refuse(),
+            // Here a replica changes its mind only between two streams or at a cutover, and a sender
+            // ends at any later step, as one whose thread is stuck does.
+            Effect::Ownership(Action::EndInbound) | Effect::EndOutbound(_) => {}
             Effect::Handoff(work) => {
                 let id = fastrand::u64(..);
                 agent.operation = work.map(|work| Operation::new(work, id));

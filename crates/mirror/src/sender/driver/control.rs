@@ -34,7 +34,6 @@ const COMMANDS_MAX: usize = 16;
 pub(super) struct ControlLoop<'a> {
     stream: &'a Stream<'a>,
     queue: &'a mpsc::UnboundedSender<Queued>,
-    is_applying_backpressure: bool,
     // The next three fields are the commands that are under way.
     prepared: Option<(oneshot::Sender<()>, Instant)>,
     final_throttle: Option<FinalThrottle>,
@@ -72,7 +71,6 @@ impl<'a> ControlLoop<'a> {
         Self {
             stream,
             queue,
-            is_applying_backpressure: false,
             prepared: None,
             final_throttle: None,
             verified: Vec::new(),
@@ -269,12 +267,9 @@ impl<'a> ControlLoop<'a> {
     }
 
     /// Sets the guest's backpressure limit to the lower of the planner's and the final throttle's.
-    fn apply_backpressure(&mut self, outbound: &Outbound, allowance: &SendAllowance) {
+    fn apply_backpressure(&self, outbound: &Outbound, allowance: &SendAllowance) {
         let mirror = self.stream.mirror;
-        let must_converge = mirror.mirror_config.borrow().must_converge;
-        let mut limit = outbound
-            .backpressure_limit(Instant::now(), allowance)
-            .filter(|_| must_converge);
+        let mut limit = outbound.backpressure_limit(Instant::now(), allowance);
         if let Some(final_throttle) = &self.final_throttle {
             let small_lag_bytes = outbound
                 .bytes_in(SMALL_LAG_TIME, allowance)
@@ -286,13 +281,7 @@ impl<'a> ControlLoop<'a> {
             limit =
                 limit.map(|limit| limit.min(final_throttle.backpressure_limit(outbound.arrived())));
         }
-        if limit.is_some() || self.is_applying_backpressure {
-            mirror
-                .volume
-                .backpressure()
-                .set_limit(limit.unwrap_or(u64::MAX));
-        }
-        self.is_applying_backpressure = limit.is_some();
+        mirror.volume.backpressure().set_limit(mirror.peer, limit);
     }
 
     /// Updates the mirror's statistics and status.
@@ -337,15 +326,10 @@ impl<'a> ControlLoop<'a> {
 impl Drop for ControlLoop<'_> {
     fn drop(&mut self) {
         let mirror = self.stream.mirror;
-        if self.is_applying_backpressure {
-            mirror.volume.backpressure().release();
-        }
+        mirror.volume.backpressure().set_limit(mirror.peer, None);
         Buffer::free_spare();
         *mirror.idle_state.lock() = None;
         *mirror.commands.lock() = None;
-        mirror.status.send_replace(Status {
-            is_lost: true,
-            ..Status::default()
-        });
+        mirror.report_lost();
     }
 }

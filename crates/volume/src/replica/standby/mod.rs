@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_ownership::Position;
+use tidewater_ownership::{Epoch, Position};
 
 use super::journal::Journal;
 use super::snapshot::{CopyOnWriteImage, SnapshotReader};
@@ -36,6 +36,8 @@ const ROOM_CHECK_BYTES: u64 = 1 << 20;
 ///
 /// Once a copy has a durable recovery point, a crash or a power cut at any moment leaves it equal
 /// to that point or to a later one. Only damage to its files can take the point away.
+///
+/// A copy that has won an epoch refuses every write that comes through this interface.
 #[derive(Debug)]
 pub struct Replica {
     directory: Arc<dyn Directory>,
@@ -197,7 +199,7 @@ impl Replica {
     /// Writes to the image if the copy has no recovery point, and otherwise stages the write.
     pub fn apply(&self, write: WriteOp) -> io::Result<()> {
         self.run_step(|inner| {
-            self.take_room(inner, write.cost_bytes())?;
+            self.admit_write(inner, write.cost_bytes())?;
             match &mut inner.area {
                 StagingArea::Spill(spill) => spill.push(&write, &self.image),
                 _ if self.point().is_none() => self.image.apply(&write),
@@ -210,7 +212,7 @@ impl Replica {
     pub fn fill(&self, mut offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
         if self.point().is_none() {
             return self.run_step(|inner| {
-                self.take_room(inner, parts.iter().map(|part| part.len() as u64).sum())?;
+                self.admit_write(inner, parts.iter().map(|part| part.len() as u64).sum())?;
                 self.image.fill(offset, &parts)
             });
         }
@@ -404,8 +406,8 @@ impl Replica {
         inner.is_given_up = true;
     }
 
-    /// Prepares the image to be written by a guest. This disconnects the snapshot readers, and
-    /// drops an unfinished catch-up.
+    /// Prepares the image to be written by a guest. This waits for a write that was admitted before
+    /// the copy won its epoch, disconnects the snapshot readers, and drops an unfinished catch-up.
     pub fn become_owner(&self) -> io::Result<()> {
         self.disconnect_readers();
         let inner = &mut *self.inner.lock();
@@ -517,9 +519,12 @@ impl Replica {
         Ok(())
     }
 
-    /// Fails if the host has too little free space for `bytes` more of the stream. It asks the file
-    /// system only once for every [`ROOM_CHECK_BYTES`].
-    fn take_room(&self, inner: &mut Inner, bytes: u64) -> io::Result<()> {
+    /// Fails if the copy has won an epoch, or if the host has too little free space for `bytes` more
+    /// of the stream. It asks the file system only once for every [`ROOM_CHECK_BYTES`].
+    fn admit_write(&self, inner: &mut Inner, bytes: u64) -> io::Result<()> {
+        if self.state.get().epochs.won > Epoch::UNINITIALIZED {
+            return Err(VolumeError::NotReplica.into());
+        }
         if inner.unchecked_bytes_left < bytes {
             self.expect_room(bytes)?;
             inner.unchecked_bytes_left = bytes.max(ROOM_CHECK_BYTES);
