@@ -42,6 +42,21 @@ everything, flushes, and clears the bit. A ring that arrives with the bit set ge
 tests only the lowest. The price is a flush in the migration's pause. [A later decision](migration.md) moved the list of unanswered
 requests from the notes into the ring, so that such a guest now carries on.
 
+## Memory that faults (2027-01-05, in force)
+
+A VM's memory can be a sparse file on a tmpfs. Once that was full, one read into an untouched page ended the agent with `SIGBUS`. The
+next agent replayed the request and died too, and so every disk on the host was down.
+
+| option | why not, or why |
+| --- | --- |
+| Populate all memory when it is mapped | It defeats sparse memory and ballooning, and a file can still be shrunk or have holes punched later. |
+| Copy with `process_vm_readv`, which returns `EFAULT` | It costs a system call for each access, and the rings' indexes need atomic ones. |
+| Catch the signal, and fail only the request | A fault in a ring or in the dirty log leaves no safe way to complete anything. |
+| Catch the signal, and end the connection (kept) | Every store already leaves a state from which the next server can recover. |
+
+The hypervisor reconnects, and the request is replayed, so that guest waits until its memory can be had and then loses nothing. The guard
+adds a few thread-local stores to each access. Its cost was not measured.
+
 ## What the tests caught, and didn't
 
 Flaws put in on purpose, one run each, against the real guests:

@@ -35,7 +35,15 @@ pub(crate) enum GuestError {
     /// The guest gave an address that is outside its memory.
     #[error(transparent)]
     Memory(#[from] vm_memory::GuestMemoryError),
+    #[error(transparent)]
+    Fault(#[from] MemoryFault),
 }
+
+/// The kernel could not supply a page of the memory that the hypervisor shared. This ends the
+/// connection.
+#[derive(Debug, thiserror::Error)]
+#[error("a page of the guest's memory is unavailable; its file may be on a full file system")]
+pub(crate) struct MemoryFault;
 
 /// A message from the hypervisor that the server refuses. It ends the connection.
 #[derive(Debug, thiserror::Error)]

@@ -22,6 +22,7 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use vm_memory::{MmapRegion, VolatileMemory};
 
 use crate::disk::WriteSessionId;
+use crate::faults::{FaultGuard, contains};
 use crate::memory;
 
 /// The most entries that a ring may have. The region's layout depends on this value.
@@ -55,6 +56,7 @@ pub(crate) enum SessionState {
 pub(crate) struct InflightRegion {
     mapping: MmapRegion,
     rings: u16,
+    faults: FaultGuard,
 }
 
 /// The part of the inflight region that belongs to one ring.
@@ -70,7 +72,7 @@ impl InflightRegion {
     }
 
     /// Creates a zeroed region for the hypervisor to keep. It is sealed against shrinking, which
-    /// would make an access to the mapping end the process.
+    /// would make an access to the mapping fault.
     pub(crate) fn blank_file(rings: u16) -> io::Result<File> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let file = File::from(memfd_create("tidewater-inflight", flags)?);
@@ -80,10 +82,16 @@ impl InflightRegion {
     }
 
     /// Maps a region that the hypervisor has handed over.
-    pub(crate) fn open(file: File, offset: u64, rings: u16) -> io::Result<Self> {
+    pub(crate) fn open(
+        file: File,
+        offset: u64,
+        rings: u16,
+        faults: FaultGuard,
+    ) -> io::Result<Self> {
         Ok(Self {
             mapping: memory::map(file, offset, Self::size_bytes(rings))?,
             rings,
+            faults,
         })
     }
 
@@ -108,7 +116,7 @@ impl InflightRegion {
     /// Records that the guest must get errors until it reboots. Closing the connection would not
     /// do, because the hypervisor would reconnect and the guest would never learn of the loss.
     pub(crate) fn mark_writes_lost(&self, why: &str) {
-        if self.word(0).swap(WRITES_LOST, Ordering::AcqRel) != WRITES_LOST {
+        if self.access(0, |word| word.swap(WRITES_LOST, Ordering::AcqRel)) != WRITES_LOST {
             tracing::error!(
                 why,
                 "the guest will get only errors from this disk until it reboots"
@@ -125,18 +133,23 @@ impl InflightRegion {
         })
     }
 
-    fn word(&self, word: usize) -> &AtomicU64 {
-        self.mapping
-            .get_atomic_ref(8 * word)
-            .expect("rings and heads are checked against the size")
+    /// Makes one access to a word. After a fault, stores are dropped and every word reads as
+    /// `WRITES_LOST`, so nothing more reaches the disk before the connection ends.
+    fn access(&self, word: usize, work: impl FnOnce(&AtomicU64) -> u64) -> u64 {
+        let word = self.mapping.get_atomic_ref(8 * word);
+        let word = word.expect("rings and heads are checked against the size");
+        let is_shared = |address| contains(&self.mapping, address);
+        self.faults
+            .run(is_shared, || work(word))
+            .unwrap_or(WRITES_LOST)
     }
 
     fn load(&self, word: usize) -> u64 {
-        self.word(word).load(Ordering::Acquire)
+        self.access(word, |word| word.load(Ordering::Acquire))
     }
 
     fn store(&self, word: usize, value: u64) {
-        self.word(word).store(value, Ordering::Release);
+        self.access(word, |word| word.swap(value, Ordering::Release));
     }
 }
 
@@ -169,8 +182,13 @@ mod tests {
     #[test]
     fn an_older_server_that_died_while_answering_has_answered_if_the_guest_can_see_it() {
         for (used_after_death, unanswered) in [(u16::MAX, vec![7, 900]), (0, vec![7])] {
-            let inflight =
-                InflightRegion::open(InflightRegion::blank_file(2).unwrap(), 0, 2).unwrap();
+            let inflight = InflightRegion::open(
+                InflightRegion::blank_file(2).unwrap(),
+                0,
+                2,
+                FaultGuard::default(),
+            )
+            .unwrap();
             let ring = inflight.ring(1).unwrap();
             inflight.store(ring.first_word, COMPLETING | 900);
             inflight.store(ring.first_word + 1, 1 << 7);

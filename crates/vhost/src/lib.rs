@@ -10,6 +10,7 @@
 //!
 //! The hypervisor is trusted with the disk and with the memory that it shares. The guest is not
 //! trusted. The server copies whatever the guest wrote out of its memory once, and checks the copy.
+//! Shared memory that faults ends only that hypervisor's connection (see `faults.rs`).
 //!
 //! # Surviving a restart or a migration
 //!
@@ -30,6 +31,7 @@
 mod block;
 mod disk;
 mod error;
+mod faults;
 mod inflight;
 mod memory;
 mod outstanding;

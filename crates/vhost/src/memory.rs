@@ -10,11 +10,12 @@ use std::sync::atomic::{AtomicU8, Ordering};
 
 use vhost::vhost_user::message::VhostUserMemoryRegion;
 use vm_memory::{
-    ByteValued, Bytes, FileOffset, GuestAddress, GuestMemoryMmap, GuestRegionMmap, MmapRegion,
-    VolatileMemory,
+    ByteValued, Bytes, FileOffset, GuestAddress, GuestMemoryBackend, GuestMemoryError,
+    GuestMemoryMmap, GuestRegionMmap, MmapRegion, VolatileMemory,
 };
 
 use crate::error::{GuestError, HypervisorError};
+use crate::faults::{FaultGuard, contains};
 
 /// The memory that one bit of the dirty log covers. The vhost-user protocol fixes this size.
 const LOG_PAGE_BYTES: u64 = 4096;
@@ -30,10 +31,11 @@ pub(crate) struct MappedMemory {
     pub log: Option<MmapRegion>,
     /// Whether the hypervisor has turned the dirty log on, as it does during a migration.
     pub is_logging: bool,
+    pub faults: FaultGuard,
 }
 
 /// Maps part of a file that the hypervisor shared. A range past the file's end is refused, because
-/// an access there would end the process with `SIGBUS`.
+/// every access there would fault.
 pub(crate) fn map(file: File, offset: u64, length: u64) -> io::Result<MmapRegion> {
     let metadata = file.metadata()?;
     if metadata.is_file() && offset.saturating_add(length) > metadata.len() {
@@ -78,16 +80,25 @@ impl MappedMemory {
         })
     }
 
+    /// Makes one access to the guest's memory, which fails if that memory faults or ever has.
+    fn access<T>(
+        &self,
+        work: impl FnOnce(&GuestMemoryMmap) -> Result<T, GuestMemoryError>,
+    ) -> Result<T, GuestError> {
+        let is_shared = |address| self.guest.iter().any(|region| contains(region, address));
+        Ok(self.faults.run(is_shared, || work(&self.guest))??)
+    }
+
     pub(crate) fn read(&self, address: u64, into: &mut [u8]) -> Result<(), GuestError> {
-        Ok(self.guest.read_slice(into, GuestAddress(address))?)
+        self.access(|guest| guest.read_slice(into, GuestAddress(address)))
     }
 
     pub(crate) fn read_value<T: ByteValued>(&self, address: u64) -> Result<T, GuestError> {
-        Ok(self.guest.read_obj(GuestAddress(address))?)
+        self.access(|guest| guest.read_obj(GuestAddress(address)))
     }
 
     pub(crate) fn write(&self, address: u64, bytes: &[u8]) -> Result<(), GuestError> {
-        self.guest.write_slice(bytes, GuestAddress(address))?;
+        self.access(|guest| guest.write_slice(bytes, GuestAddress(address)))?;
         self.mark_dirty(address, bytes.len() as u64);
         Ok(())
     }
@@ -95,23 +106,20 @@ impl MappedMemory {
     /// Atomically loads one of a ring's 16-bit fields. Whatever the guest wrote before it stored
     /// that field is visible afterwards.
     pub(crate) fn load_index(&self, address: u64) -> Result<u16, GuestError> {
-        Ok(u16::from_le(
-            self.guest.load(GuestAddress(address), Ordering::Acquire)?,
-        ))
+        self.access(|guest| guest.load(GuestAddress(address), Ordering::Acquire))
+            .map(u16::from_le)
     }
 
     /// Atomically stores one of a ring's 16-bit fields, ordered after every earlier store.
     pub(crate) fn store_index(&self, address: u64, index: u16) -> Result<(), GuestError> {
-        self.guest
-            .store(index.to_le(), GuestAddress(address), Ordering::Release)?;
+        self.access(|guest| guest.store(index.to_le(), GuestAddress(address), Ordering::Release))?;
         self.mark_dirty(address, 2);
         Ok(())
     }
 
     /// Atomically stores 32 bits, ordered after every earlier store.
     pub(crate) fn store_word(&self, address: u64, word: u32) -> Result<(), GuestError> {
-        self.guest
-            .store(word.to_le(), GuestAddress(address), Ordering::Release)?;
+        self.access(|guest| guest.store(word.to_le(), GuestAddress(address), Ordering::Release))?;
         self.mark_dirty(address, 4);
         Ok(())
     }
@@ -128,7 +136,11 @@ impl MappedMemory {
             // The hypervisor sizes the log for all the memory that it migrates, so a page beyond the
             // log's end needs no mark.
             if let Ok(bits) = log.get_atomic_ref::<AtomicU8>(byte) {
-                bits.fetch_or(1 << (page % 8), Ordering::Release);
+                let mark = || bits.fetch_or(1 << (page % 8), Ordering::Release);
+                // After a fault the next access fails, so the request is never completed.
+                if self.faults.run(|at| contains(log, at), mark).is_err() {
+                    return;
+                }
             }
         }
     }

@@ -41,7 +41,7 @@ const COMPLETIONS_PER_INTERRUPT_MAX: usize = 16;
 /// Serves one hypervisor until it disconnects, and then waits for its running requests to finish.
 ///
 /// This function blocks and runs its own runtime, so it needs a thread to itself. It fails if the
-/// socket fails or if the hypervisor sends a message that cannot be handled.
+/// socket fails, if the hypervisor sends a message that cannot be handled, or if its memory faults.
 pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
     socket.set_nonblocking(false)?;
     let setup = Arc::default();
@@ -104,6 +104,7 @@ impl<'a, D: Disk> Session<'a, D> {
             // that always has requests would keep the hypervisor's messages from being noticed.
             tokio::task::coop::consume_budget().await;
             let needs_write_session = self.take_requests();
+            self.check_memory()?;
             let setup = self.setup;
             let kicked = poll_fn(|context| {
                 let rings = &lock(setup).rings;
@@ -124,6 +125,7 @@ impl<'a, D: Disk> Session<'a, D> {
                     // handler sees the message that stops one.
                     let is_stopping = message? == u32::from(FrontendReq::GET_VRING_BASE);
                     let is_quiesced = is_stopping && self.quiesce().await;
+                    self.check_memory()?;
                     self.setup().is_quiesced = is_quiesced;
                     self.setup().is_busy = !self.running.is_empty();
                     self.setup().size_bytes = self.disk.size_bytes();
@@ -143,6 +145,11 @@ impl<'a, D: Disk> Session<'a, D> {
                 () = kicked, if !needs_write_session => {}
             }
         }
+    }
+
+    /// Fails once shared memory has faulted, after which no request can be taken or completed.
+    fn check_memory(&self) -> io::Result<()> {
+        self.setup().memory.faults.check().map_err(io::Error::other)
     }
 
     fn setup(&self) -> MutexGuard<'a, Setup> {
@@ -333,7 +340,7 @@ fn mark_writes_lost(setup: &Setup, lost: &WritesLost) -> Outcome {
 
 /// Stops taking requests from a ring that the guest has corrupted, until it is enabled again.
 fn disable_broken_ring(setup: &mut Setup, ring: usize, error: &GuestError) {
-    if std::mem::take(&mut setup.rings[ring].is_enabled) {
+    if std::mem::take(&mut setup.rings[ring].is_enabled) && !matches!(error, GuestError::Fault(_)) {
         tracing::warn!(ring, %error, "a guest has broken its ring, which waits for a reset");
     }
 }

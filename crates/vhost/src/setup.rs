@@ -195,8 +195,9 @@ impl VhostUserBackendReqHandlerMut for Setup {
         for ring in &mut self.rings {
             ring.stop();
         }
-        self.inflight =
-            Some(InflightRegion::open(file, given.mmap_offset, given.num_queues).map_err(failed)?);
+        let faults = self.memory.faults.clone();
+        let inflight = InflightRegion::open(file, given.mmap_offset, given.num_queues, faults);
+        self.inflight = Some(inflight.map_err(failed)?);
         self.is_new_here = self.session_state() == SessionState::New;
         Ok(())
     }

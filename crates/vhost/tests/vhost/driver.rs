@@ -154,6 +154,20 @@ impl Driver {
         self.connection.take().unwrap().1
     }
 
+    /// Waits until the server has ended the connection by itself, and returns its error.
+    pub(crate) fn await_failure(&mut self) -> std::io::Error {
+        let (_frontend, server) = self.connection.take().unwrap();
+        server.join().unwrap().unwrap_err()
+    }
+
+    /// Replaces the inflight region with one that is not sealed, and returns its file.
+    pub(crate) fn unseal_inflight_region(&mut self) -> File {
+        let file = shared(4096);
+        let description = VhostUserInflight::new(4096, 0, RINGS, RING_SIZE);
+        self.inflight = Some((description, file.try_clone().unwrap()));
+        file
+    }
+
     /// Drops the inflight region, as a migration or a device reset does.
     pub(crate) fn discard_inflight_region(&mut self) {
         self.inflight = None;
