@@ -134,10 +134,11 @@ pub struct Standby {
     /// Whether `lag_seconds` was measured.
     #[serde(default)]
     pub lag_is_known: bool,
-    /// Whether `standby promote` would be accepted, going by the hosts' latest reports.
+    /// Whether `standby promote` would be accepted if the owner died now, going by the hosts' latest
+    /// reports. An owner that is alive can also hand the disk to a standby that is behind.
     #[serde(default)]
     pub can_promote: bool,
-    /// Why it cannot be promoted now.
+    /// Why it could not be promoted without its owner.
     pub promotion_obstacle: Option<String>,
     /// How much the owner has yet to send to the standby.
     pub bytes_remaining: u64,

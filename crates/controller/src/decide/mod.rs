@@ -28,6 +28,6 @@ pub(crate) use move_stats::{
 };
 pub(crate) use newer_destinations::{keep_newer_destinations, newer_destinations};
 pub(crate) use planner_input::{bare_sites, planner_disk, planner_input, sites};
-pub(crate) use promotion::{PromotionObstacle, check_promotion};
+pub(crate) use promotion::{PromotionObstacle, check_failover, check_promotion};
 pub(crate) use removal::{removal_steps, removed_hosts};
 pub(crate) use revise::{revise, revise_within};

@@ -1,9 +1,10 @@
 //! Decides whether a standby can be promoted.
 //!
-//! `standby promote` and the `can_promote` field of a standby both come from [`check_promotion`],
-//! so what an operator is shown is what the command will do.
+//! The `can_promote` field of a standby comes from [`check_failover`], and so does the answer of
+//! `standby promote` once the owner is gone. An operator is therefore shown what the command would
+//! do if the owner died now.
 
-use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Mode, Refusal};
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Mode, Refusal, Standby};
 
 use crate::assess;
 use crate::cluster::Cluster;
@@ -20,74 +21,91 @@ pub(crate) enum PromotionObstacle {
     Differs,
     #[error("{0} is down")]
     StandbyDown(HostName),
+    #[error("the standby is asynchronous, so it may lack flushed writes")]
+    Asynchronous,
+    #[error("the standby is not in sync, so it may lack flushed writes")]
+    OutOfSync,
+    #[error("the standby has lost its data")]
+    DataLost,
+    #[error("the standby was rolled back, so it may lack flushed writes")]
+    RolledBack,
     #[error(
-        "{0} does not serve it, and the standby is asynchronous, so it may lack flushed writes"
+        "the standby's files were copied or overwritten since it last heard from its owner, so it \
+         may lack flushed writes"
     )]
-    Asynchronous(HostName),
-    #[error("{0} does not serve it, and the standby is not in sync, so it may lack flushed writes")]
-    OutOfSync(HostName),
-    #[error("{0} does not serve it, and the standby has lost its data")]
-    DataLost(HostName),
-    #[error(
-        "{0} does not serve it, and the standby was rolled back, so it may lack flushed writes"
-    )]
-    RolledBack(HostName),
-    #[error(
-        "{0} does not serve it, and the standby's files were copied or overwritten since it last \
-         heard from there, so it may lack flushed writes"
-    )]
-    Replaced(HostName),
+    Replaced,
 }
 
 /// Checks that the standby of `record` can become the owner without losing a flushed write.
 ///
 /// An owner that is alive hands the disk over, so its standby may be any distance behind.
-/// Without the owner, the standby must already have every flushed write.
 pub(crate) fn check_promotion<'a>(
     cluster: &Cluster,
     record: &'a DiskRecord,
     is_owner_alive: bool,
 ) -> Result<&'a CopyLocation, PromotionObstacle> {
+    match &record.moving {
+        // A promotion is under way already, and a second request only waits for it.
+        Some(job) if job.may_fail_over => Ok(&job.to),
+        _ if !is_owner_alive => check_failover(cluster, record),
+        moving => {
+            let location = &usable_standby(cluster, record)?.location;
+            match moving {
+                Some(job) => Err(PromotionObstacle::Refused(Refusal::Moving(job.id))),
+                None => Ok(location),
+            }
+        }
+    }
+}
+
+/// Checks that the standby of `record` could take the disk alone if the owner died now. It must
+/// already have every flushed write.
+pub(crate) fn check_failover<'a>(
+    cluster: &Cluster,
+    record: &'a DiskRecord,
+) -> Result<&'a CopyLocation, PromotionObstacle> {
+    let standby = usable_standby(cluster, record)?;
+    let location = &standby.location;
+    if standby.in_sync_from.is_none() {
+        return Err(match standby.mode {
+            Mode::Sync => PromotionObstacle::OutOfSync,
+            Mode::Async => PromotionObstacle::Asynchronous,
+        });
+    }
+    if !assess::is_seeded(cluster, record, location) {
+        return Err(PromotionObstacle::DataLost);
+    }
+    if is_rolled_back(cluster, record, location) {
+        return Err(PromotionObstacle::RolledBack);
+    }
+    if cluster
+        .copy_report(location)
+        .is_some_and(|own| own.was_replaced)
+    {
+        return Err(PromotionObstacle::Replaced);
+    }
+    Ok(location)
+}
+
+/// Returns the standby, unless something rules out its promotion with or without the owner.
+fn usable_standby<'a>(
+    cluster: &Cluster,
+    record: &'a DiskRecord,
+) -> Result<&'a Standby, PromotionObstacle> {
     let standby = record.standby.as_ref();
     let standby = standby.ok_or(PromotionObstacle::Refused(Refusal::NoStandby))?;
-    let location = &standby.location;
-    let owner = || record.owner.host.clone();
-    if record.moving.as_ref().is_some_and(|job| job.may_fail_over) {
-        // A promotion is under way already, and a second request only waits for it.
-        return Ok(location);
-    }
     if let Some(host) = cluster.catalog.freezing(record) {
         return Err(PromotionObstacle::Frozen(host.clone()));
     }
-    if assess::differs(cluster, record, location) {
+    if assess::differs(cluster, record, &standby.location) {
         return Err(PromotionObstacle::Differs);
     }
-    if !is_owner_alive && standby.in_sync_from.is_none() {
-        return Err(match standby.mode {
-            Mode::Sync => PromotionObstacle::OutOfSync(owner()),
-            Mode::Async => PromotionObstacle::Asynchronous(owner()),
-        });
+    if !cluster.is_up(&standby.location.host) {
+        return Err(PromotionObstacle::StandbyDown(
+            standby.location.host.clone(),
+        ));
     }
-    if !cluster.is_up(&location.host) {
-        return Err(PromotionObstacle::StandbyDown(location.host.clone()));
-    }
-    match &record.moving {
-        Some(job) if is_owner_alive => Err(PromotionObstacle::Refused(Refusal::Moving(job.id))),
-        _ if is_owner_alive => Ok(location),
-        _ if !assess::is_seeded(cluster, record, location) => {
-            Err(PromotionObstacle::DataLost(owner()))
-        }
-        _ if is_rolled_back(cluster, record, location) => {
-            Err(PromotionObstacle::RolledBack(owner()))
-        }
-        _ if cluster
-            .copy_report(location)
-            .is_some_and(|own| own.was_replaced) =>
-        {
-            Err(PromotionObstacle::Replaced(owner()))
-        }
-        _ => Ok(location),
-    }
+    Ok(standby)
 }
 
 /// Whether the standby reports a lower position than it has been seen at. The owner's reports

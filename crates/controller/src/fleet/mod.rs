@@ -101,7 +101,9 @@ pub(crate) struct MoveProgress {
     pub since: Seconds,
     /// When the source was last in touch with the destination.
     pub contact: Seconds,
-    /// When the source last reported that it had sent more.
+    /// The least that the source has reported as still to be sent, and when it first did. The bytes
+    /// that were sent are no measure of progress, because mirrored writes and retries count too.
+    pub least_remaining_bytes: u64,
     pub advanced: Seconds,
     /// When this leader learnt that the move has ended.
     pub ended: Option<Seconds>,
@@ -473,7 +475,8 @@ impl Fleet {
             let Some(progress) = self.progress.get_mut(&report.id).filter(|_| is_source) else {
                 continue;
             };
-            if report.move_stats.bytes_sent > progress.move_stats.bytes_sent {
+            if report.bytes_remaining < progress.least_remaining_bytes {
+                progress.least_remaining_bytes = report.bytes_remaining;
                 progress.advanced = status.received;
             }
             progress.move_stats = progress.move_stats.higher(report.move_stats);
@@ -563,6 +566,7 @@ impl MoveProgress {
             handed_over: false,
             since: now,
             contact: now,
+            least_remaining_bytes: u64::MAX,
             advanced: now,
             ended: None,
             announced: None,

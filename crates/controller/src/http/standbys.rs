@@ -183,7 +183,10 @@ fn promotion(
             PromotionObstacle::Frozen(host) => format!(
                 ". Start its agent, or if it is gone for good, run `tidewater host remove {host}`"
             ),
-            _ => return refusal(disk, &obstacle.to_string()),
+            _ => {
+                let owner = &record.owner.host;
+                return refusal(disk, &format!("{owner} does not serve it, and {obstacle}"));
+            }
         };
         ApiError::conflict(format!("cannot promote {disk}: {obstacle}{advice}"))
     })?;

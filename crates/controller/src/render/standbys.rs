@@ -63,7 +63,7 @@ pub(crate) fn standby(cluster: &Cluster, record: &DiskRecord) -> Option<Standby>
     } else {
         StandbyState::Behind
     };
-    let obstacle = decide::check_promotion(cluster, record, cluster.is_serving(record)).err();
+    let obstacle = decide::check_failover(cluster, record).err();
     Some(Standby {
         host: location.host.clone(),
         mode: standby.mode,

@@ -15,8 +15,8 @@ use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, HostEntry, RegistryUpdate, Versioned};
 use crate::{assess, decide};
 
-/// A promotion that has sent nothing for this long is aborted, because an operator is waiting for
-/// it. The value is a judgement, and was not measured.
+/// A promotion that has come no closer to its handoff for this long is aborted, because an operator
+/// is waiting for it. The value is a judgement, and was not measured.
 const PROMOTION_STALL_SECONDS: f64 = 30.0;
 
 /// The uninitialized disks whose creation has failed, each with the reason.
@@ -229,8 +229,10 @@ fn why_promotion_fails(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Op
     } else if cluster.is_known_down(&job.to.host) {
         Some(format!("{} went down", job.to.host))
     } else if cluster.now - advanced >= PROMOTION_STALL_SECONDS {
+        let error = assess::standby_error(cluster, record, &job.to);
+        let cause = error.map(|error| format!(" ({error})")).unwrap_or_default();
         Some(format!(
-            "the handoff made no progress for {PROMOTION_STALL_SECONDS} s"
+            "the handoff made no progress for {PROMOTION_STALL_SECONDS} s{cause}"
         ))
     } else {
         None

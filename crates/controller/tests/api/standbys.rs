@@ -396,7 +396,10 @@ async fn a_standby_says_whether_it_can_be_promoted_and_promotion_agrees(mut clus
     });
     for (disk, host, sync) in standbys {
         cluster.create(disk, "ash").await;
-        assert!(cluster.protect(disk, Some(host), sync).await.can_promote);
+        assert_eq!(
+            cluster.protect(disk, Some(host), sync).await.can_promote,
+            sync
+        );
     }
     cluster.stop_until_down("ash").await;
     cluster.agents["beech"].script(|report| report.copies[0].open_id += 1);
