@@ -35,6 +35,29 @@ loopback, default timing, pre-vote, and **no fsync**; the embedded store synced 
 
 Losing etcd's leader costs etcd's own election, 1 to 2 s by default; only its `--election-timeout` can shorten that.
 
+## After a failed write (2027-01-05, in force)
+
+The embedded store's writer used to stop for good at its first failure. One moment without space was enough. Reads still worked, so
+`/healthz` answered 200. Every watch ended at once, so the controller reloaded in a loop, forgot its hosts each time, and left commands
+waiting for their reports. A guest whose sync standby died stayed frozen until someone restarted the controller.
+
+| option | why not, or why |
+| --- | --- |
+| Retry the write | The failed transaction may or may not be in the file, and redb refuses to go on. |
+| Exit, and let systemd restart the controller | It needs a supervisor, and nothing is left to raise the alert. |
+| Close the file, and open it again on a later request (kept) | Opening settles the outcome, as it does after a crash. |
+
+The callers of the failed group are told that the outcome is unknown, and later ones that the store is unavailable. Opening first drops the
+file's cached pages, because a failed sync can leave a transaction in the cache alone. That step is reasoned, and only a full file system
+was tested. The file stays closed until 1 MiB can be written beside it, or else the store would seem healthy between failures.
+
+We guessed that this would end the hanging commands, and the new test showed otherwise. A `disk create` whose own transaction had
+committed went on waiting for the owner's claim. With etcd, the loss of the leadership ends such a wait. Now any change that is still
+running ends when the registry fails, and its command exits 3.
+
+The leader also asks the store for its troubles every 2 s, and raises `registry_unhealthy` if it has some twice in a row. For etcd that
+is a linearizable read through every member, since a member can exit, or lose its quorum, while all requests go to the others.
+
 ## Smaller decisions
 
 - A watch that is silent for 500 ms tests its member with a linearizable read. HTTP/2 pings cannot do that job: etcd limits

@@ -66,6 +66,8 @@ pub(crate) struct Controller {
     pub cached_revision: watch::Sender<Option<Revision>>,
     /// When the registry last answered.
     pub confirmed_at: Mutex<Option<Instant>>,
+    /// What is wrong with the store, as this controller last found while it led.
+    pub registry_troubles: Mutex<Vec<String>>,
     /// Which controller leads, as far as this one knows.
     pub leader: watch::Sender<Leader>,
     /// For each host, a channel that is notified when its orders may have changed.
@@ -134,6 +136,7 @@ impl Controller {
             store,
             cached_revision: watch::Sender::new(None),
             confirmed_at: Mutex::new(None),
+            registry_troubles: Mutex::default(),
             leader: watch::Sender::new(Leader::Unknown),
             order_watchers: Mutex::default(),
             suspect_restore: Notify::new(),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The request was not applied, and never will be. A retry may succeed.
-    #[error("the registry is unavailable ({0}). Nothing was changed; try again once it is back")]
+    #[error("the registry is unavailable ({0}). Try again once it is back")]
     Unavailable(String),
     /// The request was not applied, and a retry would be refused too.
     #[error("the registry refused the request: {0}. Nothing was changed")]

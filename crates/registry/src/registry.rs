@@ -45,6 +45,10 @@ pub trait Registry: fmt::Debug + Send + Sync {
 
     /// Returns the store's revision and identity, from which a caller can detect a restore.
     async fn status(&self) -> Result<Status, Error>;
+
+    /// Describes, for an operator, each part of the store that does not work now. The store as a
+    /// whole may still be available.
+    async fn troubles(&self) -> Vec<String>;
 }
 
 /// A key with its current value.

@@ -43,6 +43,8 @@ pub enum AlertKind {
     HostDown,
 
     // Trouble with the registry.
+    /// A member of etcd is down or has no quorum, or the embedded store's file cannot be written.
+    RegistryUnhealthy,
     /// The registry was restored, and some disks are frozen until their hosts report.
     RegistryFrozen,
 
@@ -88,6 +90,7 @@ impl AlertKind {
         Self::HostFull,
         Self::HostSpaceLow,
         Self::HostDown,
+        Self::RegistryUnhealthy,
         Self::RegistryFrozen,
         Self::CopyMissing,
         Self::CopyQuarantined,

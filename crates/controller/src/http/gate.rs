@@ -38,6 +38,8 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a request waits for a leader. It outlasts the elections that journal/registry.md
 /// measures.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(4);
+/// How often a change that is still running checks the registry. The value is a judgement.
+const REGISTRY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause before the next attempt to reach a leader.
 const FORWARD_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -106,8 +108,8 @@ pub(super) async fn admit(
     }
 
     refuse_if_revoked(&controller, &parts, &caller).await?;
-    let is_retried_change =
-        caller.is_retry && access::is_operator_change(&parts.method, parts.uri.path());
+    let is_change = access::is_operator_change(&parts.method, parts.uri.path());
+    let is_retried_change = caller.is_retry && is_change;
     let first_mark = caller.first_mark;
     parts.extensions.insert(caller);
     // A leader's soft state is dropped when its term ends. A response is therefore valid only if
@@ -120,6 +122,7 @@ pub(super) async fn admit(
     let mut term = leader.clone();
     let response = tokio::select! {
         Ok(()) = term.changed(), if leads => return lost_leadership(),
+        error = until_registry_fails(&controller), if is_change => return Err(error),
         response = next.run(Request::from_parts(parts, Body::from(body))) => response,
     };
     if leads && leader.has_changed().unwrap_or(true) {
@@ -136,6 +139,17 @@ pub(super) async fn admit(
         ));
     }
     as_problem(response).await
+}
+
+/// Returns once the registry is found to be unavailable. A change such as `disk create` waits for
+/// further changes that agents make, and would otherwise wait for as long as the outage lasts.
+async fn until_registry_fails(controller: &Controller) -> ApiError {
+    loop {
+        sleep(REGISTRY_CHECK_INTERVAL).await;
+        if let Err(error) = controller.store.head().await {
+            return error;
+        }
+    }
 }
 
 /// Refuses a caller whose certificate is revoked. The check in the TLS handshake is not enough: it

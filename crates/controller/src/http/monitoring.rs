@@ -36,7 +36,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(begin_generation))
 }
 
-/// Whether this controller has loaded the registry, and can still reach it.
+/// Whether this controller has loaded the registry, and can still use it.
 #[utoipa::path(get, path = "/healthz", tag = "monitoring", responses((status = OK, body = String)))]
 async fn health(State(controller): Shared) -> ApiResult<&'static str> {
     let is_recent = controller
@@ -45,7 +45,7 @@ async fn health(State(controller): Shared) -> ApiResult<&'static str> {
         .is_some_and(|at| at.elapsed() < REGISTRY_SILENCE_MAX);
     is_recent
         .then_some("ok\n")
-        .ok_or_else(|| ApiError::unavailable("the registry is out of reach"))
+        .ok_or_else(|| ApiError::unavailable("the registry is unavailable"))
 }
 
 /// This controller's metrics. Only the leader's cover the cluster.

@@ -52,6 +52,18 @@ impl Firing {
         self.0.insert((kind, None, host.cloned()), message);
     }
 
+    /// Adds an alert if the store has any `troubles`.
+    pub(crate) fn about_registry(&mut self, troubles: &[String]) {
+        if !troubles.is_empty() {
+            let message = format!(
+                "the registry's store needs repair ({}). While it is unavailable, no handoff can be \
+                 decided, and a guest whose sync standby fails has to wait",
+                troubles.join("; ")
+            );
+            self.about_host(AlertKind::RegistryUnhealthy, None, message);
+        }
+    }
+
     fn about_certificate(&mut self, host: Option<&HostName>, expires_at: Option<Timestamp>) {
         let is_near = |at: &Timestamp| at.duration_since(Timestamp::now()) < CERTIFICATE_NOTICE;
         if let Some(at) = expires_at.filter(is_near) {

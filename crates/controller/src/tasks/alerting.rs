@@ -18,6 +18,8 @@ use crate::render;
 /// How often the alerts are checked. It is a judgement: a tenth of the lag at which a standby's
 /// alert fires.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often the store is asked for its troubles. This outlasts an election in etcd.
+const REGISTRY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How many standbys are checked in one hold of the lock, which takes about a millisecond. Checking
 /// 5,000 in one hold took 20 ms, and delayed every report and reader (`journal/scale.md`).
 const STANDBYS_AT_ONCE: usize = 256;
@@ -43,7 +45,20 @@ pub(super) async fn run(controller: &Controller) {
         .alertmanagers
         .iter()
         .map(|url| push(controller, url));
-    tokio::join!(check, join_all(pushes));
+    tokio::join!(check, check_registry(controller), join_all(pushes));
+}
+
+/// Keeps [`Controller::registry_troubles`] current. Trouble counts only once it has been found
+/// twice in a row, because every election in etcd fails some requests.
+async fn check_registry(controller: &Controller) {
+    let mut was_troubled = false;
+    loop {
+        let troubles = controller.store.registry.troubles().await;
+        let is_troubled = !troubles.is_empty();
+        *controller.registry_troubles.lock() = if was_troubled { troubles } else { Vec::new() };
+        was_troubled = is_troubled;
+        sleep(REGISTRY_CHECK_INTERVAL).await;
+    }
 }
 
 /// Checks every alert now, and stores the result in the fleet.
@@ -52,6 +67,7 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
     controller.state.write().fleet.notice_pause();
     let own_expiry = controller.security.expires_at();
     let mut firing = controller.read(|cluster| render::firing(cluster, own_expiry));
+    firing.about_registry(&controller.registry_troubles.lock());
     let protected =
         controller.read(|cluster| Vec::from_iter(cluster.catalog.index.protected.clone()));
     for disks in protected.chunks(STANDBYS_AT_ONCE) {

@@ -47,6 +47,7 @@ impl StoreFile {
         let failed = |error| open_error(directory, error);
         let path = directory.join(FILE_NAME);
         fs::create_dir_all(directory).map_err(|error| failed(error.into()))?;
+        drop_cached_pages(&path).map_err(|error| failed(error.into()))?;
         // Without this check, redb trusts a file that was closed cleanly, and would return damaged
         // contents as data.
         let database = Database::builder()
@@ -280,13 +281,24 @@ fn identity(database: &Database, path: &Path) -> Result<String, redb::Error> {
     ))
 }
 
+/// Makes the next reads of the file, if it exists, come from the device. After a failed sync, the
+/// page cache can go on showing a transaction that the device lacks.
+fn drop_cached_pages(path: &Path) -> std::io::Result<()> {
+    if path.exists() {
+        let file = File::open(path)?;
+        file.sync_all()?;
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    Ok(())
+}
+
 /// Syncs the directory and its parent, since both the file and the directory may be new.
 fn sync_names(directory: &Path) -> Result<(), redb::Error> {
     File::open(directory)?.sync_all()?;
     Ok(File::open(directory.join(".."))?.sync_all()?)
 }
 
-fn open_error(directory: &Path, error: redb::Error) -> OpenError {
+pub(super) fn open_error(directory: &Path, error: redb::Error) -> OpenError {
     let directory = directory.to_owned();
     match error {
         redb::Error::DatabaseAlreadyOpen => OpenError::InUse(directory),

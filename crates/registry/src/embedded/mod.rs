@@ -6,6 +6,7 @@
 mod file;
 mod history;
 mod marker;
+mod reopening;
 
 use std::{
     path::Path,
@@ -18,7 +19,7 @@ use futures_util::stream;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use self::{file::StoreFile, history::History};
+use self::{file::StoreFile, reopening::ReopeningFile};
 use crate::{
     error::{Error, OpenError},
     registry::{Campaign, Entry, Listing, Registry, Status, Watch},
@@ -29,7 +30,7 @@ use crate::{
 /// a judgement.
 const GROUP_MAX: usize = 1024;
 
-type Request = (Transaction, oneshot::Sender<Outcome>);
+type Request = (Transaction, oneshot::Sender<Result<Outcome, Error>>);
 
 /// Writes `listing` as a new embedded store in `directory`. The listing must be of the empty
 /// prefix, and may come from either kind of store. The new store keeps the keys' versions, and has
@@ -42,8 +43,7 @@ pub async fn backup(listing: Listing, directory: &Path) -> Result<(), OpenError>
 /// An open embedded store.
 #[derive(Debug)]
 pub(crate) struct Embedded {
-    file: Arc<StoreFile>,
-    history: watch::Receiver<History>,
+    file: Arc<ReopeningFile>,
     /// What the latest campaign advertised, and its channel, which closes when it is dropped.
     leader: Mutex<Option<(String, watch::Sender<bool>)>>,
     // The order of these two fields matters. The writer ends only when its queue is closed, so the
@@ -55,30 +55,17 @@ pub(crate) struct Embedded {
 impl Embedded {
     pub(crate) async fn open(directory: &Path) -> Result<Self, OpenError> {
         let directory = directory.to_owned();
-        blocking(move || {
-            let file = Arc::new(StoreFile::open(&directory)?);
-            Self::start(file).map_err(|cause| OpenError::Storage {
-                directory,
-                cause: cause.into(),
-            })
-        })
-        .await
-    }
-
-    fn start(file: Arc<StoreFile>) -> Result<Self, redb::Error> {
-        let (publisher, history) = watch::channel(History::new(file.status()?.revision));
+        let file = Arc::new(blocking(move || ReopeningFile::open(directory)).await?);
         let (requests, queue) = mpsc::channel(GROUP_MAX);
         let writer = thread::Builder::new().name("registry".into()).spawn({
             let file = file.clone();
-            move || write(&file, queue, &publisher)
-        })?;
-        let _writer = JoinOnDrop(Some(writer));
+            move || write(&file, queue)
+        });
         Ok(Self {
             file,
-            history,
             leader: Mutex::default(),
             requests,
-            _writer,
+            _writer: JoinOnDrop(Some(writer.expect("a starting process can spawn a thread"))),
         })
     }
 
@@ -87,9 +74,7 @@ impl Embedded {
         read: impl FnOnce(&StoreFile) -> Result<T, redb::Error> + Send + 'static,
     ) -> Result<T, Error> {
         let file = self.file.clone();
-        blocking(move || read(&file))
-            .await
-            .map_err(|error| Error::Unavailable(error.to_string()))
+        blocking(move || file.run(read, Error::Unavailable)).await
     }
 }
 
@@ -106,20 +91,20 @@ impl Registry for Embedded {
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<Outcome, Error> {
-        const STOPPED: &str = "its disk failed a write; repair that, and restart the controller";
+        const STOPPED: &str = "its writer has stopped; restart the controller";
         transaction.validate()?;
         let (reply, outcome) = oneshot::channel();
-        // The channels close only when the writer has stopped, and it has logged the cause.
+        // The channels close only when the writer has panicked.
         let queued = self.requests.send((transaction, reply)).await;
         queued.map_err(|_| Error::Unavailable(STOPPED.into()))?;
         outcome
             .await
-            .map_err(|_| Error::OutcomeUnknown(STOPPED.into()))
+            .map_err(|_| Error::OutcomeUnknown(STOPPED.into()))?
     }
 
     fn watch(&self, prefix: &str, after: Revision) -> Watch {
         let file = Arc::downgrade(&self.file);
-        let history = self.history.clone();
+        let history = self.file.history.subscribe();
         let state = (Some(file), history, prefix.to_owned(), after);
         Watch::new(stream::unfold(
             state,
@@ -127,7 +112,11 @@ impl Registry for Embedded {
                 // `file` is present only for the first item. If the store has not reached the
                 // caller's revision, that revision is from before a restore, and the watch ends.
                 if let Some(file) = file {
-                    let status = blocking(move || file.upgrade().map(|file| file.status())).await?;
+                    let status = blocking(move || {
+                        file.upgrade()
+                            .map(|file| file.run(StoreFile::status, Error::Unavailable))
+                    })
+                    .await?;
                     match status {
                         Ok(status) if status.revision >= seen => {}
                         Ok(_) => return None,
@@ -138,7 +127,7 @@ impl Registry for Embedded {
                     }
                 }
                 // Neither error below carries a cause. The first means that the history no longer
-                // reaches back to `seen`, and the second that the writer has stopped. Both end the
+                // reaches back to `seen`, and the second that the store was dropped. Both end the
                 // stream, which `Watch` reports as `Relist`.
                 loop {
                     let changes = history
@@ -172,21 +161,29 @@ impl Registry for Embedded {
     async fn status(&self) -> Result<Status, Error> {
         self.read(StoreFile::status).await
     }
+
+    async fn troubles(&self) -> Vec<String> {
+        match self.status().await {
+            Err(Error::Unavailable(reason)) => vec![reason],
+            _ => Vec::new(),
+        }
+    }
 }
 
-/// The writer thread's loop. It stops at the first failure, because after a failed sync only
-/// reopening the file can show what it holds.
-fn write(file: &StoreFile, mut queue: mpsc::Receiver<Request>, history: &watch::Sender<History>) {
+/// The writer thread's loop.
+fn write(store: &ReopeningFile, mut queue: mpsc::Receiver<Request>) {
     let mut requests = Vec::new();
     while queue.blocking_recv_many(&mut requests, GROUP_MAX) > 0 {
         let (group, replies): (Vec<_>, Vec<_>) = requests.drain(..).unzip();
-        let (outcomes, changes) = match file.commit(&group) {
-            Ok(committed) => committed,
-            Err(error) => return tracing::error!(%error, "the registry takes no more writes"),
+        let commit = |file: &StoreFile| {
+            let (outcomes, changes) = file.commit(&group)?;
+            store.history.send_modify(|history| history.extend(changes));
+            Ok(outcomes)
         };
-        history.send_modify(|history| history.extend(changes));
-        for (reply, outcome) in replies.into_iter().zip(outcomes) {
-            if reply.send(outcome).is_err() {
+        let outcomes = store.run(commit, Error::OutcomeUnknown);
+        for (index, reply) in replies.into_iter().enumerate() {
+            let outcome = outcomes.as_ref().map(|outcomes| outcomes[index]);
+            if reply.send(outcome.map_err(Error::clone)).is_err() {
                 tracing::trace!(?outcome, "the caller stopped waiting for a transaction");
             }
         }

@@ -15,7 +15,11 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures_util::{
+    StreamExt,
+    future::{BoxFuture, join_all},
+    stream::FuturesUnordered,
+};
 use rustls::ClientConfig;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -74,6 +78,18 @@ impl Cluster {
     /// Finds a member that has just been in touch with a quorum.
     pub(super) async fn probe(&self) -> Result<(Arc<Member>, RangeResponse), Error> {
         self.first_response(leader_request()).await
+    }
+
+    /// Asks every member for a read that needs a quorum, and describes each one that fails.
+    pub(super) async fn troubles(&self) -> Vec<String> {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let checks = self.members.iter().map(|member| async move {
+            match timeout_at(deadline, member.call(leader_request())).await {
+                Ok(result) => result.err().map(|failure| failure.description),
+                Err(_) => Some(format!("etcd at {} does not answer", member.address)),
+            }
+        });
+        join_all(checks).await.into_iter().flatten().collect()
     }
 
     /// Commits a transaction through whichever member responds first. The transaction's writes must

@@ -33,7 +33,7 @@ const RESPONSE_BYTES_MAX: usize = 256 << 20;
 /// A gRPC connection to one member. It connects on first use, and reconnects after a failure.
 #[derive(Debug)]
 pub(super) struct Member {
-    address: SocketAddr,
+    pub address: SocketAddr,
     channel: Channel,
 }
 

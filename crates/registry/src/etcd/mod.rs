@@ -108,6 +108,10 @@ impl Registry for Etcd {
             identity,
         })
     }
+
+    async fn troubles(&self) -> Vec<String> {
+        self.0.troubles().await
+    }
 }
 
 /// Whether the transaction can take effect only once, however often it is sent.

@@ -7,10 +7,11 @@ use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_device::Request;
 use tidewater_rig::{
-    Cluster, FileSystem, StandbyState, TIMEOUT, have_root, image, wait_for, wait_until,
+    Cluster, FileSystem, Role, StandbyState, TIMEOUT, have_root, http, image, wait_for, wait_until,
 };
 
 use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts};
+use crate::kept_copies::await_no_alerts;
 
 /// XFS cannot be much smaller.
 const DRIVE_BYTES: u64 = 320 * MIB;
@@ -213,5 +214,61 @@ fn a_full_sync_standby_does_not_stop_the_guest_and_catches_up_when_space_returns
             .wait_for_standby("db", StandbyState::Current)?;
         cluster.cli().disk_verify("db")?;
         guest.verify(&cluster.node("birch").copy_uri("db"))
+    })
+}
+
+#[test]
+fn a_full_sync_standby_is_not_shown_as_promotable_and_its_promotion_gives_up() -> Result<()> {
+    on_drives(FileSystem::Xfs, |cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        cluster.operate("standby add db --to birch --sync")?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        let writing = guest.start(&cluster.node("ash").follow_uri("db"), Pattern::FlushHeavy)?;
+        cluster.node("birch").fill_file_system()?;
+        // This write returns only once the owner has dropped the standby.
+        write(cluster, "db", UNUSED, 4 * MIB, 1)?;
+        let shown = cluster.operate("disk show db")?;
+
+        let mut promotion = cluster.begin("standby promote db")?;
+        wait_until("the promotion to end", TIMEOUT, || {
+            Ok(promotion.try_wait()?.is_some())
+        })?;
+        assert_eq!(promotion.wait()?.code(), Some(1));
+        assert_eq!(shown["standby"]["can_promote"], false);
+        writing.stop()?;
+        cluster.ensure_owner("db", "ash", &guest)
+    })
+}
+
+#[test]
+fn a_controller_whose_store_was_full_says_so_and_recovers_by_itself() -> Result<()> {
+    on_drives(FileSystem::Ext4, |cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        let controller = cluster.with_role(Role::Controller).next().context("none")?;
+        let health = || http(controller.listen_address(), "GET /healthz", "", TIMEOUT);
+        controller.fill_file_system()?;
+        // The store's file has some unused pages, which the first changes take.
+        let failure = (0..1000)
+            .find_map(|number| {
+                cluster
+                    .operate(&format!("disk create d{number} --size 1M --host ash"))
+                    .err()
+            })
+            .context("the store never ran out of space")?;
+        ensure!(format!("{failure:#}").contains("space"), failure);
+        wait_until(
+            "the health check to fail",
+            TIMEOUT,
+            || Ok(health().is_err()),
+        )?;
+        alert(cluster, "registry_unhealthy")?;
+
+        controller.free_file_system()?;
+        wait_until("the health check to pass", TIMEOUT, || Ok(health().is_ok()))?;
+        cluster.move_to("db", "birch")?;
+        await_no_alerts(cluster)?;
+        cluster.ensure_owner("db", "birch", &guest)
     })
 }

@@ -9,6 +9,25 @@ use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_rig::{Cluster, Node, Role, StandbyState, Store, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, run_scenario, three_hosts, with_cluster};
+use crate::kept_copies::{await_alert, await_no_alerts};
+
+#[test]
+fn a_member_of_etcd_that_is_down_raises_an_alert_until_it_is_back() -> Result<()> {
+    run_scenario(
+        three_hosts()?.store(Store::Etcd { members: 3 }),
+        |cluster| {
+            let member = cluster.node("etcd-2");
+            member.kill();
+            await_alert(
+                cluster,
+                "registry_unhealthy",
+                &member.listen_address().to_string(),
+            )?;
+            member.start()?;
+            await_no_alerts(cluster)
+        },
+    )
+}
 
 #[test]
 fn a_paused_leader_is_replaced_and_says_nothing_stale_when_it_wakes() -> Result<()> {
