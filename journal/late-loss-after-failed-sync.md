@@ -14,3 +14,14 @@ rejected, because that would excuse every write in that time, and the delay has 
 
 The agent reopens a copy when it reconciles a disk. Here that came just as a controller returned from an outage, so the
 outage may have delayed the reopening. That was not investigated.
+
+## Old data before a handoff
+
+Added on 2027-01-05. Promise 1 now says that a connection which wrote or read lost data is dropped before any of its flushes succeeds.
+We read the product against that, and found one gap. When a write-back fails, the kernel may drop the page, and a guest then reads old
+data. Every later flush fails on that copy. But a replica has the write from the owner's memory, so after a handoff the guest's flush
+succeeded, and nothing told it that it had been misled. A test showed this at its first run.
+
+Refusing the handoff would not cover a failover. So on a disk with a replica, each read now ends by asking the kernel whether a write-back
+has failed, and fails if one has. That costs one system call for each read, which we did not measure. A disk without a replica needs no
+check, because the same question is asked after each read for a later move.

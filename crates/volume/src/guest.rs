@@ -91,6 +91,11 @@ impl Volume {
             Request::Flush => drop(permit),
         }
         drop(queue_guard);
+        // After a failed write-back the image may return old data. Every later flush fails here, but
+        // one would succeed on a replica that has the write and takes the disk over.
+        if reply != Reply::Done && self.tracker().is_some() {
+            self.image().check_with_device()?;
+        }
         let mut flushed_sequence = Sequence::ZERO;
         if durably {
             self.flushes.fetch_add(1, Ordering::Relaxed);

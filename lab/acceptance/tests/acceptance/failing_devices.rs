@@ -1,11 +1,14 @@
 //! A device that rejects writes for a while, under a file system that stays mounted.
 
+use std::fs::File;
+use std::io::Read;
+
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
 use tidewater_rig::{DeviceFault, FileSystem, Operation, TIMEOUT, have_root, wait_until};
 
-use crate::harness::{MIB, run_scenario, three_hosts};
+use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
 
 #[test]
 fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record() -> Result<()> {
@@ -40,6 +43,53 @@ fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record()
         ensure!(
             guest.execute(Request::Flush).is_err(),
             "a flush hid the loss of a write"
+        );
+        Ok(())
+    })
+}
+
+/// The destination has the write from the owner's memory, so a flush would succeed there.
+#[test]
+fn a_guest_that_reads_old_data_after_a_failed_write_back_is_told_before_a_handoff() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?
+        .namespaces()
+        .file_systems(FileSystem::Ext4, 512 * MIB);
+    run_scenario(hosts.faulty_devices(), |cluster| {
+        let ash = cluster.node("ash");
+        cluster.cli().disk_create("db", 16 * MIB, "ash")?;
+        let guest = Connection::open(&cluster.node("birch").follow_uri("db"))?;
+        guest.write(0, &[1; 4096])?;
+        guest.execute(Request::Flush)?;
+        let job = cluster.hold("db", "cedar")?;
+        let image = cluster.image("db", "ash")?;
+        let first_byte = || {
+            let mut byte = [0];
+            File::open(&image)?.read_exact(&mut byte)?;
+            anyhow::Ok(byte[0])
+        };
+
+        ash.break_device(DeviceFault::FailingIn(
+            Operation::Write,
+            vec![image.clone()],
+        ))?;
+        guest.write(0, &[2; 4096])?;
+        wait_until("the write to reach the image", TIMEOUT, || {
+            Ok(first_byte()? == 2 || ash.log()?.contains("a sync failed"))
+        })?;
+        wait_until("the kernel to drop the write", TIMEOUT, || {
+            ash.drop_caches()?;
+            Ok(first_byte()? == 1)
+        })?;
+        ash.repair_device()?;
+
+        let is_misled = guest.read(0, 4096).is_ok_and(|data| data[0] == 1);
+        cluster.operate(&format!("move complete {} --wait", job.id))?;
+        ensure!(
+            !is_misled || guest.execute(Request::Flush).is_err(),
+            "a flush succeeded after the guest had read old data"
         );
         Ok(())
     })
