@@ -25,7 +25,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [nbd](nbd.md) | serving NBD |
 | [guests](guests.md) | guests that outlive their agent |
 | [fencing](fencing.md) | one guest at a time, enforced by the owner; when a disk may be deleted |
-| [hang-ups](hang-ups.md) | noticing a dead NBD client while its queue is full |
+| [hang-ups](hang-ups.md) | keeping a dead client's writes from landing over its successor's |
 | [migration](migration.md) | a guest's unanswered requests are kept in its own memory |
 | [registry](registry.md) | the embedded store, and etcd |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |

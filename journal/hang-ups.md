@@ -1,6 +1,6 @@
-# Noticing a dead NBD client while its queue is full
+# A dead client's writes
 
-Date: 2027-01-04. Status: in force.
+Date: 2027-01-05. Status: in force.
 
 ## The problem
 
@@ -22,36 +22,63 @@ runs the same loop, had the same flaw, and has the same fix.
 
 ## Noticing is not enough
 
-A review showed that the queue need not be full. If the thread that serves a guest stalls, or its agent is paused, the guest's last
-write waits in the socket with the close behind it. The thread wakes and makes that write, after the successor's. One write of 4 KiB was
-enough, both on a direct connection and on a forwarded session. The first version of this entry knew only of two narrower cases: a
-client whose close is stuck behind requests that it never sent, and a dead hypervisor's requests, which are left to finish.
+If the thread that serves a guest stalls, the guest's last write waits in the socket with the close behind it. The thread wakes and makes
+that write, after the successor's. TCP also delivers a close only after the data ahead of it, and never if the client's machine has died.
 
-The missing rule is an order between connections. **A connection's first write waits until every older connection to the same agent,
-disk and attachment whose client has hung up has ended.** The successor looks at the older sockets itself, so the rule does not depend on
-the threads that serve them.
+Our first answer made a new connection's first write look at the older sockets, and wait while one had hung up or held unread bytes. A
+client counted as alive once it had outlived a reply by 50 ms. That was a guess, and it failed in two ways, each with a single write:
+
+- The forwarding agent gave up on a write that it had already sent, as soon as its guest hung up. The connection then looked finished, and
+  the write reached the owner after the successor's flush (3 runs of 3).
+- The socket was empty at the successor's look, and the dead client's kernel delivered the write afterwards.
+
+The missing rules are these. **A write has ended only when the owner has answered it or it has been revoked. And once a newer connection
+has written, an older one may start no write until its client has proved that it is alive.**
+
+## Revoking forwarded writes
 
 | option | verdict |
 | --- | --- |
-| Check for a hang-up before each write | It adds a system call to every write, and the thread can stall just after the check. |
-| Let a new connection end the older ones | Clients may use several connections at once. |
-| Have every write hold a lock that a successor takes | It adds a lock to every write, and misses the writes that are still unread. |
-| **The successor polls the older sockets before its first write** | Chosen. It costs a descriptor for each connection, and later writes only test a flag. |
+| The dead guest's connection waits for the owner's answer | The answer may never come, and the connection would hold up its successor for as long. |
+| Each request carries its connection's number, and the owner refuses all but the newest | Clients may use several connections at once. The number would also have to be stored, and passed on in a handoff. |
+| **Sessions carry a number, which the forwarding agent raises when it gives up on a write** | Chosen. It also replaced the session's id and its count of attempts. |
 
-TCP delivers a close only after the data ahead of it, so an older connection with unread bytes may be dead without showing it. The
-successor waits until that client has been sent a reply and 50 ms have passed without a reset, or until its socket has stayed empty for
-as long. The stall itself may last for any time. My first rule ended the wait as soon as the socket was empty, and a test failed in its
-second run: the server had drained the socket, and the dead client's kernel was about to refill it. A forwarded session is cleared as soon
-as it is empty, because a forwarding host always closes with a reset. A client whose send buffer is full is alive, and is not waited for,
-or a reader that has been paused could freeze a writer. A live client that is busy can delay another connection's first write by 50 ms.
+All the sessions of one host, disk and attachment share the number. The agent sends a write only on a session with the current number, and the
+owner serves such a session only after it has ended those with lower numbers, and those of the agent's other runs. Nothing is stored: a
+restart of the owner closes every session, and after a handoff the former owner's gate refuses for good. The cost is that a guest which
+dies in the middle of a write makes the attachment's other connections dial the owner again.
 
-A dead hypervisor's requests are still left to finish. If they were cancelled, one that had been forwarded could overtake the successor's.
+## Proving that a client is alive
+
+| option | verdict |
+| --- | --- |
+| A new connection ends the older ones | nbdcopy and fio use several at once, and a flush must cover all of them. |
+| Wait some time for a reset | No time is long enough. |
+| A TCP keepalive | A closed socket that still has data to send answers it. |
+| The client reuses a request's cookie, so it has seen a reply | libnbd never reuses one. |
+| **Send new data, and wait until it is acknowledged** | Chosen. A closed socket must answer new data with a reset. A Unix socket needs no probe, because it shows a close at once. |
+
+NBD has no ping, and the write cannot be answered before it is made. But every reply begins with the same four bytes, so the server sends
+some of those early. For that, a client that asked for structured replies now gets one for a write too, which the specification allows. The first
+probe sends two segments, because Linux delays the acknowledgement of one. We tried this with libnbd, nbdcopy, fio and `qemu-img`, and not with the kernel's client.
+
+The pause has moved from the new connection to the older ones. These are single runs on a busy machine, of a debug build against a release build.
+
+| on loopback | guessing | proving |
+| --- | --- | --- |
+| an older connection's next write, after a newer one has written (median of 30) | 0.1 ms | 2.2 ms |
+| one connection, random writes of 4 KiB at depth 32 | 173,000 a second | 170,000 |
+| four such connections, while another client connects, writes and leaves as fast as it can | 220,000, and at worst 55 ms | 52,000, and at worst 6 ms |
+
+A write counts as begun while its probe is out, or a stream of new connections could keep it waiting for ever. So a client whose machine
+has vanished could hold up the next new connection. In that case alone it is disconnected, after 5 s.
 
 ## What is left
 
 A successor with another attachment is safe in all of these cases, because of [the fence](fencing.md).
 
-- The server cannot know of a death that the network has not told it of: the client's machine has vanished, its reset is late, or its
-  unsent requests are still arriving and the socket happens to be empty at the successor's first look.
-- A successor that connected before the dead guest did, or that had already written, does not wait.
-- With plain exports, a successor on another host waits only for what has reached the owner.
+- A TCP proxy acknowledges the probe in its client's place.
+- With plain exports on two hosts, the owner's probe reaches only the forwarding agent, which must have noticed its guest's death.
+- A write that is run in pieces for lack of memory has no reply between them, so it can be probed only three times. After that, the rest of
+  that one write is stopped only by a reset. Disconnecting the client would punish a live one for a busy host.
+- A successor that connected before the dead guest did is not ordered after it. Nor are a successor's reads before its first write.

@@ -39,9 +39,10 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// the guest writes after it reconnects.
     fn hang_up(&self) {}
 
-    /// Tells the device that replies were written to the guest's TCP socket. If the guest is dead,
-    /// its host will respond with a TCP reset.
-    fn replies_sent(&self) {}
+    /// A server whose guest may be on a TCP socket calls this after it has polled its requests. A
+    /// device that needs a sign of life calls `send`, which makes the server send bytes for the
+    /// guest's host to acknowledge. It returns false if the server has none that it could send.
+    fn probe_client(&self, _send: impl FnOnce() -> bool) {}
 }
 
 /// One command from a guest. Offsets and lengths are in bytes.

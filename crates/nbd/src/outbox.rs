@@ -41,6 +41,12 @@ impl Frame {
         }
     }
 
+    /// Leaves out the first `bytes` of the header, because they have been sent already.
+    pub(crate) fn without_first(mut self, bytes: usize) -> Self {
+        self.unsent_header.start += bytes;
+        self
+    }
+
     fn unsent(&self) -> [&[u8]; 2] {
         [&self.header[self.unsent_header.clone()], &self.body]
     }

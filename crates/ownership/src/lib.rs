@@ -28,6 +28,7 @@
 
 mod attachments;
 mod change;
+mod connection_order;
 mod guest_fence;
 mod history;
 mod ids;
@@ -41,6 +42,7 @@ mod write_session;
 
 pub use attachments::{ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments};
 pub use change::Change;
+pub use connection_order::{ConnectionNumber, ConnectionOrder};
 pub use guest_fence::{Admission, GuestFence, Requester};
 pub use history::{HistoryTooLong, ReplicaAhead, Restart, RestartHistory, StartGrounds};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position, Sequence};

@@ -39,6 +39,24 @@ pub(crate) fn round_trip(socket: BorrowedFd<'_>) -> io::Result<Duration> {
     Ok(Duration::from_micros(info(socket)?.tcpi_min_rtt.into()))
 }
 
+/// Returns how many bytes the peer has acknowledged since the connection opened.
+pub(crate) fn acknowledged_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {
+    Ok(info(socket)?.tcpi_bytes_acked)
+}
+
+/// Returns what [`acknowledged_bytes`] will be once everything written so far has arrived.
+pub(crate) fn written_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {
+    loop {
+        let acknowledged = acknowledged_bytes(socket)?;
+        let mut queued: libc::c_uint = 0;
+        // SAFETY: the kernel writes one integer to `queued`, which outlives the call.
+        check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut queued) })?;
+        if acknowledged_bytes(socket)? == acknowledged {
+            return Ok(acknowledged + u64::from(queued));
+        }
+    }
+}
+
 /// Sets the socket's low-water mark, so that it is readable only once it holds `bytes`, or is
 /// closed or full. If it already holds that much, a waiting reader is woken at once.
 pub(crate) fn wake_reader_at(socket: BorrowedFd<'_>, bytes: usize) -> io::Result<()> {

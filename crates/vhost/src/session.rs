@@ -59,8 +59,7 @@ pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
         .block_on(async {
             let ended = session.run(socket, Arc::clone(&setup)).await;
             // The rings may belong to another server by now, so these requests are not completed.
-            // They are not cancelled either, because a cancelled write that had already been
-            // forwarded to another host could land after a successor's write.
+            // The device still needs each of them to be polled to its end.
             while session.running.next().await.is_some() {}
             ended
         })

@@ -228,7 +228,7 @@ impl Reporter {
             capacity_bytes: space.capacity_bytes,
             free_bytes: space.free_bytes,
             guests: host.guests(),
-            forwarders: host.connections.forwarders(),
+            forwarders: host.sessions.forwarders(),
             sockets: host.sockets.lock().clone(),
             attachments: host.attachment_numbers(),
             forwarded_bytes_per_second: self

@@ -4,17 +4,17 @@
 //! the disk moves. [`owner_proxy::OwnerProxy`] passes each request to the current owner, on
 //! whichever host that is. [`snapshot::SnapshotDevice`] is a read-only recovery point of a standby.
 
+mod connections;
 mod names;
 mod nbd;
 mod own_copy;
 mod owner_proxy;
-mod predecessors;
 pub(crate) mod snapshot;
 mod unix;
 mod vhost;
 
+pub(crate) use connections::Connections;
 pub(crate) use nbd::Exports;
 pub(crate) use own_copy::OwnCopy;
-pub(crate) use predecessors::Connections;
 pub(crate) use unix::listen_unix;
 pub(crate) use vhost::keep_sockets;

@@ -11,10 +11,10 @@ use tidewater_ownership::{AttachmentNumber, DiskName, DiskRecord, Requester, Rol
 use tidewater_volume::unblock;
 use tokio::time::timeout;
 
+use super::connections::Ordered;
 use super::names::{ExportName, FOLLOW};
 use super::own_copy::OwnCopy;
 use super::owner_proxy::{OwnerProxy, unnumbered_attachment};
-use super::predecessors::Ordered;
 use crate::context::CachedRecord;
 use crate::export::snapshot::SnapshotDevice;
 use crate::host::disk::Disk;
@@ -104,11 +104,8 @@ impl tidewater_nbd::Exports for Exports {
     }
 
     fn connected(&self, device: &Self::Device, socket: BorrowedFd<'_>) -> io::Result<()> {
-        if device.is_read_only() {
-            Ok(())
-        } else {
-            device.watch_duplicate(socket)
-        }
+        device.set_socket(socket.try_clone_to_owned()?.into());
+        Ok(())
     }
 }
 

@@ -2,11 +2,11 @@
 //!
 //! A request that the owner refuses or does not answer is tried again on a new route. Two rules
 //! make that safe. First, the earlier try cannot land later: a former owner's gate refuses for
-//! good, and an unchanged owner ends the session's previous connection before it serves the next.
-//! Second, the guest is disconnected if the owner may have lost acknowledged writes, so no flush
-//! hides that loss.
+//! good, and an unchanged owner ends the revoked session before it serves the next. The same holds
+//! for a write whose guest has gone. Second, the guest is disconnected if the owner may have lost
+//! acknowledged writes, so no flush hides that loss.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,7 @@ use tidewater_transport::ClientCertProof;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use super::connections::Group;
 use super::own_copy::OwnCopy;
 use crate::context::{Backoff, CachedRecord, RecordCache};
 use crate::copy::LocalCopy;
@@ -47,11 +48,10 @@ pub(super) struct OwnerProxy {
     /// The period without lost writes that the guest relies on. It is the one that was current when
     /// the guest connected, unless a reconnecting guest named an earlier one.
     write_session: WriteSession,
-    session: Session,
-    /// Numbers this session's connections to owners, so that an owner can tell which is the newest.
-    attempts: AtomicU64,
+    requester: Requester,
+    group: Arc<Group>,
     cert_proof: Option<ClientCertProof>,
-    /// Logs only the first time that an owner forbids this session.
+    /// Logs only the first time that an owner forbids this connection.
     forbidden_warning: Once,
     route: Mutex<Option<Arc<Route>>>,
     /// Held by the request that is looking for the owner, or asking the registry about it.
@@ -63,7 +63,7 @@ pub(super) struct OwnerProxy {
 #[derive(Debug)]
 enum Route {
     Local(Arc<LocalCopy>, Epoch),
-    Remote(Remote, Epoch),
+    Remote(Box<Remote>, Epoch),
 }
 
 impl Route {
@@ -79,6 +79,7 @@ impl Route {
 #[derive(Debug)]
 struct Remote {
     owner: CopyId,
+    session_number: u64,
     client: Client,
     pacer: Pacer,
     heard_at: Mutex<Instant>,
@@ -115,8 +116,7 @@ impl OwnerProxy {
     pub(super) fn new(host: &Arc<Host>, cached_record: CachedRecord, requester: Requester) -> Self {
         let size_bytes = cached_record.record.size_bytes;
         let write_session = cached_record.record.write_session();
-        let through = host.context.name().clone();
-        let incarnation = host.context.incarnation;
+        let group = (host.connections).group(&cached_record.record.name, requester);
         let record_cache = RecordCache::default();
         record_cache.learn(cached_record);
         Self {
@@ -124,13 +124,8 @@ impl OwnerProxy {
             record_cache,
             size_bytes,
             write_session,
-            session: Session {
-                through,
-                incarnation,
-                id: fastrand::u64(..),
-                requester,
-            },
-            attempts: 0.into(),
+            requester,
+            group,
             cert_proof: None,
             forbidden_warning: Once::new(),
             route: None.into(),
@@ -140,7 +135,7 @@ impl OwnerProxy {
     }
 
     pub(super) fn requester(&self) -> Requester {
-        self.session.requester
+        self.requester
     }
 
     /// Adds proof that the guest showed a valid certificate. The owner then accepts its requests
@@ -210,11 +205,11 @@ impl OwnerProxy {
     /// Whether `record` shows that the guest's attachment has ended. A number that belongs to
     /// another host was lost in a restore of the registry, and then issued again.
     fn is_fenced(&self, record: &DiskRecord) -> bool {
-        let Requester::Attached(number) = self.session.requester else {
+        let Requester::Attached(number) = self.requester else {
             return false;
         };
         let attachments = record.attachments();
-        let here = attachments.on(&self.session.through);
+        let here = attachments.on(self.host.context.name());
         attachments.has_issued(number) && here.is_none_or(|attachment| attachment.number != number)
     }
 
@@ -229,6 +224,7 @@ impl OwnerProxy {
             return Ok(route);
         }
         if let Some(Route::Remote(remote, _)) = self.route.lock().take().as_deref() {
+            self.group.revoke_sessions(remote.session_number);
             remote.abandoned.cancel();
         }
         let mut backoff = Backoff::up_to(Duration::from_millis(250));
@@ -272,9 +268,14 @@ impl OwnerProxy {
             return (copy.volume.size_bytes() >= self.size_bytes)
                 .then_some(Route::Local(copy, since));
         }
+        let session_number = self.group.session_number();
         let request = PeerRequest::Forward {
-            session: self.session.clone(),
-            attempt: self.attempts.fetch_add(1, Ordering::Relaxed),
+            session: Session {
+                through: context.name().clone(),
+                incarnation: context.incarnation,
+                number: session_number,
+                requester: self.requester,
+            },
             cert_proof: self.cert_proof.clone(),
         };
         let hello = PeerHello {
@@ -309,13 +310,14 @@ impl OwnerProxy {
         ));
         let remote = Remote {
             owner: owner.copy,
+            session_number,
             pacer: Pacer::new(context, &owner.host, overhead(&connection)),
             client: Client::over(connection),
             heard_at: Instant::now().into(),
             _watcher: abandoned.clone().drop_guard(),
             abandoned,
         };
-        Some(Route::Remote(remote, no_loss_since))
+        Some(Route::Remote(Box::new(remote), no_loss_since))
     }
 
     /// Waits until the registry names an owner other than `owner`.
@@ -384,7 +386,7 @@ impl BlockDevice for OwnerProxy {
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
         let gone = || must_disconnect("the guest has gone");
-        let requester = self.session.requester;
+        let requester = self.requester;
         let mut route = self.route.lock().clone();
         let mut may_have_landed = false;
         let refusal = loop {
@@ -401,11 +403,22 @@ impl BlockDevice for OwnerProxy {
                             .await,
                     )
                 }
+                // A revoked write could still overtake a write that was sent on this session.
+                Some(Route::Remote(remote, _))
+                    if request.is_write()
+                        && remote.session_number < self.group.session_number() =>
+                {
+                    Some(Err(Error::NotOwner))
+                }
                 Some(Route::Remote(remote, _)) => {
                     let forwarded = self
                         .hung_up
                         .run_until_cancelled(self.forward(remote, &request));
-                    Box::pin(forwarded).await.ok_or_else(gone)?
+                    let reply = Box::pin(forwarded).await.flatten();
+                    if reply.is_none() && request.is_write() {
+                        self.group.revoke_sessions(remote.session_number);
+                    }
+                    reply
                 }
             };
             match reply {

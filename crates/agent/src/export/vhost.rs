@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -10,17 +10,19 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
 
+use tidewater_device::BlockDevice;
 use tidewater_ownership::{
     AttachmentNumber, DiskId, DiskName, DiskRecord, Epoch, Requester, WriteSession,
 };
+use tidewater_transport::check_open;
 use tidewater_vhost::WriteSessionId;
 use tidewater_volume::unblock;
 use tokio::net::UnixListener;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
+use super::connections::Ordered;
 use super::owner_proxy::{OwnerProxy, unnumbered_attachment};
-use super::predecessors::Ordered;
 use super::unix::listen_unix;
 use crate::context::{CachedRecord, RecordCache};
 use crate::host::Host;
@@ -255,7 +257,11 @@ impl tidewater_vhost::Disk for Hypervisor {
             .host
             .connections
             .add(&self.disk.record().name, requester, proxy);
-        device.watch(Arc::clone(&self.socket));
+        device.set_socket(Arc::clone(&self.socket));
+        // The guest's requests were queued before this connection got its number.
+        if check_open(self.socket.as_fd()).is_err() {
+            device.hang_up();
+        }
         device
     }
 }

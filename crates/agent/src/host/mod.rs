@@ -25,6 +25,7 @@ use crate::context::{Context, RecordCache};
 use crate::copy::LocalCopy;
 use crate::export::Connections;
 use crate::host::disk::Disk;
+use crate::peer::sessions::Sessions;
 
 /// The disks on this host, and the guests that are connected to it. There is one for each agent.
 ///
@@ -39,6 +40,7 @@ pub(crate) struct Host {
     guests: Mutex<BTreeMap<DiskName, u32>>,
     /// Orders each new guest's writes after those of the dead guests before it.
     pub connections: Connections,
+    pub sessions: Sessions,
     /// The disks that the last orders attach to this host.
     pub attached: Mutex<HashMap<DiskId, RecordCache>>,
     /// The vhost-user socket of each attached disk, or the message that reports why there is none.
@@ -65,6 +67,7 @@ impl Host {
             has_orders: watch::Sender::new(false),
             guests: Mutex::default(),
             connections: Connections::default(),
+            sessions: Sessions::default(),
             attached: Mutex::default(),
             sockets: Mutex::default(),
             forwarded_bytes: 0.into(),

@@ -39,7 +39,6 @@ pub(super) enum Grant {
     Forward {
         copy: Arc<LocalCopy>,
         session: Session,
-        attempt: u64,
         guest: Option<Identity>,
     },
     /// Read this standby's recovery point, to rebuild the owner.
@@ -82,7 +81,6 @@ impl PeerAuthorizer {
         let (from, epoch) = match hello.request {
             PeerRequest::Forward {
                 ref session,
-                attempt,
                 ref cert_proof,
             } => {
                 // No host may end the sessions of another.
@@ -99,7 +97,6 @@ impl PeerAuthorizer {
                 return Ok(Grant::Forward {
                     copy,
                     session: session.clone(),
-                    attempt,
                     guest,
                 });
             }

@@ -52,12 +52,10 @@ pub enum PeerRequest {
         history: RestartHistory,
     },
     /// A host wants to send a guest's requests to the owner, as NBD. They are served only after the
-    /// session's earlier attempts have ended.
+    /// sessions that this one revokes have ended.
     Forward {
-        /// The guest's connection that the requests come from.
+        /// Whose requests they are.
         session: Session,
-        /// A number that rises with each connection that the session makes.
-        attempt: u64,
         /// Proof of the guest's certificate. A host with no part in the disk needs it.
         cert_proof: Option<ClientCertProof>,
     },
@@ -76,18 +74,27 @@ pub enum PeerRequest {
     },
 }
 
-/// One guest's connection to the host that forwards for it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Describes a connection over which a host forwards a guest's requests to the owner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Session {
     /// The forwarding host.
     pub through: HostName,
     /// Identifies the run of that host's agent. A guest can outlive one run, and sends its requests
     /// again through the next.
     pub incarnation: u64,
-    /// A random number that tells this connection from the host's others.
-    pub id: u64,
+    /// Rises whenever that agent has given up on a session for the same disk and requester.
+    pub number: u64,
     /// The attachment that the guest connected through, if any. It must be one to `through`.
     pub requester: Requester,
+}
+
+impl Session {
+    /// Whether this session revokes `other`, which the same host opened to the same copy. Runs of
+    /// an agent have no order, so a dead run's late hello makes the live run connect again.
+    pub(crate) fn revokes(&self, other: &Self) -> bool {
+        self.incarnation != other.incarnation
+            || (self.requester == other.requester && self.number > other.number)
+    }
 }
 
 /// The accepting agent's response to a [`PeerHello`].

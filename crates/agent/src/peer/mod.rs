@@ -8,7 +8,7 @@ pub(crate) mod access;
 mod authorize;
 pub(crate) mod forwarding;
 pub mod handshake;
-mod sessions;
+pub(crate) mod sessions;
 pub(crate) mod socket_route;
 
 use std::io;
@@ -17,7 +17,6 @@ use std::sync::Arc;
 use tidewater_transport::{Connection, HandshakeLimiter, Listener};
 
 use self::authorize::{Grant, PeerAuthorizer};
-use self::sessions::Sessions;
 use crate::copy;
 use crate::host::Host;
 use crate::peer::handshake::TIMEOUT;
@@ -28,17 +27,16 @@ const HANDSHAKES_MAX: usize = 512;
 
 /// Accepts other agents' connections for as long as this agent runs.
 pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
-    let sessions = Arc::new(Sessions::new(Arc::clone(&host)));
     let authorizer = PeerAuthorizer { host };
     let limiter = HandshakeLimiter::new(HANDSHAKES_MAX, TIMEOUT);
     loop {
         let connection = listener.accept().await;
-        let sessions = Arc::clone(&sessions);
+        let host = Arc::clone(&authorizer.host);
         // A peer keeps its handshake permit until it has been authorized.
         let admitted = limiter.admit(connection.origin(), authorizer.clone().admit(connection));
         tokio::spawn(async move {
             let served = match admitted.await {
-                Ok(Some((connection, grant))) => serve_grant(connection, grant, &sessions).await,
+                Ok(Some((connection, grant))) => serve_grant(connection, grant, &host).await,
                 Ok(None) => Ok(()),
                 Err(error) => Err(error),
             };
@@ -49,7 +47,7 @@ pub(crate) async fn serve(listener: Listener, host: Arc<Host>) {
     }
 }
 
-async fn serve_grant(connection: Connection, grant: Grant, sessions: &Sessions) -> io::Result<()> {
+async fn serve_grant(connection: Connection, grant: Grant, host: &Host) -> io::Result<()> {
     match grant {
         Grant::Stream {
             copy,
@@ -60,11 +58,10 @@ async fn serve_grant(connection: Connection, grant: Grant, sessions: &Sessions) 
         Grant::Forward {
             copy,
             session,
-            attempt,
             guest,
         } => {
-            sessions
-                .forward(connection, copy, session, attempt, guest)
+            host.sessions
+                .forward(&host.connections, connection, copy, session, guest)
                 .await
         }
         Grant::Fetch { copy, epoch } => copy::lend_point(copy, epoch, connection).await,

@@ -1,22 +1,22 @@
 //! The owner's end of the guests' requests that other hosts forward.
 //!
-//! A session is one guest's connection to the forwarding host, and an attempt is one connection
-//! from there to here. A request that a session sends again must not have its first try land later,
-//! over newer data. So an attempt is served only once every request of the one before has ended.
+//! A session is one connection from the forwarding host, which carries one guest connection's
+//! requests. A write that got no answer must not land later, over newer data. So a forwarding host
+//! that gives up on a write raises the number of its sessions, and the owner serves a session only
+//! once every request of the sessions that it revokes has ended.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::AsFd;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tidewater_ownership::CopyId;
+use tidewater_ownership::{CopyId, DiskName, HostName};
 use tidewater_transport::{Connection, Identity, on_own_thread};
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::copy::{LocalCopy, LocalRole};
-use crate::export::OwnCopy;
-use crate::host::Host;
+use crate::export::{Connections, OwnCopy};
 use crate::peer::forwarding::{PacedReads, Pacer};
 use crate::peer::handshake::{PeerResponse, Session, send_response};
 use crate::peer::socket_route::overhead;
@@ -29,56 +29,34 @@ const SESSIONS_MAX: usize = 2048;
 const SESSIONS_PER_PEER_MAX: usize = 2 * tidewater_nbd::CONNECTIONS_PER_EXPORT_MAX;
 
 /// The sessions that other hosts have open to this one.
-pub(super) struct Sessions {
-    host: Arc<Host>,
-    attempts: Mutex<HashMap<Key, SessionConnection>>,
-}
+#[derive(Debug, Default)]
+pub(crate) struct Sessions(Mutex<Vec<Weak<OpenSession>>>);
 
-/// Identifies one session to one copy.
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct Key {
-    copy: CopyId,
+/// A session, for as long as any of its requests may run.
+#[derive(Debug)]
+struct OpenSession {
     session: Session,
-}
-
-/// The newest connection of a session.
-#[derive(Clone)]
-struct SessionConnection {
-    number: u64,
+    disk: DiskName,
+    copy: CopyId,
     stop: CancellationToken,
-    /// Held by the attempt whose requests are running.
-    running: Arc<tokio::sync::Mutex<()>>,
-}
-
-/// Whether two sessions come through one host, to one copy.
-fn has_same_peer_and_copy(one: &Key, other: &Key) -> bool {
-    one.copy == other.copy && one.session.through == other.session.through
+    ended: CancellationToken,
+    _ends_when_dropped: DropGuard,
 }
 
 impl Sessions {
-    pub(super) fn new(host: Arc<Host>) -> Self {
-        Self {
-            host,
-            attempts: Mutex::default(),
-        }
-    }
-
-    /// Serves attempt `number` of `session` until the connection ends, or a later attempt replaces
-    /// it.
+    /// Serves `session` until its connection ends, or a later session revokes it.
     pub(super) async fn forward(
         &self,
+        connections: &Connections,
         mut connection: Connection,
         copy: Arc<LocalCopy>,
         session: Session,
-        number: u64,
         guest: Option<Identity>,
     ) -> io::Result<()> {
-        let requester = session.requester;
-        let key = Key {
-            copy: copy.id(),
-            session,
+        let Some(open) = self.open(&copy, session).await else {
+            let refusal = PeerResponse::Refused("too late, or too many sessions".into());
+            return send_response(&mut connection, &refusal).await;
         };
-        self.end_other_incarnations(&key).await;
         let no_loss_since = match copy.local_role() {
             LocalRole::Owner { no_loss_since } if !copy.volume.gate().is_refusing() => {
                 no_loss_since
@@ -88,105 +66,78 @@ impl Sessions {
                 return send_response(&mut connection, &refusal).await;
             }
         };
-        let Some(SessionConnection { stop, running, .. }) = self.supersede(&key, number) else {
-            let refusal = PeerResponse::Refused("too late, or too many sessions".into());
-            return send_response(&mut connection, &refusal).await;
-        };
-        let Some(running) = stop.run_until_cancelled(running.lock()).await else {
-            return Ok(());
-        };
-        let pacer = Pacer::new(&copy.context, &key.session.through, overhead(&connection));
+        let pacer = Pacer::new(&copy.context, &open.session.through, overhead(&connection));
         let host_revoked = copy.context.security.revoked(connection.peer());
         let guest_revoked = copy.context.security.revoked(guest.as_ref());
-        let revoked = async {
+        let stopped = open.stop.clone().cancelled_owned();
+        let stop = async {
             tokio::select! {
+                () = stopped => {}
                 () = host_revoked => {}
                 () = guest_revoked => {}
             }
         };
-        let size_bytes = copy.volume.size_bytes();
-        let disk = copy.volume.identity().name.clone();
+        let response = PeerResponse::Forward {
+            no_loss_since,
+            size_bytes: copy.volume.size_bytes(),
+        };
+        let requester = open.session.requester;
         let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
-        let device = self
-            .host
-            .connections
-            .add(&disk, requester, device)
-            .forwarded_by(&key.session.through);
-        let served = on_own_thread("forwarded", connection, async move |mut connection| {
-            device.watch_duplicate(connection.as_fd())?;
-            send_response(
-                &mut connection,
-                &PeerResponse::Forward {
-                    no_loss_since,
-                    size_bytes,
-                },
-            )
-            .await?;
-            let stop = async { stop.run_until_cancelled(revoked).await.unwrap_or_default() };
+        let device = connections.add(&open.disk, requester, device);
+        on_own_thread("forwarded", connection, async move |mut connection| {
+            device.set_socket(connection.as_fd().try_clone_to_owned()?.into());
+            send_response(&mut connection, &response).await?;
             tidewater_nbd::transmit(connection, &device, stop).await
         })
-        .await;
-        drop(running);
-        self.forget(&key, number);
-        served?
+        .await?
     }
 
-    /// Ends the sessions of the forwarding agent's other runs, and waits for their requests. What a
-    /// dead agent forwarded may still be queued here when its guest has already reconnected.
-    async fn end_other_incarnations(&self, key: &Key) {
-        let is_other = |other: &Key| {
-            has_same_peer_and_copy(key, other)
-                && other.session.incarnation != key.session.incarnation
-        };
-        let others: Vec<_> = (self.attempts.lock().iter())
-            .filter(|(other, _)| is_other(other))
-            .map(|(other, attempt)| (other.clone(), attempt.clone()))
-            .collect();
-        others.iter().for_each(|(_, attempt)| attempt.stop.cancel());
-        for (other, attempt) in others {
-            drop(attempt.running.lock().await);
-            self.forget(&other, attempt.number);
-        }
-    }
-
-    /// Forgets the session, unless a later attempt than `number` has begun.
-    fn forget(&self, key: &Key, number: u64) {
-        let mut sessions = self.attempts.lock();
-        if sessions
-            .get(key)
-            .is_some_and(|newest| newest.number == number)
+    /// Lists `session`, stops the sessions that it revokes, and waits until they have ended.
+    /// Returns `None` if it has been revoked itself, or if there are too many sessions.
+    async fn open(&self, copy: &LocalCopy, session: Session) -> Option<Arc<OpenSession>> {
+        let ended = CancellationToken::new();
+        let open = Arc::new(OpenSession {
+            session,
+            disk: copy.volume.identity().name.clone(),
+            copy: copy.id(),
+            stop: CancellationToken::new(),
+            _ends_when_dropped: ended.clone().drop_guard(),
+            ended,
+        });
+        let mut revoked = Vec::new();
         {
-            sessions.remove(key);
-        }
-    }
-
-    /// Makes `number` the session's newest attempt, and tells the previous one to stop. Returns
-    /// `None` if a later attempt has begun already, or if there are too many sessions.
-    fn supersede(&self, key: &Key, number: u64) -> Option<SessionConnection> {
-        let mut sessions = self.attempts.lock();
-        let running = match sessions.get(key) {
-            Some(newest) if newest.number >= number => return None,
-            Some(older) => {
-                older.stop.cancel();
-                Arc::clone(&older.running)
+            let mut sessions = self.0.lock();
+            sessions.retain(|other| other.strong_count() > 0);
+            let of_peer: Vec<_> = (sessions.iter().filter_map(Weak::upgrade))
+                .filter(|other| other.copy == open.copy)
+                .filter(|other| other.session.through == open.session.through)
+                .collect();
+            for other in &of_peer {
+                if open.session.revokes(&other.session) {
+                    other.stop.cancel();
+                    revoked.push(other.ended.clone());
+                } else if other.session.revokes(&open.session) {
+                    return None;
+                }
             }
-            None if sessions.len() >= SESSIONS_MAX => return None,
-            None if sessions
-                .keys()
-                .filter(|other| has_same_peer_and_copy(key, other))
-                .count()
-                >= SESSIONS_PER_PEER_MAX =>
-            {
+            if sessions.len() >= SESSIONS_MAX || of_peer.len() >= SESSIONS_PER_PEER_MAX {
                 return None;
             }
-            None => Arc::default(),
-        };
-        let attempt = SessionConnection {
-            number,
-            stop: CancellationToken::new(),
-            running,
-        };
-        sessions.insert(key.clone(), attempt.clone());
-        Some(attempt)
+            sessions.push(Arc::downgrade(&open));
+        }
+        for ended in revoked {
+            open.stop.run_until_cancelled(ended.cancelled()).await?;
+        }
+        Some(open)
+    }
+
+    /// For each disk, the host at the other end of each session.
+    pub(crate) fn forwarders(&self) -> BTreeMap<DiskName, Vec<HostName>> {
+        let mut forwarders = BTreeMap::<_, Vec<_>>::new();
+        for open in self.0.lock().iter().filter_map(Weak::upgrade) {
+            let hosts = forwarders.entry(open.disk.clone()).or_default();
+            hosts.push(open.session.through.clone());
+        }
+        forwarders
     }
 }

@@ -24,8 +24,23 @@ pub(super) struct Dialect {
     pub is_for_agent: bool,
 }
 
-pub(super) fn done(command: &Command) -> Frame {
-    simple(command, 0, Bytes::new())
+impl Dialect {
+    /// Returns the bytes with which every reply on the connection begins.
+    pub(super) fn magic(self) -> [u8; 4] {
+        if self.structured {
+            magic::STRUCTURED_REPLY.to_be_bytes()
+        } else {
+            magic::SIMPLE_REPLY.to_be_bytes()
+        }
+    }
+}
+
+pub(super) fn done(command: &Command, dialect: Dialect) -> Frame {
+    if !dialect.structured {
+        return simple(command, 0, Bytes::new());
+    }
+    let header = |header: &mut &mut [u8]| put_only_chunk(header, command, chunk::NONE, 0);
+    Frame::new(header, Bytes::new())
 }
 
 /// Encodes the reply to a read. The header announces the whole length that `command` asked for. If

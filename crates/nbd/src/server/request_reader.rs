@@ -229,6 +229,11 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
         None
     }
 
+    /// Whether a piece of a divided command is running, so that no other request can be.
+    pub(super) fn is_running_piece(&self) -> bool {
+        matches!(self.awaiting, Awaiting::Device)
+    }
+
     /// Returns to the pool the memory that neither `load` nor a partly read payload needs.
     pub(super) fn release_unused_buffers(&mut self, load: Load) {
         let arriving = match &self.awaiting {

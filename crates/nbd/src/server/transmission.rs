@@ -8,6 +8,7 @@ use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
+use bytes::{BufMut, Bytes};
 use futures_util::future::FusedFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
@@ -69,6 +70,7 @@ pub(super) async fn run(
         running: FuturesUnordered::new(),
         running_bytes: 0,
         outbox: Outbox::default(),
+        sent_early: 0,
     };
     poll_fn(|context| session.poll(context, stop.as_mut(), start)).await;
     session.stream.map(drop)
@@ -88,6 +90,8 @@ struct Session<'a, Stream, Device, Running> {
     /// The memory that is set aside for the running requests.
     running_bytes: usize,
     outbox: Outbox,
+    /// How many bytes of the next reply [`Session::probe`] has sent already.
+    sent_early: usize,
 }
 
 impl<Stream, Device, Running> Session<'_, Stream, Device, Running>
@@ -117,11 +121,9 @@ where
                     break;
                 }
             }
+            self.device.probe_client(|| self.probe(context));
             let unsent = self.outbox.len();
             let all_sent = self.send(context);
-            if self.outbox.len() < unsent {
-                self.device.replies_sent();
-            }
             self.reader.release_unused_buffers(self.load());
 
             let over = stopped || self.stream.is_err() || (self.client_finished && all_sent);
@@ -204,7 +206,7 @@ where
             Ok(frame) => {
                 self.reader.succeeded(piece);
                 if let Some(frame) = frame {
-                    self.outbox.push(frame);
+                    self.queue(frame);
                 }
             }
             Err(error) if would_mislead(piece, &error) => self.fail(io::Error::other(error)),
@@ -218,7 +220,34 @@ where
 
     fn refuse(&mut self, command: &Command, error: &Error) {
         tracing::debug!(?command, %error, "a request failed");
-        self.outbox.push(reply::error(command, self.dialect, error));
+        self.queue(reply::error(command, self.dialect, error));
+    }
+
+    fn queue(&mut self, reply: Frame) {
+        let sent_early = std::mem::take(&mut self.sent_early);
+        self.outbox.push(reply.without_first(sent_early));
+    }
+
+    /// Sees to it that the client is sent more bytes, and returns whether it will be.
+    ///
+    /// NBD has no ping, so the start of the next reply's magic number is sent early. Linux delays
+    /// its acknowledgement of one small segment by 40 ms, so the first probe sends two. Once the
+    /// magic number is used up, the reply to the write that first probed serves instead. There is
+    /// no such reply only if all the probes were for the pieces of one command.
+    fn probe(&mut self, context: &mut Context<'_>) -> bool {
+        if self.outbox.len() > 0 {
+            return true;
+        }
+        let count = if self.sent_early == 0 { 2 } else { 1 };
+        let magic = self.dialect.magic();
+        let has_bytes = self.sent_early < magic.len();
+        for byte in magic.into_iter().skip(self.sent_early).take(count) {
+            self.outbox
+                .push(Frame::new(|header| header.put_u8(byte), Bytes::new()));
+            self.sent_early += 1;
+            self.send(context);
+        }
+        has_bytes || !self.reader.is_running_piece()
     }
 
     /// Returns whether nothing is left to send.
@@ -266,7 +295,7 @@ fn encode(piece: &Piece, dialect: Dialect, reply: Reply) -> Result<Option<Frame>
                 "the device's reply does not fit the request".into(),
             ))
         }
-        (_, Reply::Done) => Ok(piece.is_last().then(|| reply::done(command))),
+        (_, Reply::Done) => Ok(piece.is_last().then(|| reply::done(command, dialect))),
     }
 }
 

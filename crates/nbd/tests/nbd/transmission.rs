@@ -139,7 +139,7 @@ async fn a_disconnect_request_waits_for_the_outstanding_replies() {
     stream.write_all(&request(DISCONNECT, 0, 0)).await.unwrap();
     run_until_idle().await;
     disk.stalled.send_replace(false);
-    assert_eq!(remainder(stream).await.len(), 16);
+    assert_eq!(remainder(stream).await.len(), 20);
     server.await.unwrap().unwrap();
 }
 

@@ -1,5 +1,6 @@
 //! A guest dies with writes outstanding, and its successor uses the same export.
 
+use std::net::TcpListener;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -10,15 +11,19 @@ use futures_util::future::join_all;
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
 use tidewater_nbd::Client;
-use tidewater_rig::{Cluster, TIMEOUT, wait_for};
+use tidewater_rig::{Cluster, TIMEOUT, Thread, have_root, wait_for, wait_until};
 use tidewater_transport::Security;
 use tokio::runtime::Builder;
 
-use crate::harness::{GIB, with_cluster};
+use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
+use crate::relay::relay;
 
+const OLD: [u8; 512] = [0xd1; 512];
 const NEW: [u8; 512] = [2; 512];
 /// How long a guest is given to get its writes in. A shorter time could only hide the flaw.
 const HEAD_START: Duration = Duration::from_millis(500);
+/// How long a dying guest's client runs between two looks at whether its write has been sent.
+const STEP: Duration = Duration::from_millis(20);
 
 /// The thread on the owner ash whose name begins with `thread_name` stalls while the first guest
 /// sends `count` writes through `host` and dies. Its successor then writes to the same place.
@@ -85,4 +90,151 @@ fn a_dead_guests_forwarded_write_does_not_land_over_its_successors() -> Result<(
 #[test]
 fn a_guest_that_dies_with_more_writes_than_the_sockets_hold_is_outwaited_too() -> Result<()> {
     with_cluster(|cluster| outlive_a_guest(cluster, "ash", "nbd", 64))
+}
+
+/// Connects to `uri` and calls `before_write`. It then sends a write of [`OLD`], and closes the
+/// connection without an answer once `is_sent` is true.
+fn die_while_writing(
+    uri: &str,
+    before_write: impl FnOnce() -> Result<()>,
+    mut is_sent: impl FnMut() -> bool,
+) -> Result<()> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let client = runtime.block_on(Client::connect(uri, &Security::insecure()))?;
+    runtime.block_on(client.execute(Request::Flush))?;
+    before_write()?;
+    let mut write = Box::pin(client.execute(Request::Write {
+        offset: 0,
+        data: Bytes::from_static(&OLD),
+        fua: false,
+    }));
+    wait_until("the write to be sent", TIMEOUT, || {
+        let answer = runtime.block_on(async { tokio::time::timeout(STEP, &mut write).await });
+        ensure!(answer.is_err(), "nothing delayed the write");
+        Ok(is_sent())
+    })
+}
+
+/// A guest on birch dies while its write is delayed on the way to the owner. `successor` is given
+/// the attachment's URI, and a connection that reached the owner before the death but has only read.
+fn delay_a_forwarded_write(
+    successor: impl FnOnce(&Cluster, &str, Connection) -> Result<Connection>,
+) -> Result<()> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let address = listener.local_addr()?.to_string();
+    let hosts = three_hosts()?.args("ash", &["--advertise", &address]);
+    run_scenario(hosts, |cluster| {
+        let delays = relay(listener, cluster.node("ash").listen_address(), &OLD[..64]);
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let attachment = cluster.operate("disk attach db --host birch")?;
+        let uri = attachment["nbd_uri"].as_str().context("no nbd_uri")?;
+        let mut reader = None;
+        let open_reader = || reader.insert(Connection::open(uri)?).read(0, 512).map(drop);
+        let mut delayed = None;
+        let is_sent = || {
+            delayed = delays.try_recv().ok();
+            delayed.is_some()
+        };
+        die_while_writing(uri, open_reader, is_sent)?;
+
+        let successor = successor(cluster, uri, reader.context("no reader")?)?;
+        successor.write(0, &NEW)?;
+        successor.execute(Request::Flush)?;
+        delayed.context("nothing was delayed")?.deliver()?;
+        ensure!(successor.read(0, 512)? == NEW[..], "the late write won");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_write_that_is_late_on_its_way_to_the_owner_is_revoked() -> Result<()> {
+    delay_a_forwarded_write(|_, uri, _| Connection::open(uri))
+}
+
+#[test]
+fn a_late_write_is_revoked_even_if_the_successor_had_reached_the_owner_before() -> Result<()> {
+    delay_a_forwarded_write(|_, _, reader| Ok(reader))
+}
+
+#[test]
+fn a_late_write_is_revoked_after_its_agent_has_restarted() -> Result<()> {
+    delay_a_forwarded_write(|cluster, uri, _| {
+        cluster.node("birch").restart()?;
+        wait_for("birch to serve", TIMEOUT, || Connection::open(uri))
+    })
+}
+
+/// The agent's socket is empty and open when the successor writes. The dead client's kernel
+/// delivers the write afterwards, as it does with the end of a very deep queue.
+#[test]
+fn a_dead_clients_write_that_the_network_delivers_late_does_not_land() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    run_scenario(three_hosts()?.namespaces(), |cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let attachment = cluster.operate("disk attach db --host ash")?;
+        let uri = attachment["nbd_uri"].as_str().context("no nbd_uri")?;
+        let cut_off = || cluster.block(&["cedar"], &["ash"]);
+        let cedar = cluster.node("cedar").place();
+        cedar.within(|| die_while_writing(uri, cut_off, || true))?;
+
+        let successor = Connection::open(uri)?;
+        successor.write(0, &NEW)?;
+        successor.execute(Request::Flush)?;
+        cluster.heal()?;
+        wait_until("the dead guest's connection to end", TIMEOUT, || {
+            let threads = cluster.node("ash").threads()?;
+            let is_serving = |thread: &&Thread| thread.name.starts_with("nbd");
+            let connections = threads.iter().filter(is_serving).count();
+            Ok(connections == 1)
+        })?;
+        ensure!(successor.read(0, 512)? == NEW[..], "the late write won");
+        Ok(())
+    })
+}
+
+#[test]
+fn live_connections_go_on_writing_however_many_newer_ones_have_written() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let mut connections = Vec::new();
+        for (round, host) in (1..=8).zip(["ash", "birch"].into_iter().cycle()) {
+            connections.push(Connection::open(&cluster.node(host).follow_uri("db"))?);
+            for (place, connection) in (0..).zip(connections.iter().rev()) {
+                let data = [round * 8 + place; 512];
+                connection.write(0, &data)?;
+                ensure!(connections[0].read(0, 512)? == data[..]);
+            }
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_client_that_cannot_show_that_it_is_alive_holds_up_no_successor_for_ever() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    run_scenario(three_hosts()?.namespaces(), |cluster| {
+        let uri = cluster.cli().disk_create("db", GIB, "ash")?.attach_uri;
+        let overtake = || {
+            Connection::open(&uri)?.write(0, &NEW)?;
+            cluster.block(&["ash"], &["cedar"])
+        };
+        // The client stays connected until its successor has written, but hears nothing.
+        let mut found = None;
+        let succeed = || {
+            found = Some(cluster.client().within(|| {
+                let successor = Connection::open(&uri)?;
+                successor.write(0, &NEW)?;
+                successor.read(0, 512)
+            }));
+            true
+        };
+        let cedar = cluster.node("cedar").place();
+        cedar.within(|| die_while_writing(&uri, overtake, succeed))?;
+        ensure!(found.context("no successor")?? == NEW[..]);
+        Ok(())
+    })
 }

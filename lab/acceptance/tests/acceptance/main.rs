@@ -43,6 +43,7 @@ mod old_disks;
 mod package;
 mod progress;
 mod registries;
+mod relay;
 mod resizing;
 mod restored_owners;
 mod reverted_devices;

@@ -55,12 +55,11 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
             let session = Session {
                 through: "ash".parse()?,
                 incarnation: 0,
-                id: 0,
+                number: 0,
                 requester: Requester::Plain,
             };
             let as_another = PeerRequest::Forward {
                 session,
-                attempt: 0,
                 cert_proof: Some(genuine.clone()),
             };
             let (_, answer) = cedar.ask(&record, &record.owner, as_another).await?;
@@ -93,7 +92,7 @@ fn what_a_dead_agent_forwarded_never_lands_once_its_successor_is_served() -> Res
                 let session = Session {
                     through: through.parse()?,
                     incarnation,
-                    id: fastrand::u64(..),
+                    number: 0,
                     requester: Requester::Plain,
                 };
                 let connection = host.forward_in(session, &record, None).await;

@@ -79,7 +79,7 @@ impl<'a> Rogue<'a> {
             Session {
                 through,
                 incarnation: 0,
-                id: fastrand::u64(..),
+                number: 0,
                 requester: Requester::Plain,
             },
             record,
@@ -96,7 +96,6 @@ impl<'a> Rogue<'a> {
     ) -> Result<Connection, String> {
         let wish = PeerRequest::Forward {
             session,
-            attempt: 0,
             cert_proof,
         };
         match self.ask(record, &record.owner, wish).await {

@@ -1,0 +1,186 @@
+//! Numbers the connections to this agent, and orders their writes as [`ConnectionOrder`] says.
+//!
+//! NBD connections, vhost-user connections and the sessions that other hosts forward all take part.
+
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tidewater_ownership::{ConnectionNumber, ConnectionOrder, DiskName, Requester};
+use tidewater_transport::LivenessProbe;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+/// A client whose host acknowledges nothing for this long is disconnected, if its write keeps a
+/// newer connection waiting. It is a judgement, and no promise depends on it.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The groups of connections through which guests' requests reach this agent.
+#[derive(Debug, Default)]
+pub(crate) struct Connections {
+    groups: Mutex<HashMap<(DiskName, Requester), Weak<Group>>>,
+    /// The last number that was given to a connection or to a session. It is shared by all groups,
+    /// so that a group which is forgotten and made again goes on with higher numbers.
+    last_number: Arc<AtomicU64>,
+}
+
+/// The connections that share a disk and an attachment, or that use its plain exports.
+#[derive(Debug)]
+pub(super) struct Group {
+    order: Mutex<ConnectionOrder>,
+    write_ended: Notify,
+    /// The number that the group's new sessions to an owner get. Writes may be sent on no other.
+    session_number: AtomicU64,
+    last_number: Arc<AtomicU64>,
+}
+
+/// One connection's device, whose writes come after those of its dead predecessors.
+#[derive(Debug)]
+pub(crate) struct Ordered<D> {
+    device: D,
+    group: Arc<Group>,
+    number: ConnectionNumber,
+    /// The client was alive after this connection had been opened. The lock is held during a probe.
+    alive_after: tokio::sync::Mutex<ConnectionNumber>,
+    socket: OnceLock<Arc<OwnedFd>>,
+    probe: LivenessProbe,
+    hung_up: CancellationToken,
+}
+
+fn next(last_number: &AtomicU64) -> u64 {
+    last_number.fetch_add(1, Ordering::SeqCst) + 1
+}
+
+impl Connections {
+    pub(super) fn group(&self, disk: &DiskName, requester: Requester) -> Arc<Group> {
+        let key = (disk.clone(), requester);
+        let mut groups = self.groups.lock();
+        groups.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let group = Arc::new(Group {
+                order: Mutex::default(),
+                write_ended: Notify::new(),
+                session_number: next(&self.last_number).into(),
+                last_number: Arc::clone(&self.last_number),
+            });
+            groups.retain(|_, other| other.strong_count() > 0);
+            groups.insert(key, Arc::downgrade(&group));
+            group
+        })
+    }
+
+    /// Adds a connection that uses `device` on behalf of `requester`. The caller must see a sign
+    /// of life before any write, which an NBD client gives by waiting for its handshake's answer.
+    pub(crate) fn add<D>(&self, disk: &DiskName, requester: Requester, device: D) -> Ordered<D> {
+        let number = ConnectionNumber(next(&self.last_number));
+        Ordered {
+            device,
+            group: self.group(disk, requester),
+            number,
+            alive_after: number.into(),
+            socket: OnceLock::new(),
+            probe: LivenessProbe::default(),
+            hung_up: CancellationToken::new(),
+        }
+    }
+}
+
+impl Group {
+    pub(super) fn session_number(&self) -> u64 {
+        self.session_number.load(Ordering::SeqCst)
+    }
+
+    /// Revokes the unanswered writes of the sessions with this number. The group's next write needs
+    /// a session with a higher number, which the owner serves only once those writes have ended.
+    pub(super) fn revoke_sessions(&self, number: u64) {
+        if self.session_number() == number {
+            self.session_number
+                .fetch_max(next(&self.last_number), Ordering::SeqCst);
+        }
+    }
+}
+
+impl<D> Ordered<D> {
+    /// Names the client's socket. This must be done before the first write.
+    pub(crate) fn set_socket(&self, socket: Arc<OwnedFd>) {
+        self.socket.get_or_init(|| socket);
+    }
+
+    /// Waits until the client has shown that it outlived the opening of `newest_writer`.
+    async fn await_sign_of_life(&self, newest_writer: ConnectionNumber) -> io::Result<()> {
+        let mut alive_after = self.alive_after.lock().await;
+        if *alive_after >= newest_writer {
+            return Ok(());
+        }
+        let newest = ConnectionNumber(self.group.last_number.load(Ordering::SeqCst));
+        let socket = self.socket.get().expect("it is set before any write");
+        let mut confirmed = Box::pin(self.probe.confirm(socket.as_fd()));
+        loop {
+            match timeout(PROBE_TIMEOUT, &mut confirmed).await {
+                Ok(is_proved) => {
+                    if is_proved? {
+                        *alive_after = newest;
+                    }
+                    return Ok(());
+                }
+                Err(_) if !self.group.order.lock().is_awaited(newest_writer) => {}
+                Err(elapsed) => return Err(elapsed.into()),
+            }
+        }
+    }
+
+    /// Waits until a write that began after `newest_writer` had written may start.
+    async fn await_turn(&self, newest_writer: ConnectionNumber) -> io::Result<()> {
+        if newest_writer > self.number {
+            self.await_sign_of_life(newest_writer).await?;
+        }
+        loop {
+            let write_ended = self.group.write_ended.notified();
+            if self.group.order.lock().is_clear(self.number) {
+                return Ok(());
+            }
+            write_ended.await;
+        }
+    }
+}
+
+impl<D: BlockDevice> BlockDevice for Ordered<D> {
+    fn size_bytes(&self) -> u64 {
+        self.device.size_bytes()
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.device.is_read_only()
+    }
+
+    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        if !request.is_write() {
+            return self.device.execute(request).await;
+        }
+        let newest_writer = self.group.order.lock().begin_write(self.number);
+        let turn = self.await_turn(newest_writer);
+        let reply = match self.hung_up.run_until_cancelled(turn).await {
+            Some(Ok(())) => self.device.execute(request).await,
+            Some(Err(error)) => Err(Error::MustDisconnect(error.to_string())),
+            None => Err(Error::MustDisconnect("the guest has gone".into())),
+        };
+        if self.group.order.lock().end_write(newest_writer) {
+            self.group.write_ended.notify_waiters();
+        }
+        reply
+    }
+
+    fn hang_up(&self) {
+        self.hung_up.cancel();
+        self.device.hang_up();
+    }
+
+    fn probe_client(&self, send: impl FnOnce() -> bool) {
+        self.probe.send_if_wanted(send);
+    }
+}
