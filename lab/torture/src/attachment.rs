@@ -61,6 +61,11 @@ impl AttachmentCommand {
         }
     }
 
+    /// Whether this is a `disk attach` with that flag.
+    pub fn has_mode(&self, mode: AttachMode) -> bool {
+        self.attach().is_some_and(|(_, given)| given == mode)
+    }
+
     /// The host and the name of the attachment that this command printed. As `docs/guests.md`
     /// says, the last part of the export names the attachment. The rest changes after a power cut.
     pub fn printed(&self) -> Option<(&str, &str)> {

@@ -9,7 +9,7 @@ use fastrand::Rng;
 
 use crate::{
     harness::{Harness, Subject, sleep_ms},
-    history::{Action, Content, Export, SECOND, SECTORS, Time},
+    history::{Action, Content, Export, HEADER_SECTORS, SECOND, SECTORS, Time},
     sector::ISLAND_SECTORS,
     session::{self, Session},
     watcher,
@@ -85,6 +85,22 @@ pub(crate) fn start_on_old_attachments<'scope>(
         }
         .try_old_attachments()
     });
+}
+
+/// How the guest of a new attachment begins.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Arrival {
+    /// Its first request is a write.
+    AtOnce,
+    /// For a while it reads only the disk's first 4 KiB, as QEMU does while it receives a VM. Then
+    /// it reads everything and writes, while the other guests are stopped.
+    Migration,
+    /// It reads everywhere for a while and then writes, while the other guests carry on.
+    SecondBoot,
+}
+
+impl Arrival {
+    const ALL: [Self; 3] = [Self::AtOnce, Self::Migration, Self::SecondBoot];
 }
 
 /// One thread that sends requests. Each of the methods that consume it is one kind of guest.
@@ -169,24 +185,17 @@ impl<'a> Guest<'a> {
                 .filter(|other| *other > command);
             guest.subject.is_in_use() && later.count() < successes_to_outlive
         };
-        // Half of the guests only read at first, so that a migration is under way for a while.
-        let delay = if self.random.bool() {
-            self.random.u64(..2 * SECOND)
-        } else {
-            0
-        };
-        let writes_from = self.harness.now() + delay;
+        let mut arrival = self.random.choice(Arrival::ALL);
         while is_running(&self) {
             if let Some((host, mut session)) = self.open_attachment(command) {
-                let mut is_accepted = delay == 0 || session.read_all().is_ok();
+                let mut is_accepted = arrival
+                    .take()
+                    .is_none_or(|arrival| self.arrive(arrival, &mut session, &host));
                 for _ in 0..self.random.u32(..400) {
                     if session.is_broken() || !is_running(&self) || self.is_being_detached(&host) {
                         break;
                     }
                     let actions = match self.random.u8(..200) {
-                        _ if self.harness.now() < writes_from => {
-                            vec![session::read(self.sectors()), Action::Flush]
-                        }
                         // A trim that fails with an I/O error would excuse zeroes for ever after.
                         _ if !is_accepted => self.write_and_read(),
                         0 => self.deep_batch(),
@@ -199,6 +208,37 @@ impl<'a> Guest<'a> {
                 }
             }
             sleep_ms(self.random.u64(10..200));
+        }
+    }
+
+    /// Sends what a guest sends up to its first write. Returns whether all of that succeeded.
+    fn arrive(&mut self, arrival: Arrival, session: &mut Session, host: &str) -> bool {
+        let delay = match arrival {
+            Arrival::AtOnce => 0,
+            Arrival::Migration | Arrival::SecondBoot => self.random.u64(..2 * SECOND),
+        };
+        let writes_from = self.harness.now() + delay;
+        if arrival == Arrival::SecondBoot && session.read_all().is_err() {
+            return false;
+        }
+        while self.harness.now() < writes_from && !self.is_being_detached(host) {
+            let sectors = match arrival {
+                Arrival::SecondBoot => self.sectors(),
+                Arrival::AtOnce | Arrival::Migration => 0..self.random.u32(1..=HEADER_SECTORS),
+            };
+            if !self.submit(session, vec![session::read(sectors), Action::Flush]) {
+                return false;
+            }
+            sleep_ms(self.random.u64(..100));
+        }
+        let write = session::write(self.subject, self.sectors(), false);
+        // A hypervisor stops the guest at the source before it lets it run at the destination.
+        let stopped_others = (arrival == Arrival::Migration)
+            .then(|| self.subject.quiet.try_write_for(Duration::from_secs(1)))
+            .flatten();
+        match stopped_others {
+            Some(_stopped) => session.read_all().is_ok() && session.submit(vec![write]).is_ok(),
+            None => self.submit(session, vec![write]),
         }
     }
 

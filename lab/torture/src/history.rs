@@ -28,6 +28,9 @@ pub const RECOVERY: Duration = Duration::from_secs(30);
 /// The number of sectors that guests use of each disk, whatever its size.
 pub const SECTORS: u32 = 8192;
 
+/// The sectors in a disk's first 4 KiB, which a hypervisor reads long before its guest runs there.
+pub const HEADER_SECTORS: u32 = 8;
+
 /// A period that contains an event. The clock is read before the request and after the response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub struct Span {

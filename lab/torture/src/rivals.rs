@@ -37,7 +37,8 @@ pub(crate) fn contest(harness: &Harness, subject: &Subject, mut random: Rng) {
 }
 
 /// Connects in the way that lets a guest write: through `follow/` on `host` if `view` lists no
-/// attachment, and otherwise through the newest attachment, whose export is asked for again.
+/// attachment, and otherwise through an attachment whose export is asked for again. In the middle of
+/// a migration every such request may be refused, and then the disk is attached with `--force`.
 pub(crate) fn open_for_writing<'a>(
     harness: &'a Harness<'a>,
     subject: &'a Subject,
@@ -45,18 +46,19 @@ pub(crate) fn open_for_writing<'a>(
     host: &str,
     timeout: Duration,
 ) -> Result<Session<'a>> {
-    let Some(attached) = listed_hosts(view, "attached").pop() else {
+    let attached = listed_hosts(view, "attached");
+    let Some(&oldest) = attached.first() else {
         return Session::open(harness, subject, host, Export::Follow, timeout);
     };
-    let command = RivalOperator { harness, subject }.attach(attached, AttachMode::Exclusive);
-    let command = command.with_context(|| format!("cannot attach to {attached} again"))?;
-    Session::open(
-        harness,
-        subject,
-        attached,
-        Export::Attached(command),
-        timeout,
-    )
+    let is_migrating = attached.len() > 1;
+    let plainly = attached.iter().map(|&host| (host, AttachMode::Exclusive));
+    let (host, command) = plainly
+        .chain(is_migrating.then_some((oldest, AttachMode::Force)))
+        .find_map(|(host, mode)| {
+            Some((host, RivalOperator { harness, subject }.attach(host, mode)?))
+        })
+        .with_context(|| format!("cannot attach to any of {attached:?} again"))?;
+    Session::open(harness, subject, host, Export::Attached(command), timeout)
 }
 
 /// The hosts in the field `attached` or `fenced` of what `disk show` printed.

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use super::restores::Restores;
+use super::{activity::Activity, restores::Restores};
 use crate::{
     attachment::{AttachMode, AttachmentCommand, AttachmentOrder},
-    history::{Action, Answer, Connection, DiskHistory, Export, NEVER, Outcome, Span, Time},
+    history::{Connection, DiskHistory, Export, NEVER, Outcome, Span, Time},
 };
 
 /// One attachment, however often `disk attach` printed it.
@@ -20,10 +20,8 @@ pub(super) struct Attachment<'a> {
     pub(super) first_command: &'a AttachmentCommand,
     /// The start of the earliest command that may have made it.
     made_after: Time,
-    /// When each of its writes was sent and acknowledged.
-    acknowledged_writes: Vec<Span>,
-    /// When it first sent a write, whatever the answer.
-    first_write_sent: Time,
+    /// What its guests did.
+    activity: Activity,
     /// The earliest proof that it had been fenced.
     pub(super) fence: Option<Fence>,
     /// The positions of the attachments that are known to have come after it.
@@ -42,11 +40,11 @@ pub(super) struct Fence {
 /// What proved a fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum FenceCause {
-    /// `disk attach --force` exited 0 for another host.
+    /// `disk attach --force` exited 0, and printed another attachment.
     Forced,
     /// A later attachment's write was acknowledged.
     NewcomerWrote,
-    /// `disk attach` made a new attachment with no flag, or on the same host.
+    /// `disk attach` made a new attachment with no flag.
     Replaced,
 }
 
@@ -67,6 +65,11 @@ impl Attachment<'_> {
             && self.first_command.attach() == Some((self.host, AttachMode::Exclusive))
     }
 
+    /// Whether `command` is a `disk attach --force` that did not print this attachment.
+    fn may_be_forced_out_by(&self, command: &AttachmentCommand) -> bool {
+        command.has_mode(AttachMode::Force) && command.printed() != Some((self.host, self.name))
+    }
+
     fn is_older_than(&self, other: &Self) -> bool {
         self.first_command.span.end < other.made_after
     }
@@ -77,13 +80,19 @@ impl Attachment<'_> {
         if other.is_older_than(self) {
             return None;
         }
-        let has_written = self.acknowledged_writes.iter().map(|write| write.end).min();
+        let has_written = self
+            .activity
+            .acknowledged_writes
+            .iter()
+            .map(|write| write.end)
+            .min();
         let since = if self.is_older_than(other) {
             0
         } else {
             has_written?
         };
         let later = other
+            .activity
             .acknowledged_writes
             .iter()
             .filter(|write| write.start > since);
@@ -116,9 +125,11 @@ impl<'a> Attachments<'a> {
             possibly_attached: Vec::new(),
         };
         attachments.identify();
-        disk.connections
-            .iter()
-            .for_each(|connection| attachments.note_writes(connection));
+        for connection in &disk.connections {
+            if let Some(position) = attachments.position_of(connection) {
+                attachments.all[position].activity.add(connection);
+            }
+        }
         attachments.find_fences();
         attachments.find_live_times();
         attachments.find_attached_times();
@@ -172,8 +183,7 @@ impl<'a> Attachments<'a> {
                     name,
                     first_command: command,
                     made_after: self.earliest_making(index, host),
-                    acknowledged_writes: Vec::new(),
-                    first_write_sent: NEVER,
+                    activity: Activity::default(),
                     fence: None,
                     successors: Vec::new(),
                     live: Vec::new(),
@@ -183,33 +193,18 @@ impl<'a> Attachments<'a> {
     }
 
     /// The start of the earliest command that may have made the attachment which the command at
-    /// `index` was the first to print. It was made after the host's previous one was last printed.
+    /// `index` was the first to print. It was made after the host's previous one was first printed.
     fn earliest_making(&self, index: usize, host: &str) -> Time {
-        let is_to_host =
-            |command: &&AttachmentCommand| command.attach().is_some_and(|(to, _)| to == host);
-        let earlier = self.commands[..index].iter().filter(is_to_host);
-        let previous = earlier.clone().rfind(|command| command.export.is_some());
-        let since = previous.map_or(0, |previous| previous.span.end);
-        let mut effects = earlier.filter_map(AttachmentCommand::effect);
-        effects
+        let previous = self.all.iter().rfind(|previous| previous.host == host);
+        let since = previous.map_or(0, |previous| previous.first_command.span.end);
+        self.commands[..index]
+            .iter()
+            .filter(|command| command.export.is_none())
+            .filter(|command| command.attach().is_some_and(|(to, _)| to == host))
+            .filter_map(AttachmentCommand::effect)
             .find(|effect| effect.end > since)
             .unwrap_or(self.commands[index].span)
             .start
-    }
-
-    fn note_writes(&mut self, connection: &Connection) {
-        let Some(position) = self.position_of(connection) else {
-            return;
-        };
-        let attachment = &mut self.all[position];
-        for request in &connection.requests {
-            if matches!(request.action, Action::Write { .. }) {
-                attachment.first_write_sent = attachment.first_write_sent.min(request.span.start);
-                if request.answer == Answer::Done {
-                    attachment.acknowledged_writes.push(request.span);
-                }
-            }
-        }
     }
 
     fn find_fences(&mut self) {
@@ -228,8 +223,7 @@ impl<'a> Attachments<'a> {
                     });
                     successors.push(other_position);
                 }
-                let replaces = other.host == attachment.host || other.is_made_exclusively();
-                if replaces && other_position > position {
+                if other.is_made_exclusively() && other_position > position {
                     let since = other.first_command.span.end;
                     fences.push(Fence {
                         since,
@@ -238,7 +232,7 @@ impl<'a> Attachments<'a> {
                 }
             }
             for command in self.by_command.keys().map(|index| &self.commands[*index]) {
-                if forces_out(command, attachment.host)
+                if attachment.may_be_forced_out_by(command)
                     && command.span.start > attachment.first_command.span.end
                 {
                     fences.push(Fence {
@@ -253,7 +247,8 @@ impl<'a> Attachments<'a> {
     }
 
     /// An attachment is known to be live once it has been made or forced, since no attachment from
-    /// before then can fence it. That lasts until a command or a newcomer's write may have ended it.
+    /// before then can fence it. That lasts until a command or a newcomer's write may have
+    /// ended it, or until it may have been taken for a second boot.
     fn find_live_times(&mut self) {
         for (&index, &position) in &self.by_command {
             let command = &self.commands[index];
@@ -266,19 +261,49 @@ impl<'a> Attachments<'a> {
             }
             let detach = AttachmentOrder::Detach(host.into());
             let by_command = self.first_effect(command, |other| {
-                other.order == detach || forces_out(other, host)
+                other.order == detach || attachment.may_be_forced_out_by(other)
             });
-            let newcomers = self.all.iter().filter(|other| {
-                other.host != host && other.first_command.span.start > command.span.start
-            });
-            let end = newcomers
-                .map(|other| other.first_write_sent)
-                .fold(by_command, Time::min);
+            let end = by_command
+                .min(self.earliest_takeover(position, command.span.start))
+                .min(self.earliest_second_boot(attachment));
             self.all[position].live.push(Span {
                 start: command.span.end,
                 end,
             });
         }
+    }
+
+    /// The first moment at which the attachment at `position` may have been fenced by the write of
+    /// a guest that was attached after `since`.
+    fn earliest_takeover(&self, position: usize, since: Time) -> Time {
+        let takeovers = self.by_command.iter().filter_map(|(&index, &other)| {
+            let (command, newcomer) = (&self.commands[index], &self.all[other]);
+            let is_new = std::ptr::eq(command, newcomer.first_command);
+            let is_arrival = is_new || command.has_mode(AttachMode::Migrating);
+            (other != position && is_arrival && command.span.start > since)
+                .then(|| newcomer.activity.first_write_sent_after(command.span.start))
+        });
+        takeovers.min().unwrap_or(NEVER)
+    }
+
+    /// The first moment at which another guest may have written since `newcomer` first read beyond
+    /// the disk's first 4 KiB. An acknowledged write of its own proves that this never happened.
+    fn earliest_second_boot(&self, newcomer: &Attachment) -> Time {
+        let read = newcomer.activity.first_full_read.start;
+        if !newcomer.activity.acknowledged_writes.is_empty() {
+            return NEVER;
+        }
+        let others = self.all.iter().filter(|other| {
+            !std::ptr::eq(*other, newcomer)
+                && !newcomer.is_older_than(other)
+                && other.fence.is_none_or(|fence| fence.since > read)
+        });
+        let writes = others.flat_map(|other| &other.activity.writes);
+        let later = writes.filter(|write| write.end >= read);
+        later
+            .map(|write| write.start.max(read))
+            .min()
+            .unwrap_or(NEVER)
     }
 
     /// The disk stays attached until any host is detached, unless another's attachment is live.

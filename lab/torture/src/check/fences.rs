@@ -52,12 +52,15 @@ fn check_commands(
     }
     for (position, attachment) in attachments.all.iter().enumerate() {
         let command = attachment.first_command;
+        if !attachment.is_made_exclusively() {
+            continue;
+        }
         let mut earlier = attachments.all[..position].iter();
         if earlier.any(|other| other.host == attachment.host && other.is_live(command.span)) {
             let evidence =
                 || format!("the host's attachment was live, yet {command:?} made another");
             findings.add(Breach::WronglyFenced, command.span.end, evidence);
-        } else if attachment.is_made_exclusively() && is_attached(command.span) {
+        } else if is_attached(command.span) {
             findings.add(Breach::SecondAttachment, command.span.end, || {
                 format!("{command:?}")
             });

@@ -4,6 +4,7 @@
 //! only what is certain: where the history allows several orders of events, one order that keeps
 //! the promises is enough.
 
+mod activity;
 mod attachments;
 mod counts;
 mod fences;

@@ -11,7 +11,7 @@ use crate::{
         Counts,
         ledger::{EIO, EPERM},
     },
-    history::{Answer, Content::*, Export, FaultKind, NEVER, Outcome, Span},
+    history::{Answer, Content::*, Export, FaultKind, HEADER_SECTORS, NEVER, Outcome, Span},
 };
 
 impl Scenario {
@@ -33,6 +33,11 @@ impl Scenario {
         let order = AttachmentOrder::Attach(host.into(), mode);
         let command = self.give(order, Outcome::Done, Some(export));
         self.open(host, Export::Attached(command))
+    }
+
+    /// Reads the disk's first sectors, which must be empty.
+    fn read_zeroes(&mut self, on: usize, sectors: u32) {
+        self.read(on, &vec![Zero; sectors as usize]);
     }
 
     fn fail_to_attach(&mut self, host: &str, mode: AttachMode, outcome: Outcome) {
@@ -173,6 +178,27 @@ fn a_migration_fences_the_old_guest_at_the_newcomers_first_write() {
     assert_eq!(old_guest_writes(write, Answer::Error(EPERM)), []);
     assert_eq!(old_guest_writes(try_write, Answer::Done), []);
     assert_eq!(old_guest_writes(try_write, Answer::Error(EPERM)), []);
+}
+
+#[test]
+fn a_newcomer_may_be_fenced_only_if_the_other_guest_wrote_after_it_had_read_past_the_header() {
+    let refuse_newcomer = |sectors_read, is_read_first| {
+        breaches(|scenario| {
+            let old = scenario.attach("ash", Exclusive, 1);
+            let newcomer = scenario.attach("birch", Migrating, 2);
+            if is_read_first {
+                scenario.read_zeroes(newcomer, sectors_read);
+            }
+            scenario.write(old, 100, Stamp(1));
+            if !is_read_first {
+                scenario.read_zeroes(newcomer, sectors_read);
+            }
+            scenario.write(newcomer, 101, Stamp(2)).answer = Answer::Error(EPERM);
+        })
+    };
+    assert_eq!(refuse_newcomer(HEADER_SECTORS + 1, true), []);
+    assert_eq!(refuse_newcomer(HEADER_SECTORS, true), [WronglyFenced]);
+    assert_eq!(refuse_newcomer(HEADER_SECTORS + 1, false), [WronglyFenced]);
 }
 
 #[test]
