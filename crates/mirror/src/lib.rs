@@ -31,7 +31,7 @@ pub use pacing::token_bucket::{Class, PriorityTokenBucket};
 pub use protocol::error::ProtocolError;
 pub use protocol::message::{Content, CutoverMessage, Frame, Message, ReceiverHello, Reply, Span};
 pub use protocol::wire;
-pub use receiver::driver::{HandoffTarget, answer_cutover, receive};
+pub use receiver::driver::{HandoffTarget, ReceivedCutover, receive};
 pub use receiver::inbound::{Inbound, Step};
 pub use sender::cutover::{Cutover, StandbyBacklogs, StandbySeed, export_standby_state};
 pub use sender::driver::Route;

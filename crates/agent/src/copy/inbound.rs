@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_mirror::{CutoverMessage, HandoffTarget, answer_cutover, receive};
+use tidewater_mirror::{CutoverMessage, HandoffTarget, receive};
 use tidewater_ownership::{DiskRecord, Epoch, Event, ReplicaAhead, RestartHistory};
 use tidewater_transport::{Connection, LowWaterReader, on_own_thread};
 use tidewater_volume::{crash, unblock};
@@ -225,9 +225,9 @@ impl Receiver {
         result: oneshot::Sender<ArrivedCutover>,
     ) -> io::Result<()> {
         send_response(&mut connection, &PeerResponse::Mirror).await?;
-        let mut connection = LowWaterReader::new(connection);
+        let connection = LowWaterReader::new(connection);
         let stop = async { stop.run_until_cancelled(revoked).await.unwrap_or_default() };
-        let received = receive(&mut connection, &self.0.volume, &self, stop).await;
+        let received = receive(connection, &self.0.volume, &self, stop).await;
         self.0
             .received
             .send_modify(|received| received.last_frame_at = None);
@@ -236,9 +236,9 @@ impl Receiver {
         };
         crash::point("destination-before-commit");
         let (reply, answer) = oneshot::channel();
-        result.send((cutover, reply)).ok();
+        result.send((cutover.message.clone(), reply)).ok();
         let record = answer.await.or(Err(CopyError::CannotTakeDisk))?;
-        answer_cutover(connection, record).await
+        cutover.answer(record).await
     }
 }
 

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_volume::{Buffer, Checkpoint, Runs, Volume, crash, unblock};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, WriteHalf};
 use tokio::sync::{Mutex, mpsc, watch};
 
 use crate::protocol::message::{Content, CutoverMessage, Message, Reply, Span};
@@ -53,17 +53,33 @@ pub trait HandoffTarget {
     fn is_under_pressure(&self) -> bool;
 }
 
+/// The cutover message that ended a stream, and the means to answer it.
+#[derive(Debug)]
+pub struct ReceivedCutover<C> {
+    /// The message. Every write before it is durable.
+    pub message: Box<CutoverMessage>,
+    replies: FrameWriter<WriteHalf<C>>,
+}
+
+impl<C: AsyncWrite> ReceivedCutover<C> {
+    /// Sends the source the disk's record, as it was after this copy had asked for the next epoch.
+    pub async fn answer(mut self, record: DiskRecord) -> io::Result<()> {
+        crash::point("destination-before-verdict");
+        let reply = Reply::CasResult(Box::new(record));
+        self.replies.write(&reply, &[]).await.map(drop)
+    }
+}
+
 /// Receives a stream into `volume` until the stream fails, a handoff ends it, or `stop` completes.
-/// After a handoff it returns the cutover message, which the caller must [`answer_cutover`].
 ///
 /// It blocks on the disk, so it needs a thread of its own. Once it has returned, nothing of the
 /// stream is still being written, and nothing more will be acknowledged.
-pub async fn receive(
-    connection: impl AsyncRead + AsyncWrite,
+pub async fn receive<C: AsyncRead + AsyncWrite>(
+    connection: C,
     volume: &Arc<Volume>,
     target: &impl HandoffTarget,
     stop: impl Future<Output = ()>,
-) -> io::Result<Option<Box<CutoverMessage>>> {
+) -> io::Result<Option<ReceivedCutover<C>>> {
     let (reader, writer) = tokio::io::split(connection);
     let receiver = Receiver {
         volume,
@@ -94,18 +110,8 @@ pub async fn receive(
             .await
             .ok();
     }
-    result
-}
-
-/// Sends the source the disk's record, as it was after this copy had asked for the next epoch.
-pub async fn answer_cutover(
-    connection: impl AsyncWrite + Unpin,
-    record: DiskRecord,
-) -> io::Result<()> {
-    crash::point("destination-before-verdict");
-    let reply = Reply::CasResult(Box::new(record));
-    FrameWriter::new(connection).write(&reply, &[]).await?;
-    Ok(())
+    let replies = receiver.replies.into_inner();
+    Ok(result?.map(|message| ReceivedCutover { message, replies }))
 }
 
 /// Reads frames into `arrivals`. It never returns, because the loop that applies them ends the
