@@ -32,6 +32,7 @@ struct Rig {
     failover: Option<FailoverOperation>,
     pending_cas: Option<Change>,
     are_guests_waiting: bool,
+    ended_streams: Vec<CopyId>,
     announced: Option<DiskRecord>,
     ended: Option<Result<(), HandoffAbort>>,
 }
@@ -50,6 +51,7 @@ impl Rig {
             failover: None,
             pending_cas: None,
             are_guests_waiting: false,
+            ended_streams: Vec::new(),
             announced: None,
             ended: None,
         }
@@ -106,7 +108,8 @@ impl Rig {
                     self.pending_cas = Some(change)
                 }
                 Effect::Ownership(Action::Open(_)) => self.are_guests_waiting = false,
-                Effect::Ownership(_) | Effect::EndOutbound(_) => {}
+                Effect::EndOutbound(replica) => self.ended_streams.push(replica),
+                Effect::Ownership(_) => {}
             }
         }
     }
@@ -279,6 +282,45 @@ fn an_abort_after_the_cutover_keeps_the_gate_closed_until_the_source_has_won() {
     rig.win_cas();
     assert_eq!(rig.ended, Some(Err(HandoffAbort::Superseded)));
     assert_eq!(rig.serving(), Some(Epoch(2)));
+}
+
+#[test]
+fn an_attempt_ends_its_stream_only_after_a_cutover_and_once_the_source_has_the_disk_back() {
+    let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
+    rig.time_out_drain();
+    let timeout = rig.reach_cutover();
+    let timed_out = HandoffAbort::CommitTimedOut(timeout);
+    rig.step(Input::Handoff(HandoffEvent::Failed(timed_out)));
+    assert_eq!(rig.ended_streams, []);
+    rig.win_cas();
+    assert_eq!(rig.ended_streams, [BIRCH]);
+}
+
+#[test]
+fn only_a_live_stream_to_a_moves_destination_may_slow_the_guest() {
+    let holder = |rig: &Rig, stream| {
+        rig.machine.may_slow_guest(&Situation {
+            record: &rig.record,
+            streams: &[(BIRCH, stream), (CEDAR, StreamState::CaughtUp)],
+            is_controller_in_touch: true,
+            is_current_standby: false,
+        })
+    };
+    let mut rig = Rig::owner(&add_standby(CEDAR, Mode::Async));
+    assert_eq!(holder(&rig, StreamState::Behind), None);
+    rig.order(&start_move(FIRST, BIRCH));
+    assert_eq!(holder(&rig, StreamState::Behind), Some(BIRCH));
+    assert_eq!(holder(&rig, StreamState::Lost), None);
+}
+
+#[test]
+fn dropping_a_standby_interrupts_a_drain() {
+    let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
+    rig.reach_drain();
+    rig.step(Input::Ownership(Event::StandbyLost));
+    rig.win_cas();
+    assert_eq!(rig.serving(), Some(Epoch(2)));
+    assert_eq!(rig.ended, Some(Err(HandoffAbort::Superseded)));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use tidewater_ownership::{
     Action, Change, CopyId, CopyLocation, DiskId, DiskRecord, DurableEpochs, Epoch, Event, MoveId,
-    Origin, OwnershipMachine, Position, Sequence, Validity,
+    MoveStats, Origin, OwnershipMachine, Position, Sequence, Validity,
 };
 
 const OWNER: CopyId = CopyId(1);
@@ -166,6 +166,25 @@ fn a_standby_admits_the_writes_that_it_finds_lost_while_it_fences_the_owner() {
         requested_change(machine.step(fenced)),
         Change::Failover {
             lost_writes: true,
+            ..
+        }
+    ));
+}
+
+#[test]
+fn a_replica_that_a_cutover_has_made_whole_claims_without_admitting_an_old_loss() {
+    let mut machine = OwnershipMachine::new(OWNER, 512, DurableEpochs::default(), true);
+    let commit = requested_change(machine.step(Event::Cutover {
+        from: Epoch(1),
+        id: MoveId(1),
+        move_stats: MoveStats::default(),
+    }));
+    // An earlier try of the commit was applied, so this one is refused.
+    let claim = requested_change(machine.step(cas_result(commit, false, 2)));
+    assert!(matches!(
+        claim,
+        Change::Claim {
+            lost_writes: false,
             ..
         }
     ));

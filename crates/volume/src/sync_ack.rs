@@ -84,7 +84,7 @@ impl SyncAckWaiter {
     }
 
     /// Fails every request that waits for the standby, now or later.
-    pub(crate) fn abandon(&self) {
+    pub fn abandon(&self) {
         self.state.lock().abandoned = true;
         self.confirmed.notify_waiters();
     }
@@ -138,7 +138,7 @@ impl SyncAckWaiter {
                 }
                 if state.abandoned {
                     return Err(Error::MustDisconnect(
-                        "this copy no longer owns the disk".into(),
+                        "this copy no longer serves the disk".into(),
                     ));
                 }
             }

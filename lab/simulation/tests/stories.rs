@@ -429,6 +429,10 @@ fn a_standby_whose_journal_fails_to_sync_admits_it_if_an_acknowledged_point_is_g
             .expect("the disk is sound again");
         if replica.point() != Some(point) {
             assert!(standby.lost_writes(), "a promotion would hide the loss");
+            standby.close().expect("the disk is sound");
+            let reopened = Volume::open(Arc::new(world.disk(Some(Standby)).clone()));
+            let reopened = reopened.expect("it opens").expect("it exists");
+            assert!(reopened.lost_writes(), "an orderly stop hid the loss");
             losses.fetch_add(1, Ordering::Relaxed);
         }
     });

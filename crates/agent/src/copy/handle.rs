@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use tidewater_device::{Error, Reply, Request};
 use tidewater_mirror::{Mirror, StandbySeed};
 use tidewater_ownership::{
-    CopyId, CopyLocation, Epoch, Event, HandoffAbort, MoveId, MoveStats, ReplicaAhead,
+    CopyId, CopyLocation, DiskRecord, Epoch, Event, HandoffAbort, MoveId, MoveStats, ReplicaAhead,
+    Requester,
 };
 use tidewater_volume::{MoveBaseline, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -18,6 +20,10 @@ use super::task::Command;
 use super::waiting::PeerWait;
 use crate::context::{Context, RecordCache};
 use crate::peer::handshake::{PeerHello, PeerRequest};
+
+/// How long a copy that has been replaced gets to answer or refuse its requests. A sound copy needs
+/// far less, and its refusal also tells the guest that a write did not land. It is a judgement.
+const REPLACED_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A handle on one open copy of a disk. Any thread may use it.
 ///
@@ -152,6 +158,41 @@ impl LocalCopy {
         match self.local_role() {
             LocalRole::Owner { no_loss_since } if is_owner => Some(no_loss_since),
             _ => None,
+        }
+    }
+
+    /// Serves a guest's request, as [`Volume::execute`] does, unless another copy takes the disk
+    /// and this one does not answer.
+    ///
+    /// Both the request and the copy's task may be waiting for a device that has hung, so this needs
+    /// the help of neither. The abandoned work can still reach this copy's files until the copy is
+    /// closed, but they no longer hold the disk.
+    pub(crate) async fn execute(
+        &self,
+        requester: Requester,
+        request: Request,
+        hung_up: impl Future<Output = ()>,
+    ) -> Result<Reply, Error> {
+        let is_replaced = |record: &DiskRecord| {
+            record.owner.copy != self.id() && record.epoch > self.volume.epochs().won
+        };
+        let replaced = async {
+            let mut records = self.record_cache.subscribe();
+            let found = records.wait_for(|newest| {
+                newest
+                    .as_ref()
+                    .is_some_and(|newest| is_replaced(&newest.record))
+            });
+            found
+                .await
+                .map(drop)
+                .expect("this handle keeps the cache alive");
+            tokio::time::sleep(REPLACED_REQUEST_TIMEOUT).await;
+        };
+        tokio::select! {
+            biased;
+            reply = self.volume.execute(requester, request, hung_up) => reply,
+            () = replaced => Err(Error::MustDisconnect("another copy has taken the disk".into())),
         }
     }
 

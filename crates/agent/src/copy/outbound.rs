@@ -214,7 +214,7 @@ impl Streams {
         if let Some(baseline) = baseline.filter(|baseline| baseline.peer == to.copy) {
             mirror.count_from(baseline.mirror_bytes);
         }
-        let stop = copy.stopped.child_token();
+        let stop = CancellationToken::new();
         let hang_up = watch::Sender::new(());
         self.running.insert(
             to.copy,

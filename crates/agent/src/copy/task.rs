@@ -10,6 +10,7 @@ use tidewater_ownership::{
 use tidewater_transport::Connection;
 use tidewater_volume::{Volume, unblock};
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
@@ -24,7 +25,8 @@ use super::startup::Finding;
 use super::{attachments, rebuild, standby};
 use crate::context::{CachedRecord, CasOutcome, Context, RecordCache};
 
-/// How long a stopping copy waits for its guests' requests. It is a judgement.
+/// How long a stopping copy lets its guests' requests wait for the sync standby, and then how long
+/// for its own device. It is a judgement.
 const STOP_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The length of the queue of commands. Each sender waits for its reply, and a copy has only a few
 /// streams, so the queue is seldom full.
@@ -141,7 +143,7 @@ pub(crate) fn start(
 pub(crate) async fn stop(copy: &LocalCopy) -> Result<(), CopyError> {
     copy.stopped.cancel();
     copy.finished.cancelled().await;
-    if tokio::time::timeout(STOP_DRAIN_TIMEOUT, copy.volume.gate().drained())
+    if timeout(STOP_DRAIN_TIMEOUT, copy.volume.gate().drained())
         .await
         .is_err()
     {
@@ -168,12 +170,26 @@ impl CopyTask {
         };
         tokio::join!(side_work, decisions);
 
-        copy.volume.gate().close();
+        self.shut_down().await;
+        copy.finished.cancel();
+    }
+
+    /// Lets the requests that are inside the gate finish, and only then ends the streams, because
+    /// those requests may be waiting for the sync standby.
+    async fn shut_down(self) {
+        let volume = Arc::clone(&self.copy.volume);
+        volume.gate().close();
         // Dropping the operations first keeps any of them from acting while the streams end.
         let (mut inbound, outgoing) = self.into_streams();
+        if timeout(STOP_DRAIN_TIMEOUT, volume.gate().drained())
+            .await
+            .is_err()
+        {
+            // These requests were never acknowledged, so their guests will send them again.
+            volume.sync_acks().abandon();
+        }
         inbound.end().await;
         outgoing.stop_all().await;
-        copy.finished.cancel();
     }
 
     fn into_streams(self) -> (InboundSlot, Streams) {

@@ -42,7 +42,6 @@ impl BlockDevice for OwnCopy {
             Box::pin(decided).await.flatten().ok_or(Error::NotOwner)?;
         }
         self.copy
-            .volume
             .execute(self.requester, request, self.hung_up.cancelled())
             .await
     }

@@ -398,8 +398,7 @@ impl BlockDevice for OwnerProxy {
                         request.check(&OwnCopy::new(Arc::clone(copy), requester))?;
                     }
                     Some(
-                        copy.volume
-                            .execute(requester, request.clone(), self.hung_up.cancelled())
+                        copy.execute(requester, request.clone(), self.hung_up.cancelled())
                             .await,
                     )
                 }

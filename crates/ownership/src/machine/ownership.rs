@@ -335,12 +335,16 @@ impl OwnershipMachine {
                     id,
                     move_stats,
                 },
-            ) if self.accepts_stream(from) => self.request_cas(Change::Commit {
-                copy,
-                from,
-                id,
-                move_stats,
-            }),
+            ) if self.accepts_stream(from) => {
+                // The stream has made good whatever this copy had lost as a replica.
+                self.lost_writes = false;
+                self.request_cas(Change::Commit {
+                    copy,
+                    from,
+                    id,
+                    move_stats,
+                })
+            }
 
             (GateState::Open, Event::StandbyCaughtUp { standby, at })
                 if is_idle && at.epoch == self.epochs.won =>
@@ -352,8 +356,11 @@ impl OwnershipMachine {
                 })
             }
             // A new epoch removes the standby's in-sync mark. It also makes the registry refuse any
-            // `MarkInSync` or `Failover` that is still on its way.
-            (GateState::Open, Event::StandbyLost) if !self.is_asking_for_epoch() => {
+            // `MarkInSync` or `Failover` that is still on its way. A drain waits for the standby
+            // as guests do, so it does not hold up the claim, and the new epoch ends the handoff.
+            (GateState::Open | GateState::Draining, Event::StandbyLost)
+                if !self.is_asking_for_epoch() =>
+            {
                 self.claim(self.epochs.won)
             }
             (GateState::Closed, Event::OwnerSilent { from })
@@ -374,7 +381,8 @@ impl OwnershipMachine {
                     position,
                 },
             ) if is_idle && self.epochs.won == Epoch::UNINITIALIZED && self.epochs.fence > from => {
-                self.lost_writes |= lost_writes;
+                // The inspection is newer than what the copy knew when it was opened.
+                self.lost_writes = lost_writes;
                 self.request_cas(Change::Failover {
                     copy,
                     from,

@@ -74,8 +74,9 @@ pub struct Volume {
     /// grows or is closed.
     switching: Mutex<()>,
     open_id: u64,
-    /// Whether the state file recorded a possible loss when the copy was opened.
-    lost_writes: bool,
+    /// Whether the state file recorded a possible loss when the copy was opened, and no stream has
+    /// made that good since.
+    lost_writes: AtomicBool,
     /// Whether the guest has written since the last [`Volume::bump_durable_sequence`].
     written_since_bump: AtomicBool,
     /// Whether the copy has been flushed since then.
@@ -191,7 +192,7 @@ impl Volume {
             open_id: directory.salt()?,
             notes: NotesFile::open(&directory)?,
             confirmed: ConfirmedFile::open(&*directory)?,
-            lost_writes: state.get().cache == Cache::Lost,
+            lost_writes: (state.get().cache == Cache::Lost).into(),
             tracker: RwLock::new(tracker),
             write_barrier: RwLock::new(()),
             identity,
@@ -270,9 +271,11 @@ impl Volume {
     }
 
     /// Whether acknowledged, unflushed writes may have been lost, before this copy was opened or
-    /// through a failed sync since.
+    /// through a failed sync since. A standby's loss lasts only until [`Volume::rely_on_cache`].
     pub fn lost_writes(&self) -> bool {
-        self.lost_writes || self.state.get().cache == Cache::Lost || self.image.failure().is_some()
+        self.lost_writes.load(Ordering::Relaxed)
+            || self.state.get().cache == Cache::Lost
+            || self.image.failure().is_some()
     }
 
     /// Returns the counters of guests' requests.
@@ -366,8 +369,13 @@ impl Volume {
 
     /// Stores which page cache will hold unsynced writes. A standby calls this before it
     /// acknowledges any, so that it can tell after a restart whether they survived.
+    ///
+    /// The standby must have just made its stream's first recovery point durable. That point has
+    /// every write that the owner has acknowledged, so it makes good any earlier loss.
     pub fn rely_on_cache(&self) -> io::Result<()> {
-        self.state.update(|state| state.cache = self.cache())
+        self.state.update(|state| state.cache = self.cache())?;
+        self.lost_writes.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Makes the disk's attachments durable, so that the gate knows them when the copy is next
@@ -478,7 +486,9 @@ impl Volume {
             }
             tracker.halt();
         }
-        let unreported = self.lost_writes && self.state.get().cache == Cache::Lost;
+        // `Cache::Lost` also stands for a cache that has no identity, which a flush makes good.
+        let is_real = self.lost_writes.load(Ordering::Relaxed) || self.cache() != Cache::Lost;
+        let unreported = is_real && self.state.get().cache == Cache::Lost;
         if self.image.failure().is_some() || unreported {
             self.state.update(|state| state.cache = Cache::Lost)?;
         } else if flushed.is_ok() {

@@ -5,9 +5,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_device::Request;
-use tidewater_rig::{Cluster, StandbyState, TIMEOUT, have_root, wait_for, wait_until};
+use tidewater_rig::{
+    Cluster, DeviceFault, FileSystem, Operation, StandbyState, TIMEOUT, have_root, wait_for,
+    wait_until,
+};
 
-use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
+use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts, with_cluster};
 
 /// The standby comes to hold all that an idle guest wrote.
 fn catches_up(cluster: &Cluster, host: &str, guest: &Guest) -> Result<()> {
@@ -104,6 +107,47 @@ fn a_paused_owner_wakes_to_find_its_standby_promoted_and_serves_nothing() -> Res
             "the old owner acknowledged a write"
         );
         cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
+fn a_stuck_stream_to_a_sync_standby_does_not_hold_the_guest() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = protected_disk(cluster, &["--to", "birch", "--sync"])?;
+        let ash = cluster.node("ash");
+        // A move to the standby uses the standby's own stream.
+        ash.stall_at("stream-before-prepare", 10 * TIMEOUT)?;
+        cluster.cli().move_start("db", &["--to", "birch"])?;
+        wait_until("the stream to be stuck", TIMEOUT, || {
+            Ok(!ash.is_stall_pending("stream-before-prepare"))
+        })?;
+
+        guest
+            .start(&ash.copy_uri("db"), Pattern::FlushHeavy)?
+            .stop()?;
+        guest.verify(&ash.copy_uri("db"))
+    })
+}
+
+#[test]
+fn a_promotion_rescues_a_guest_on_the_host_whose_device_has_hung() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?
+        .namespaces()
+        .file_systems(FileSystem::Ext4, 512 * MIB);
+    run_scenario(hosts.faulty_devices(), |cluster| {
+        let guest = protected_disk(cluster, &["--to", "birch", "--sync"])?;
+        let ash = cluster.node("ash");
+        let mut writing = guest.start(&ash.follow_uri("db"), Pattern::FlushHeavy)?;
+        ash.break_device(DeviceFault::Slow(Operation::Flush, 10 * TIMEOUT))?;
+
+        cluster.cli().standby_promote("db")?;
+        writing.wait_for_more()?;
+        writing.stop()?;
+        ash.repair_device()?;
+        guest.verify(&cluster.node("birch").copy_uri("db"))
     })
 }
 
