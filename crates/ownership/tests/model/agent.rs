@@ -51,6 +51,9 @@ pub(crate) struct Agent {
     /// The commands to send a cutover that wait for the stream's thread, oldest first. They stay
     /// queued when the handoff is given up.
     pub(crate) cutovers: Vec<Attempt>,
+    /// The destination whose stream has been given a cutover, and has not been told to end. That
+    /// stream mirrors nothing more, so its backpressure would hold the guest for good.
+    pub(crate) spent_stream: Option<CopyId>,
     /// The sync standby that guests wait for.
     pub(crate) waits_for: Option<CopyId>,
     /// The enrollment's operation that is under way. Its result may take any time to arrive.
@@ -58,6 +61,7 @@ pub(crate) struct Agent {
     /// Whether the result of a standby's inspection is on its way to the machine.
     pub(crate) is_inspecting: bool,
 
+    /// The stream that writes to this copy. It goes on writing until something ends it.
     pub(crate) inbound: Option<Stream>,
     /// A cutover that has arrived, after all of the data. It may reach the machine late, and
     /// repeatedly.
@@ -78,6 +82,7 @@ impl Agent {
             handoff: None,
             waits_for: None,
             cutovers: Vec::new(),
+            spent_stream: None,
             enrollment: None,
             is_inspecting: false,
             inbound: None,
@@ -86,8 +91,6 @@ impl Agent {
     }
 
     pub(crate) fn takes_data_from(&self, source: CopyId) -> bool {
-        self.inbound.is_some_and(|stream| {
-            stream.source == source && self.machine.ownership().accepts_stream(stream.epoch)
-        })
+        self.inbound.is_some_and(|stream| stream.source == source)
     }
 }

@@ -21,7 +21,7 @@ mod world;
 use common::{
     ASH_AGAIN, BIRCH, CEDAR, FIRST, SECOND, add_standby, job, location, promote, start_move,
 };
-use promises::{NOTHING_LOST, ONE_WRITER};
+use promises::{NOT_HELD, NOTHING_LOST, ONE_WRITER};
 use scenario::{Flaw, Rollback, Scenario};
 use tidewater_ownership::{Change, Mode, Move};
 
@@ -250,6 +250,16 @@ fn reopening_after_the_cutover_without_a_cas_makes_two_writers() {
 #[test]
 fn a_stream_that_obeys_a_late_cutover_loses_writes() {
     flawed(one_move(), Flaw::ObeyLateCutover).breaks(NOTHING_LOST);
+}
+
+#[test]
+fn a_cutover_that_outlives_its_stream_lets_the_next_stream_overwrite_the_new_owner() {
+    flawed(one_move(), Flaw::CutoverOutlivesStream).breaks(NOTHING_LOST);
+}
+
+#[test]
+fn a_stream_that_is_kept_after_its_cutover_holds_the_guest() {
+    flawed(one_move(), Flaw::KeepStreamAfterCutover).breaks(NOT_HELD);
 }
 
 #[test]

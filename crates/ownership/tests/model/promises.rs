@@ -1,7 +1,7 @@
 //! What must hold in every state, and the search that checks it.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use tidewater_ownership::{CopyId, EnrollmentOperation, Validity};
+use tidewater_ownership::{CopyId, EnrollmentOperation, HandoffOperation, Validity};
 
 use crate::common::index;
 use crate::scenario::Scenario;
@@ -14,11 +14,13 @@ pub(crate) const ONE_OWNER_AN_EPOCH: &str = "epochs only rise, and each has one 
 pub(crate) const NOTHING_LOST: &str = "the copy that serves has every acknowledged write";
 pub(crate) const ONE_ROLE_A_COPY: &str = "the record gives a copy one role";
 pub(crate) const CAS_IS_FINAL: &str = "an owner serves nothing once the record names another";
+pub(crate) const NOT_HELD: &str = "a guest at an open gate is not held by a finished attempt";
+pub(crate) const DROPS_STANDBY: &str = "a lost standby is dropped without waiting for a handoff";
 pub(crate) const RECOVERS: &str = "once faults end, the disk is served again";
 
 type Promise = fn(&Scenario, &World) -> bool;
 
-const PROMISES: [(&str, Promise); 7] = [
+const PROMISES: [(&str, Promise); 9] = [
     (ONE_WRITER, |_, world| serving(world).count() <= 1),
     (STALE_STAYS_SHUT, |_, world| stale_stays_shut(world)),
     (ONE_OWNER_AN_EPOCH, |_, world| one_owner_an_epoch(world)),
@@ -27,6 +29,11 @@ const PROMISES: [(&str, Promise); 7] = [
     }),
     (ONE_ROLE_A_COPY, |_, world| one_role_a_copy(world)),
     (CAS_IS_FINAL, |_, world| cas_is_final(world)),
+    (NOT_HELD, |_, world| {
+        let is_held = |copy| world[copy].is_open && world[copy].spent_stream.is_some();
+        !COPIES.into_iter().any(is_held)
+    }),
+    (DROPS_STANDBY, drops_standby),
     (RECOVERS, recovers),
 ];
 
@@ -74,6 +81,26 @@ fn one_role_a_copy(world: &World) -> bool {
             .count()
     };
     COPIES.into_iter().all(|copy| roles(copy) <= 1)
+}
+
+/// Checks that a source whose drain waits for a lost sync standby asks for a new epoch at once. The
+/// guest would otherwise wait for the drain's timeout too, and for each longer one after it.
+fn drops_standby(scenario: &Scenario, world: &World) -> bool {
+    let owner = world.registry.record().owner.copy;
+    let is_draining = matches!(world[owner].handoff, Some(HandoffOperation::Drain { .. }));
+    let Some(standby) = world[owner].waits_for.filter(|_| is_draining) else {
+        return true;
+    };
+    let mut world = world.clone();
+    let standby_lost = Message::Situation {
+        version: world.registry.newest(),
+        is_caught_up: COPIES.map(|copy| copy != standby),
+    };
+    world.take(scenario, Step::Deliver(owner, standby_lost));
+    if world[owner].enrollment == Some(EnrollmentOperation::CheckController) {
+        world.take(scenario, Step::Deliver(owner, Message::ControllerChecked));
+    }
+    world[owner].machine.ownership().is_asking_for_epoch()
 }
 
 /// Checks that the owner can serve again by itself, if its timeouts fire and the registry responds.
@@ -179,6 +206,8 @@ fn promises() -> Vec<Property<Search>> {
         promise::<4>(),
         promise::<5>(),
         promise::<6>(),
+        promise::<7>(),
+        promise::<8>(),
     ]
 }
 

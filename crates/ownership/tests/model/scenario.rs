@@ -49,6 +49,11 @@ pub(crate) enum Flaw {
     ReopenAfterCutover,
     /// A stream obeys a command to send a cutover, although the source has won a later epoch.
     ObeyLateCutover,
+    /// A replica ends a stream only to take another or to raise its fence, and obeys the cutover of
+    /// a stream that has ended.
+    CutoverOutlivesStream,
+    /// A source that takes the disk back keeps the stream on which it sent the cutover.
+    KeepStreamAfterCutover,
     /// An owner stops waiting for its sync standby without a compare-and-swap.
     DropStandbyAtOnce,
     /// A replica is not told of connections, so only a failover raises its fence.

@@ -222,7 +222,7 @@ impl World {
             {
                 self[copy].waits_for = None;
             }
-            self.apply(copy, effect);
+            self.apply(scenario, copy, effect);
         }
         // A command that the stream would drop can do nothing more, since epochs only rise.
         let epoch = self[copy].directory.epochs.won;
@@ -234,18 +234,19 @@ impl World {
 
     fn raise(&mut self, scenario: &Scenario, copy: CopyId, event: Event) {
         for effect in driver::step(scenario, &mut self[copy].machine, Input::Ownership(event)) {
-            self.apply(copy, effect);
+            self.apply(scenario, copy, effect);
         }
     }
 
-    fn apply(&mut self, copy: CopyId, effect: Effect) {
+    fn apply(&mut self, scenario: &Scenario, copy: CopyId, effect: Effect) {
         let agent = &mut self[copy];
         match effect {
-            Effect::Ownership(action) => self.perform(copy, action),
+            Effect::Ownership(action) => self.perform(scenario, copy, action),
             Effect::Handoff(operation) => {
                 agent.handoff = operation;
                 if let Some(HandoffOperation::CutOver { attempt, .. }) = operation {
                     agent.cutovers.push(attempt);
+                    agent.spent_stream = Some(attempt.to);
                 }
             }
             Effect::Enrollment(operation) => agent.enrollment = operation,
@@ -254,7 +255,13 @@ impl World {
                 agent.waits_for = Some(standby);
                 self.mirror(copy, standby);
             }
-            Effect::EndOutbound(_) | Effect::Announce(_) | Effect::HandoffEnded { .. } => {}
+            // The stream's thread may be stuck, so it can still send a cutover that it was given.
+            Effect::EndOutbound(replica) => {
+                if scenario.flaw != Some(Flaw::KeepStreamAfterCutover) {
+                    agent.spent_stream.take_if(|spent| *spent == replica);
+                }
+            }
+            Effect::Announce(_) | Effect::HandoffEnded { .. } => {}
         }
     }
 
@@ -264,13 +271,19 @@ impl World {
         let epoch = self[source].directory.epochs.won;
         if scenario.obeys_cutover(&attempt, epoch) && self[attempt.to].takes_data_from(source) {
             self.mirror(source, attempt.to);
+            // The cutover is the stream's last message.
+            self[attempt.to].inbound = None;
             self[attempt.to].received_cutover = Some((epoch, attempt.id));
         }
     }
 
-    fn perform(&mut self, copy: CopyId, action: Action) {
+    fn perform(&mut self, scenario: &Scenario, copy: CopyId, action: Action) {
         let agent = &mut self[copy];
         match action {
+            Action::EndInbound if scenario.flaw == Some(Flaw::CutoverOutlivesStream) => {
+                let fence = agent.machine.ownership().epochs().fence;
+                agent.inbound.take_if(|stream| stream.epoch < fence);
+            }
             Action::EndInbound => {
                 agent.inbound = None;
                 agent.received_cutover = None;
@@ -290,8 +303,6 @@ impl World {
                 agent.opened = Some(epoch);
                 agent.is_open = true;
                 agent.waits_for = None;
-                agent.inbound = None;
-                agent.received_cutover = None;
                 self.highest_opened = self.highest_opened.max(epoch);
             }
             Action::Drain => agent.is_open = false,
@@ -330,7 +341,9 @@ impl World {
         }
         if self[replica].machine.ownership().accepts_stream(epoch) {
             self[replica].inbound = Some(Stream { source, epoch });
-            self[replica].received_cutover = None;
+            if scenario.flaw != Some(Flaw::CutoverOutlivesStream) {
+                self[replica].received_cutover = None;
+            }
             // A command never reaches a later stream.
             if !self[source].cutovers.is_empty() {
                 self[source]
