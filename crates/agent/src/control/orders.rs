@@ -41,7 +41,7 @@ pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
 }
 
 /// Passes each record to its disk's cache, and starts the new host tasks. It waits for neither.
-fn apply_orders(host: &Arc<Host>, orders: Orders) {
+pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
     let Orders {
         mark,
         records,

@@ -33,6 +33,8 @@ mod seed;
 mod standby;
 mod startup;
 mod task;
+#[cfg(test)]
+mod tests;
 mod verify;
 mod waiting;
 

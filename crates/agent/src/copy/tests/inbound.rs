@@ -1,0 +1,174 @@
+//! A destination whose source dials again around the cutover. The test plays that source.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
+use tidewater_mirror::{CutoverMessage, Message, Reply};
+use tidewater_ownership::{Change, Epoch, Event, MoveStats, Position, RestartHistory, Sequence};
+use tidewater_volume::{Checkpoint, WriteOp};
+use tokio::net::UnixStream;
+use tokio::time::timeout;
+
+use super::cluster::{Cluster, MOVE, SIZE_BYTES, until};
+use crate::copy::{self, LocalRole};
+use crate::peer::handshake::PeerResponse;
+
+const EPOCH: Epoch = Epoch(1);
+const LINEAGE: u64 = 9;
+
+/// The source's end of a stream.
+struct Stream(UnixStream);
+
+impl Stream {
+    /// Returns a stream to `birch`, and the future that offers it to that copy's task.
+    fn dial(cluster: &Cluster) -> (Self, impl Future<Output = io::Result<()>>) {
+        let (ours, theirs) = UnixStream::pair().unwrap();
+        let copy = Arc::clone(&cluster.birch.copy);
+        let record = cluster.registry.record();
+        let history = RestartHistory::default();
+        let offer =
+            async move { copy::take_stream(copy, &record, EPOCH, history, theirs.into()).await };
+        (Self(ours), offer)
+    }
+
+    /// Sends the stream's first frame, and then `message`.
+    async fn send(&mut self, message: Message) {
+        let start = Message::Start {
+            lineage: LINEAGE,
+            resumes: false,
+            key: [0; 32],
+            bytes_sent: 0,
+            size_bytes: SIZE_BYTES,
+        };
+        let mut frames = FrameWriter::new(&mut self.0);
+        frames.write(&start, &[]).await.unwrap();
+        frames.write(&message, &[]).await.unwrap();
+    }
+
+    async fn cut_over(&mut self) {
+        let position = Position {
+            epoch: EPOCH,
+            sequence: Sequence(1),
+        };
+        let cutover = CutoverMessage {
+            id: MOVE,
+            frames: 1,
+            checkpoint: Checkpoint {
+                lineage: LINEAGE,
+                number: 1,
+                position,
+            },
+            move_stats: MoveStats::default(),
+            standbys: Vec::new(),
+        };
+        self.send(Message::Cutover(Box::new(cutover))).await;
+    }
+
+    /// Returns whether the destination has accepted this stream.
+    async fn is_accepted(&mut self) -> bool {
+        let (response, _) = FrameReader::new(&mut self.0, FRAME_BYTES_MAX)
+            .read()
+            .await
+            .unwrap();
+        matches!(response, PeerResponse::Mirror)
+    }
+
+    /// Waits until the destination hangs up, and returns whether it had answered a cutover.
+    async fn until_ended(self) -> bool {
+        let mut replies = FrameReader::new(self.0, FRAME_BYTES_MAX);
+        let mut is_answered = false;
+        // A stream that is merely silent lasts for twice this long.
+        let limit = Duration::from_secs(30);
+        while let Ok((reply, _)) = timeout(limit, replies.read())
+            .await
+            .expect("the stream ends")
+        {
+            is_answered |= matches!(reply, Reply::CasResult(_));
+        }
+        is_answered
+    }
+}
+
+/// Returns a cluster whose source has stopped, with a move to `birch` that may complete.
+async fn destination() -> Cluster {
+    let cluster = Cluster::start().await;
+    copy::stop(&cluster.ash.copy).await.unwrap();
+    let birch = &cluster.birch;
+    cluster
+        .registry
+        .order(&Change::StartMove(Cluster::job(birch)));
+    until("birch is a replica", || {
+        birch.copy.local_role() == LocalRole::Replica
+    })
+    .await;
+    cluster
+}
+
+async fn open_stream(cluster: &Cluster) -> Stream {
+    let (mut stream, offer) = Stream::dial(cluster);
+    offer.await.unwrap();
+    assert!(stream.is_accepted().await);
+    stream
+}
+
+#[tokio::test]
+async fn a_destination_obeys_a_cutover_or_accepts_the_next_stream_but_never_both() {
+    let cluster = destination().await;
+    let birch = &cluster.birch;
+    let mut first = open_stream(&cluster).await;
+    birch.device.hang_when(|| true);
+    first.cut_over().await;
+    until("the cutover is being synced", || birch.device.is_hung()).await;
+    let (mut second, offer) = Stream::dial(&cluster);
+    let mut offer = pin!(offer);
+    assert!(offer.as_mut().now_or_never().is_none());
+
+    // The stall is part of the fault. The task shares this thread, and so finds both the offer and
+    // the cutover when it next runs.
+    birch.device.repair();
+    std::thread::sleep(Duration::from_millis(200));
+    offer.await.unwrap();
+    // A replica ignores this event, but first handles all that was queued before it.
+    birch.copy.raise(Event::Drained).await;
+
+    let is_obeyed = birch.copy.may_own();
+    assert_ne!(is_obeyed, second.is_accepted().await);
+    assert_eq!(is_obeyed, first.until_ended().await);
+}
+
+#[tokio::test]
+async fn a_replica_ends_its_stream_when_a_late_commit_makes_it_the_owner() {
+    let cluster = destination().await;
+    let birch = &cluster.birch;
+    let mut stream = open_stream(&cluster).await;
+    stream.send(Message::Prepare(EPOCH)).await;
+    until("birch is prepared", || {
+        birch.copy.volume.epochs().asked > EPOCH
+    })
+    .await;
+
+    cluster.registry.order(&Change::Commit {
+        copy: birch.copy.id(),
+        from: EPOCH,
+        id: MOVE,
+        move_stats: MoveStats::default(),
+    });
+
+    until("birch serves", || birch.is_serving()).await;
+    stream.until_ended().await;
+}
+
+#[tokio::test]
+async fn an_owners_volume_refuses_replicated_writes() {
+    let cluster = Cluster::start().await;
+    cluster.ash.write(7).await.unwrap();
+    let replica = cluster.ash.copy.volume.replica();
+
+    assert!(replica.apply(WriteOp::zero(0..512)).is_err());
+    assert!(replica.fill(0, vec![vec![0xee; 512].into()]).is_err());
+    assert_eq!(cluster.ash.read().await, 7);
+}

@@ -1,0 +1,155 @@
+//! Runs the real [`super::task::CopyTask`] under scripted events.
+//!
+//! The tasks, their volumes and their streams are the ones that ship. The test plays the operator
+//! and the registry, and hangs a host's device at the moment that it chooses. Every guest's request
+//! must be answered within a bound.
+
+mod cluster;
+mod device;
+mod inbound;
+mod registry;
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures_util::FutureExt;
+use tidewater_device::{Error, Request};
+use tidewater_ownership::Change;
+use tidewater_volume::WriteOp;
+
+use self::cluster::{Cluster, MOVE, Node, until};
+use crate::copy;
+
+/// Writes more than a stream's window of 32 MiB, which no leftover backpressure would let through.
+async fn write_past_any_window(owner: &Node) {
+    for byte in 0..64 {
+        owner.write(byte).await.unwrap();
+    }
+}
+
+/// Hangs `standby`, and waits until it confirms nothing more. Its next heartbeat needs a sync.
+async fn hang(standby: &Node) {
+    standby.device.hang_when(|| true);
+    until("the standby hangs", || standby.device.is_hung()).await;
+}
+
+#[tokio::test]
+async fn a_handoff_passes_on_a_write_that_was_never_flushed() {
+    let cluster = Cluster::start().await;
+    cluster.hold_move(&cluster.birch).await;
+    cluster.ash.write(7).await.unwrap();
+
+    cluster.registry.order(&Change::ReleaseHold(MOVE));
+
+    until("birch serves", || cluster.birch.is_serving()).await;
+    assert_eq!(cluster.birch.read().await, 7);
+    assert!(matches!(cluster.ash.write(8).await, Err(Error::NotOwner)));
+}
+
+#[tokio::test]
+async fn a_source_that_takes_the_disk_back_frees_its_guest_and_tries_again_on_a_new_stream() {
+    let cluster = Cluster::start().await;
+    let Cluster { ash, birch, .. } = &cluster;
+    cluster.hold_move(birch).await;
+    let source = Arc::clone(&ash.copy);
+    birch.device.hang_when(move || {
+        // A write follows each earlier sync, so the cutover is sure to need a sync of its own.
+        let is_switching = !source.volume.gate().is_open();
+        if !is_switching {
+            let write = WriteOp::zero(0..512);
+            source.volume.write_blocking(&write).unwrap();
+        }
+        is_switching
+    });
+    cluster.registry.order(&Change::ReleaseHold(MOVE));
+    until("the destination hangs", || birch.device.is_hung()).await;
+
+    write_past_any_window(ash).await;
+
+    birch.device.repair();
+    until("birch serves", || birch.is_serving()).await;
+    assert_eq!(birch.read().await, 63);
+}
+
+#[tokio::test]
+async fn a_standby_that_hangs_during_a_handoff_is_dropped_and_the_move_completes() {
+    let cluster = Cluster::start().await;
+    let Cluster {
+        ash, birch, cedar, ..
+    } = &cluster;
+    cluster.protect(cedar).await;
+    cluster.hold_move(birch).await;
+    hang(cedar).await;
+    let mut write = pin!(ash.write(7));
+    assert!(write.as_mut().now_or_never().is_none());
+
+    cluster.registry.order(&Change::ReleaseHold(MOVE));
+
+    write.await.unwrap();
+    until("birch serves", || birch.is_serving()).await;
+    assert_eq!(birch.read().await, 7);
+}
+
+#[tokio::test]
+async fn a_stopping_owner_keeps_its_stream_until_the_standby_has_confirmed_its_requests() {
+    let cluster = Cluster::start().await;
+    let Cluster { ash, birch, .. } = &cluster;
+    cluster.protect(birch).await;
+    let mut write = pin!(ash.write(7));
+    assert!(write.as_mut().now_or_never().is_none());
+
+    let (stopped, written) = tokio::join!(copy::stop(&ash.copy), write);
+
+    written.unwrap();
+    stopped.unwrap();
+}
+
+#[tokio::test]
+async fn an_owner_whose_standby_hangs_still_stops_cleanly_and_acknowledges_nothing_alone() {
+    let cluster = Cluster::start().await;
+    let Cluster { ash, birch, .. } = &cluster;
+    cluster.protect(birch).await;
+    hang(birch).await;
+    let mut write = pin!(ash.write(7));
+    assert!(write.as_mut().now_or_never().is_none());
+
+    let (stopped, written) = tokio::join!(copy::stop(&ash.copy), write);
+
+    assert!(matches!(written, Err(Error::MustDisconnect(_))));
+    stopped.unwrap();
+}
+
+#[tokio::test]
+async fn a_promotion_ends_a_flush_that_waits_for_the_former_owners_device() {
+    let cluster = Cluster::start().await;
+    let Cluster { ash, birch, .. } = &cluster;
+    cluster.protect(birch).await;
+    ash.write(7).await.unwrap();
+    ash.device.hang_when(|| true);
+
+    cluster.promote(birch);
+    let flushed = ash.execute(Request::Flush).await;
+
+    assert!(matches!(flushed, Err(Error::MustDisconnect(_))));
+    assert_eq!(birch.read().await, 7);
+}
+
+#[tokio::test]
+async fn a_standby_that_has_caught_up_since_a_power_cut_admits_no_loss_when_it_is_promoted() {
+    let cluster = Cluster::start_with(|volume, device| {
+        volume.rely_on_cache().unwrap();
+        device.reboot();
+    })
+    .await;
+    let Cluster { ash, birch, .. } = &cluster;
+    assert!(birch.copy.volume.lost_writes());
+    cluster.protect(birch).await;
+    let before = cluster.registry.record();
+    ash.device.hang_when(|| true);
+
+    cluster.promote(birch);
+
+    until("birch serves", || birch.is_serving()).await;
+    let after = cluster.registry.record();
+    assert!(!after.has_session_ended(before.write_session()));
+}
