@@ -59,3 +59,7 @@ compared was sent: about 47 MiB of 64 in our test, where now less than 2 MiB is.
 We could have taken the path from the disk's record, which would need no new file. But the record does not say on which host the path
 was valid, and another host may have an unrelated file there. Older versions ignore the new file, and nothing depends on the image being
 unchanged, since a block is used only if its hash matches.
+
+**That left a gap, found on 2027-01-05.** The path was stored just after the copy had been made, so a crash in between left a copy with no seed. Killing
+the destination as soon as the new directory appeared sent the whole disk in 17 of 20 trips. The path is now stored first. A trip back to a stale copy had
+the opposite gap: the old image was moved into the new directory, and the next start emptied that directory. A new replica now keeps an image that it finds there.

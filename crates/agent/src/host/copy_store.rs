@@ -89,18 +89,16 @@ impl CopyStore {
         self.create(self.clear(copy)?, record, copy)
     }
 
-    /// Makes an empty replica that may take matching blocks from the imported image at `image`.
+    /// Makes a replica that may take matching blocks from the imported image at `image`.
     pub(crate) fn create_from_import(
         &self,
         record: &DiskRecord,
         copy: CopyId,
         image: &Path,
     ) -> io::Result<Volume> {
-        let volume = self.create_empty(record, copy)?;
-        if let Err(error) = volume.seed_from(image) {
-            tracing::warn!(%error, "cannot reuse the imported image, so its blocks will be sent");
-        }
-        Ok(volume)
+        let directory = self.clear_all_but_image(copy)?;
+        Volume::seed_from(&directory, image)?;
+        self.create(directory, record, copy)
     }
 
     /// Makes a replica that takes over the image of `seed`, a copy that is closed and discarded.
@@ -113,7 +111,7 @@ impl CopyStore {
         seed: CopyId,
         standby_seed: Option<StandbySeed>,
     ) -> io::Result<Volume> {
-        let directory = self.clear(copy)?;
+        let directory = self.clear_all_but_image(copy)?;
         let is_seeded = fs::rename(
             self.path(seed).join(IMAGE_FILE),
             directory.0.join(IMAGE_FILE),
@@ -126,9 +124,18 @@ impl CopyStore {
         Ok(volume)
     }
 
-    /// Makes a new replica in the place of a damaged one, with the old image as its seed.
-    pub(crate) fn start_over(&self, record: &DiskRecord, copy: CopyId) -> io::Result<Volume> {
+    /// Makes a replica, with any image that is already in its directory as its seed. Such an image
+    /// belonged to a damaged replica, or was taken over just before a crash.
+    pub(crate) fn create_replica(&self, record: &DiskRecord, copy: CopyId) -> io::Result<Volume> {
+        self.create(self.clear_all_but_image(copy)?, record, copy)
+    }
+
+    /// Prepares the directory of a new replica. An old image may stay, since the sender compares it.
+    fn clear_all_but_image(&self, copy: CopyId) -> io::Result<LocalDirectory> {
         let path = self.path(copy);
+        if !path.join(IMAGE_FILE).exists() {
+            return self.clear(copy);
+        }
         for entry in fs::read_dir(&path)? {
             let entry = entry?;
             if entry.file_name() != IMAGE_FILE {
@@ -136,7 +143,7 @@ impl CopyStore {
             }
         }
         sync_directory(&path)?;
-        self.create(LocalDirectory(path), record, copy)
+        Ok(LocalDirectory(path))
     }
 
     /// Adopts an operator's image in place.

@@ -233,7 +233,7 @@ impl Disk {
             // owner may be lost too.
             Err(error) if is_replica && error.kind() == io::ErrorKind::InvalidData => {
                 tracing::error!(disk = %record.name, %error, "starting a damaged replica over");
-                return Ok(unblock(move || store.start_over(&record, id)).await?);
+                return Ok(unblock(move || store.create_replica(&record, id)).await?);
             }
             Err(error) => return Err(error.into()),
             Ok(None) => {}
@@ -244,7 +244,7 @@ impl Disk {
                 .into_iter()
                 .filter(|(_, role)| *role == Role::Discarded);
             let Some(seed) = seeds.filter_map(|(seed, _)| self.copy(seed)).next_back() else {
-                return Ok(unblock(move || store.create_empty(&record, id)).await?);
+                return Ok(unblock(move || store.create_replica(&record, id)).await?);
             };
             if record.imported_path(seed.id()).is_some() {
                 // That image is its operator's, and is only read.

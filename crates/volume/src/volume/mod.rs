@@ -128,7 +128,9 @@ impl Volume {
                 ..State::default()
             },
         )?;
+        crate::crash::point("copy-before-identity");
         Slot::create(&*directory, Path::new(IDENTITY_FILE), identity)?;
+        crate::crash::point("copy-after-identity");
         Self::open(directory)?.ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
@@ -217,12 +219,11 @@ impl Volume {
         }))
     }
 
-    /// Lets a new replica take blocks from the imported image at `path` wherever they match the
-    /// sender's hashes, until the replica has a recovery point or owns the disk. The path is
-    /// stored, because the copy that knew it is deleted long before the replica has been filled.
-    pub fn seed_from(&self, path: &Path) -> io::Result<()> {
-        Slot::create(&*self.directory, Path::new(SEED_FILE), &path.to_path_buf())?;
-        open_seed(&*self.directory, &self.replica)
+    /// Lets the replica that is about to be created in `directory` take blocks from the imported
+    /// image at `path` wherever they match the sender's hashes, until it has a recovery point or owns
+    /// the disk. The path is stored before the copy exists, so that no crash leaves a copy without it.
+    pub fn seed_from(directory: &dyn Directory, path: &Path) -> io::Result<()> {
+        Slot::create(directory, Path::new(SEED_FILE), &path.to_path_buf()).map(drop)
     }
 
     /// Returns which disk and which copy this is.

@@ -105,6 +105,41 @@ fn the_trip_back_to_an_imported_image_sends_only_changes_though_its_destination_
 }
 
 #[test]
+fn a_trip_back_sends_only_changes_though_its_destination_crashes_while_making_the_copy()
+-> Result<()> {
+    for point in ["copy-before-identity", "copy-after-identity"] {
+        with_cluster(|cluster| {
+            let path = cluster.node("ash").import_dir().join("old.raw");
+            let mut imported = vec![0; 16 << 20];
+            fastrand::fill(&mut imported);
+            fs::write(&path, &imported)?;
+            cluster.cli().disk_import("db", &path, "ash")?;
+            cluster.move_to("db", "birch")?;
+
+            // The first trip is back to the imported image, and the second to a stale copy.
+            for host in ["ash", "birch"] {
+                let destination = cluster.node(host);
+                destination.kill();
+                destination.start_with(|command| {
+                    command.env("TIDEWATER_CRASH_AT", point);
+                })?;
+                cluster.wait_until_up()?;
+                let back = cluster.cli().move_start("db", &["--to", host])?;
+                wait_until(point, TIMEOUT, || Ok(destination.exit_status().is_some()))?;
+                destination.start()?;
+                let back = cluster
+                    .cli()
+                    .wait_for_move(&back.id, MoveState::Completed)?;
+                ensure!(back.bytes_sent < MIB, "after a crash at {point}: {back:?}");
+                image::ensure_identical(&path, &cluster.image("db", host)?)?;
+            }
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
 fn under_tls_only_files_in_the_allowed_directories_are_imported() -> Result<()> {
     run_scenario(three_hosts()?.tls(true), |cluster| {
         let allowed = cluster.node("ash").import_dir();
