@@ -53,7 +53,9 @@ whoever has the authority can issue a replacement first.
 
 ## What is left
 
-- etcd knows nothing of these revocations, so a revoked controller's key can still write to it.
+- etcd does not ask the cluster, so a revoked controller's key can write to it until an operator gives it the list that `tls crl` signs (added on
+  2027-01-05). Controllers cannot do that themselves, because the authority's key stays off the hosts. Before, the only remedy was a new authority.
+- `host revoke` does not revoke a controller of the same name. That certificate is often etcd's too, so replacing a host's key would take a member out.
 - Every host is sent every revocation, at about 100 bytes each, and none is ever dropped. A cluster that revoked each departing tenant's
   certificate would need entries that expire, and orders that carry only the changes.
 - An agent that talks only to a thief with a controller's key never hears that the key was revoked.

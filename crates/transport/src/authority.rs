@@ -4,6 +4,7 @@
 //! certificate that it has issued. [`init`] creates one, [`issue`] signs a certificate with it, and
 //! [`issued`] lists what it has signed. No daemon needs the authority's key.
 
+use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
 use std::net::IpAddr;
@@ -13,15 +14,17 @@ use std::time::{Duration, SystemTime};
 
 use jiff::Timestamp;
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
+    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
+    RevokedCertParams,
 };
 use rustls::pki_types::DnsName;
 use tempfile::NamedTempFile;
 
 use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_certificates};
 use crate::error::Error;
-use crate::identity::{ISSUED_AT_OID, Identity, Role, expiry};
+use crate::identity::{ISSUED_AT_OID, Identity, Role, Serial, expiry};
+use crate::revocation::Revocation;
 
 /// The name of the file that holds the authority's private key.
 pub const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
@@ -81,15 +84,7 @@ pub fn issue(
     out: &Path,
 ) -> Result<(), Error> {
     let request = request(role, name, addresses, validity)?;
-    let read = |path| fs::read_to_string(path).map_err(|error| Error::unusable(path, error));
-    let trusted_path = authority.join(AUTHORITY_FILE);
-    let key_path = authority.join(AUTHORITY_KEY_FILE);
-    let trusted = read(&trusted_path)?;
-    let signing_key =
-        KeyPair::from_pem(&read(&key_path)?).map_err(|error| Error::unusable(&key_path, error))?;
-    let issuer = Issuer::from_ca_cert_pem(&trusted, signing_key)
-        .map_err(|error| Error::unusable(&trusted_path, error))?;
-
+    let (trusted, issuer) = load(authority)?;
     let key = KeyPair::generate().map_err(|error| unissuable(name, error))?;
     let certificate = request
         .signed_by(&key, &issuer)
@@ -147,6 +142,49 @@ pub fn issued(authority: &Path) -> Result<Vec<Issued>, Error> {
     }
     issued.sort_by_key(|certificate| certificate.identity.issued_at);
     Ok(issued)
+}
+
+/// Signs a certificate revocation list in DER, for software that does not ask the cluster. It has
+/// the serial numbers in `revocations`, and those of the [`issued`] certificates that they cover.
+pub fn revocation_list(authority: &Path, revocations: &[Revocation]) -> Result<Vec<u8>, Error> {
+    let issued = issued(authority)?.into_iter().map(|issued| issued.identity);
+    let covered = issued.filter(|identity| revocations.iter().any(|entry| entry.covers(identity)));
+    let listed = revocations.iter().flat_map(|entry| entry.serials.clone());
+    let serials: BTreeSet<_> = covered
+        .map(|identity| identity.serial)
+        .chain(listed)
+        .collect();
+    let now = SystemTime::now();
+    let revoke = |serial: Serial| RevokedCertParams {
+        serial_number: serial.to_bytes().into(),
+        revocation_time: now.into(),
+        reason_code: None,
+        invalidity_date: None,
+    };
+    let list = CertificateRevocationListParams {
+        this_update: (now - BACKDATING).into(),
+        next_update: (now + AUTHORITY_VALIDITY).into(),
+        crl_number: Timestamp::now().as_second().unsigned_abs().into(),
+        issuing_distribution_point: None,
+        revoked_certs: serials.into_iter().map(revoke).collect(),
+        key_identifier_method: KeyIdMethod::Sha256,
+    };
+    let signed = list.signed_by(&load(authority)?.1);
+    let signed = signed.map_err(|error| Error::unusable(authority, error))?;
+    Ok(signed.der().to_vec())
+}
+
+/// Reads the authority's certificate, as PEM, and the key that signs for it.
+fn load(authority: &Path) -> Result<(String, Issuer<'static, KeyPair>), Error> {
+    let read = |path| fs::read_to_string(path).map_err(|error| Error::unusable(path, error));
+    let trusted_path = authority.join(AUTHORITY_FILE);
+    let key_path = authority.join(AUTHORITY_KEY_FILE);
+    let trusted = read(&trusted_path)?;
+    let signing_key =
+        KeyPair::from_pem(&read(&key_path)?).map_err(|error| Error::unusable(&key_path, error))?;
+    let issuer = Issuer::from_ca_cert_pem(&trusted, signing_key)
+        .map_err(|error| Error::unusable(&trusted_path, error))?;
+    Ok((trusted, issuer))
 }
 
 /// Validates the operator's input, and builds the contents of a holder's certificate.

@@ -79,6 +79,15 @@ impl FromStr for Serial {
     }
 }
 
+impl Serial {
+    /// The number in big-endian bytes.
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        let digits = format!("{:0>1$}", self.0, self.0.len().next_multiple_of(2));
+        let byte = |at| u8::from_str_radix(&digits[at..at + 2], 16).expect("it was parsed as hex");
+        (0..digits.len()).step_by(2).map(byte).collect()
+    }
+}
+
 impl TryFrom<String> for Serial {
     type Error = InvalidSerial;
 

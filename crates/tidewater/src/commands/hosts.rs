@@ -65,7 +65,11 @@ impl HostCommand {
             }
             Self::Revoke { host } => {
                 client.revoke_host(&host).await?;
-                let text = format!("Revoked. {host} can rejoin with a newly issued certificate.");
+                let text = format!(
+                    "Revoked. {host} can rejoin with a newly issued certificate. If that machine \
+                     also ran a controller, its controller's certificate still works: see \
+                     `tidewater tls revoke --help` and `tidewater tls crl --help`."
+                );
                 output.answer(&json!({ "revoked": host }), text)
             }
         }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::Subcommand;
 use serde_json::json;
 use tidewater_api::units::parse_duration;
@@ -54,6 +55,16 @@ pub(crate) enum TlsCommand {
     Revoke(RevokeArguments),
     /// List what the cluster has revoked
     Revoked,
+    /// Write what the cluster has revoked as a certificate revocation list, for etcd. Without it,
+    /// etcd accepts a revoked controller
+    Crl {
+        /// The certificate authority's directory
+        #[arg(value_name = "CA_DIR")]
+        authority: PathBuf,
+        /// The file to write, for etcd's --client-crl-file and --peer-crl-file
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
 }
 
 impl TlsCommand {
@@ -87,6 +98,13 @@ impl TlsCommand {
             }
             Self::Revoke(arguments) => arguments.run(access, output).await,
             Self::Revoked => output.show(&access.client()?.revocations().await?),
+            Self::Crl { authority, out } => {
+                let revoked = access.client()?.revocations().await?;
+                let revoked: Vec<_> = revoked.iter().map(Into::into).collect();
+                std::fs::write(&out, authority::revocation_list(&authority, &revoked)?)
+                    .with_context(|| format!("cannot write {}", out.display()))?;
+                output.answer(&json!({ "path": out }), format!("Wrote {}.", out.display()))
+            }
         }
     }
 }

@@ -303,6 +303,41 @@ fn a_revoked_controller_neither_serves_nor_leads_until_it_has_a_new_certificate(
 }
 
 #[test]
+fn etcd_refuses_a_revoked_controller_once_it_has_the_revocation_list() -> Result<()> {
+    let builder = three_hosts()?.tls(true).store(Store::Etcd { members: 1 });
+    run_scenario(builder, |cluster| {
+        let etcd = cluster.node("etcd-0");
+        let ask_etcd = |certificate: &Path| {
+            let mut request = Command::new("curl");
+            request.current_dir(certificate);
+            request.args(words("--noproxy * --fail --cacert ca-cert.pem"));
+            request.args(words("--cert client-cert.pem --key client-key.pem"));
+            request
+                .arg(format!("https://{}/version", etcd.listen_address()))
+                .run()
+        };
+        let stolen = issue_another(cluster, Role::Controller, "ash")?;
+        let other = issue_another(cluster, Role::Controller, "birch")?;
+        cluster.operate("tls revoke --role controller --name ash --force")?;
+        ask_etcd(&stolen)?;
+
+        let authority = authority_of(cluster)?.display().to_string();
+        let list = cluster.sandbox().path("revoked.crl").display().to_string();
+        cluster.operate(&format!("tls crl {authority} --out {list}"))?;
+        etcd.kill();
+        etcd.start_with(|command| {
+            command.env("ETCD_CLIENT_CRL_FILE", &list);
+        })?;
+        wait_for("etcd to start", TIMEOUT, || ask_etcd(&other))?;
+        ensure!(
+            ask_etcd(&stolen).is_err(),
+            "etcd accepts the revoked certificate"
+        );
+        cluster.wait_until_up()
+    })
+}
+
+#[test]
 fn a_revocation_by_name_covers_a_certificate_that_the_authority_has_no_record_of() -> Result<()> {
     under_tls(|cluster| {
         let authority = authority_of(cluster)?;
