@@ -12,7 +12,7 @@ mod standbys;
 pub(crate) use evacuations::{RemainingWork, is_spared, remaining_work};
 pub(crate) use moves::{
     bytes_remaining, have_sources_reported, is_move_reported, is_unheard, move_state, move_stats,
-    silent_seconds,
+    silent_seconds, source_problem,
 };
 pub(crate) use space::{is_short_of_space, shortage};
 pub(crate) use standbys::{

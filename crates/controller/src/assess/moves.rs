@@ -10,6 +10,7 @@ use tidewater_ownership::{DiskRecord, MoveStats};
 
 use crate::cluster::Cluster;
 use crate::fleet::{FRESH_SECONDS, Seconds};
+use crate::planner::Wait;
 use crate::store::MoveEntry;
 
 /// Whether this leader knows the statistics of the record's move, because it admitted the move or
@@ -133,4 +134,14 @@ pub(crate) fn bytes_remaining(
         || cluster.allocated_bytes(&record.owner),
         |report| report.bytes_remaining,
     )
+}
+
+/// What keeps the disk from moving to any destination, if its owner is lost or is waiting.
+pub(crate) fn source_problem(cluster: &Cluster, record: &DiskRecord) -> Option<Wait> {
+    let host = || record.owner.host.clone();
+    if cluster.is_known_down(&record.owner.host) {
+        return Some(Wait::SourceDown(host()));
+    }
+    let is_unserved = cluster.is_owner_lost(record) || cluster.reported_wait(record).is_some();
+    is_unserved.then(|| Wait::NotServed(host()))
 }

@@ -135,6 +135,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         id: record.id,
         vm: record.vm.clone(),
         owner: record.owner.host.clone(),
+        is_served: cluster.is_serving(record),
         allocated_bytes: cluster.allocated_bytes(&record.owner),
         write_bytes_per_second: owner.map_or(0, |copy| copy.write_bytes_per_second),
         writes_per_second: owner.map_or(0, |copy| copy.writes_per_second),

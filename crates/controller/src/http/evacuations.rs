@@ -77,7 +77,10 @@ async fn evacuate(
     if request.dry_run {
         return controller
             .read_current(|cluster| {
-                Ok(Json(render::dry_run(cluster, &propose(cluster, &request)?)))
+                let entry = propose(cluster, &request)?;
+                let mut plan = render::dry_run(cluster, &entry);
+                plan.blocked.extend(render::stranded(cluster, &entry));
+                Ok(Json(plan))
             })
             .await;
     }

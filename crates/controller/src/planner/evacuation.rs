@@ -163,7 +163,9 @@ impl Round {
             else {
                 return false;
             };
-            let Some(source) = self.sites.hosts.get(&disk.owner).filter(|site| site.up) else {
+            // Silence is the destination's fault only if the source is in a state to send.
+            let source = self.sites.hosts.get(&disk.owner);
+            let Some(source) = source.filter(|site| site.up && disk.is_served) else {
                 return false;
             };
             let bytes_done = disk.allocated_bytes.saturating_sub(job.bytes_remaining) as f64;
@@ -248,7 +250,9 @@ impl Round {
             };
             match self.try_admit(group, &source) {
                 Ok(()) => {}
-                Err(wait @ Wait::NoDestination(_)) => self.wait(group, &wait),
+                Err(wait @ (Wait::NoDestination(_) | Wait::NotServed(_))) => {
+                    self.wait(group, &wait)
+                }
                 Err(wait) => {
                     queue.push_front(group);
                     queue.drain(..).for_each(|group| self.wait(group, &wait));
@@ -267,6 +271,15 @@ impl Round {
         if self.sites.hosts.get(source).is_none_or(|site| !site.up) {
             return Err(Wait::SourceDown(source.clone()));
         }
+        let is_queued = |disk: &Disk| {
+            disk.job
+                .as_ref()
+                .is_some_and(|job| job.stage == MoveStage::Queued)
+        };
+        let mut disks = group.iter().map(|index| &self.disks[*index]);
+        if disks.any(|disk| is_queued(disk) && !disk.is_served) {
+            return Err(Wait::NotServed(source.clone()));
+        }
         if !order.all_at_once {
             self.links.check_source(&self.sites, source)?;
         }
@@ -284,11 +297,7 @@ impl Round {
         }
         self.redirect(group, &to);
         for &index in group {
-            if self.disks[index]
-                .job
-                .as_ref()
-                .is_some_and(|job| job.stage == MoveStage::Queued)
-            {
+            if is_queued(&self.disks[index]) {
                 self.apply(index, Step::Admit);
             }
         }

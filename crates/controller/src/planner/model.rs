@@ -53,6 +53,8 @@ pub struct Disk {
     pub vm: Option<String>,
     /// The owner's host, which is the source of any move.
     pub owner: HostName,
+    /// Whether the owner's copy serves. If it does not, the disk cannot move to any destination.
+    pub is_served: bool,
     /// How much data the disk holds, and so how much a move must copy.
     pub allocated_bytes: u64,
     /// How many bytes the guest writes each second.
@@ -180,6 +182,9 @@ pub enum Wait {
     /// The owner's host is down.
     #[error("{0} is down")]
     SourceDown(HostName),
+    /// The owner's host is up, but its copy does not serve.
+    #[error("its copy on {0} does not serve. `tidewater alerts` says why")]
+    NotServed(HostName),
     /// The source already has enough moves to fill its link.
     #[error("the moves ahead of it fill the link of {0}")]
     SourceLink(HostName),

@@ -26,6 +26,9 @@ const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
 /// tenth of the default time after which the move gives up.
 const STUCK_SECONDS: f64 = 60.0;
 
+/// Keeps the message about a host that is down to a few lines.
+const DISKS_NAMED_MAX: usize = 10;
+
 /// What the image of a copy is worth if the copy has never owned the disk and has no recovery point.
 const UNFINISHED_IMAGE_WARNING: &str = "Its image may be incomplete, and may not match the disk as \
     it was at any one moment, so check the file system of a disk that is made from it";
@@ -140,11 +143,14 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
         {
             let id = job.id;
             let to = &job.to.host;
-            let message = format!(
-                "move {id} has had no contact between {} and {to} for over a minute. Check \
-                 both, or run `tidewater move abort {id}`",
-                record.owner.host
-            );
+            let message = match assess::source_problem(cluster, record) {
+                Some(problem) => format!("move {id} cannot go on, since {problem}"),
+                None => format!(
+                    "move {id} has had no contact between {} and {to} for over a minute. Check \
+                     both, or run `tidewater move abort {id}`",
+                    record.owner.host
+                ),
+            };
             firing.about_disk(AlertKind::MoveStuck, record, to, message);
         }
     }
@@ -290,6 +296,34 @@ fn check_written_off_disks(cluster: &Cluster, firing: &mut Firing) {
     }
 }
 
+/// Names the disks whose owner is on `host`, which is down, and says which can be promoted. The
+/// result is sentences to append to a message, and is empty if the host owns no disk.
+fn advice_for_owned_disks(cluster: &Cluster, host: &HostName) -> String {
+    let (promotable, others): (Vec<_>, Vec<_>) = (cluster.catalog.on_host(host))
+        .filter(|record| record.owner.host == *host && !record.deleted)
+        .partition(|record| decide::check_failover(cluster, record).is_ok());
+    let groups = [
+        (
+            promotable,
+            "`tidewater standby promote DISK` brings these of its disks back",
+        ),
+        (
+            others,
+            "These of its disks have no standby that can be promoted",
+        ),
+    ];
+    let mut advice = String::new();
+    for (records, what) in groups.iter().filter(|(records, _)| !records.is_empty()) {
+        let names = records.iter().take(DISKS_NAMED_MAX);
+        let names: Vec<_> = names.map(|record| record.name.as_str()).collect();
+        advice += &format!(". {what}: {}", names.join(", "));
+        if let more @ 1.. = records.len() - names.len() {
+            advice += &format!(" and {more} more (`tidewater disk list --host {host}`)");
+        }
+    }
+    advice
+}
+
 fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
     // A cordoned host with no live copies has probably been powered off on purpose.
     let is_expected = cluster
@@ -300,7 +334,10 @@ fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
         && !cluster.is_up(host)
         && cluster.catalog.live_copies_on(host).next().is_none();
     if cluster.is_known_down(host) && !is_expected {
-        let message = format!("{host} has stopped reporting. Check its agent and its network");
+        let message = format!(
+            "{host} has stopped reporting. Check its agent and its network{}",
+            advice_for_owned_disks(cluster, host)
+        );
         firing.about_host(AlertKind::HostDown, Some(host), message);
     }
     if let Some((kind, message)) = space_alert(cluster, host) {

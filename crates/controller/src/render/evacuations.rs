@@ -107,15 +107,35 @@ pub(crate) fn dry_run(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation 
     planned
 }
 
+/// The disks that an evacuation would accept, but could not move until their owners serve again.
+pub(crate) fn stranded(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<Blocked> {
+    let disks = assess::remaining_work(cluster, entry).disks.into_values();
+    let stranded = disks.filter_map(|record| {
+        Some(Blocked {
+            disk: record.name.clone(),
+            reason: assess::source_problem(cluster, record)?.to_string(),
+        })
+    });
+    stranded.collect()
+}
+
 /// The move that the plan has for `disk`. A destination that holds a stale copy or the standby
 /// is sent only what differs. That is not known beforehand, so the move is counted as what the
 /// copy there lacks in size, and the plan's own figure is lowered to match.
 fn dry_run_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk) -> Option<Move> {
     let to = disk.job.as_ref()?.to.clone();
-    let bytes_remaining = disk.bytes_needed_on(&to);
+    let needed = disk.bytes_needed_on(&to);
+    let (bytes_remaining, waiting) = match cluster.copy_report(&record.owner) {
+        Some(_) => {
+            let note = || format!("plus whatever differs from the copy that {to} has");
+            (needed, (needed < disk.allocated_bytes).then(note))
+        }
+        None => (
+            record.size_bytes,
+            Some(format!("at most, since {} has not reported", disk.owner)),
+        ),
+    };
     disk.job.as_mut()?.bytes_remaining = bytes_remaining;
-    let waiting = (bytes_remaining < disk.allocated_bytes)
-        .then(|| format!("plus whatever differs from the copy that {to} has"));
     let shown = show_move(
         cluster,
         &MoveEntry::new(record, new_move(record, &to), None),

@@ -14,7 +14,7 @@ mod standbys;
 
 pub(crate) use alerts::{Firing, check_standbys, firing};
 pub(crate) use disks::{disk, uri};
-pub(crate) use evacuations::{dry_run, evacuation};
+pub(crate) use evacuations::{dry_run, evacuation, stranded};
 pub(crate) use hosts::{host, racks, status};
 pub(crate) use moves::show_move;
 pub(crate) use orders::orders;

@@ -86,8 +86,8 @@ fn why_waiting(
     state: MoveState,
 ) -> Option<String> {
     let silent_seconds = assess::silent_seconds(cluster, record, job);
-    if cluster.leading && cluster.is_known_down(&record.owner.host) {
-        Some(format!("{} is down", record.owner.host))
+    if let Some(problem) = assess::source_problem(cluster, record).filter(|_| cluster.leading) {
+        Some(problem.to_string())
     } else if cluster.leading && silent_seconds >= NO_CONTACT_SECONDS {
         Some(format!(
             "no contact with {} for {silent_seconds:.0} s",

@@ -257,7 +257,8 @@ fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String
     let to = &job.to.host;
     let error = cluster
         .move_report(record, job)
-        .and_then(|report| report.error.as_ref());
+        .and_then(|report| report.error.clone())
+        .or_else(|| Some(assess::source_problem(cluster, record)?.to_string()));
     let cause = error.map(|error| format!(" ({error})")).unwrap_or_default();
     Some(format!(
         "gave up after {seconds} s without contact between {from} and {to}{cause}"

@@ -41,6 +41,7 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         id: DiskId::from_u128(id),
         vm: None,
         owner: host(owner),
+        is_served: true,
         allocated_bytes: TERABYTE,
         write_bytes_per_second: 0,
         writes_per_second: 0,

@@ -59,7 +59,7 @@ impl Evacuate {
     }
 }
 
-/// Prints the plan from a dry run. Fails if any disk is blocked, as the real evacuation would.
+/// Prints the plan from a dry run. Fails if any disk is blocked.
 fn show_plan(plan: &Evacuation, output: &Output) -> anyhow::Result<()> {
     output.show(plan)?;
     if let Some(Blocked { disk, reason }) = plan.blocked.first() {

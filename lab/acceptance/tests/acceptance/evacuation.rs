@@ -5,9 +5,10 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_acceptance::{Guest, Layout, Pattern};
-use tidewater_rig::{Cluster, Evacuation, MoveState, TIMEOUT, wait_for, wait_until};
+use tidewater_rig::{Cluster, Evacuation, MoveState, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, GIB, MIB, finish, with_cluster};
+use crate::kept_copies::await_alert;
 
 fn host(cluster: &Cluster, name: &str) -> Result<Value> {
     let host = cluster
@@ -229,5 +230,67 @@ fn an_orchestrators_command_decides_for_each_vm_and_its_disks_stay_together() ->
         cluster.ensure_owner("root", &new_home, &guests[0])?;
         cluster.ensure_owner("data", &new_home, &guests[1])?;
         cluster.ensure_owner("stuck", "ash", &guests[2])
+    })
+}
+
+#[test]
+fn a_dead_host_is_reported_with_its_disks_even_by_a_controller_that_never_heard_it() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        cluster.small_disk("logs", "ash")?;
+        cluster.operate("standby add db --to cedar --sync")?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        cluster.node("ash").kill();
+        cluster.node("controller-0").restart()?;
+
+        let (code, plan) = finish(cluster.begin("evacuate --host ash --dry-run")?)?;
+        assert_eq!(code, Some(1), "{plan}");
+        assert_eq!(plan["blocked"][0]["reason"], "ash is down");
+        assert_eq!(plan["bytes_remaining"], 2 * GIB);
+        await_alert(
+            cluster,
+            "host_down",
+            "promote DISK` brings these of its disks back: db.",
+        )?;
+        await_alert(
+            cluster,
+            "host_down",
+            "no standby that can be promoted: logs",
+        )
+    })
+}
+
+#[test]
+fn a_disk_whose_copy_is_missing_stays_queued_and_blames_no_destination() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("lost", "ash")?;
+        cluster.node("ash").wipe()?;
+        cluster.node("ash").start()?;
+        await_alert(cluster, "copy_missing", "lost")?;
+        let guest = cluster.small_disk("db", "ash")?;
+
+        cluster.operate("evacuate --host ash")?;
+        let owner = wait_for("the other disk to leave", TIMEOUT, || {
+            let owner = cluster.cli().disk("db")?.owner;
+            ensure!(owner != "ash");
+            Ok(owner)
+        })?;
+        let moves = cluster.operate("move list")?;
+        let lost = moves
+            .as_array()
+            .into_iter()
+            .flatten()
+            .find(|job| job["disk"] == "lost");
+        let lost = lost.cloned().unwrap_or_default();
+        assert_eq!(lost["state"], "queued");
+        ensure!(
+            lost["waiting"]
+                .to_string()
+                .contains("its copy on ash does not serve"),
+            lost
+        );
+        cluster.ensure_owner("db", &owner, &guest)
     })
 }
