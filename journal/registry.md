@@ -48,8 +48,8 @@ waiting for their reports. A guest whose sync standby died stayed frozen until s
 | Close the file, and open it again on a later request (kept) | Opening settles the outcome, as it does after a crash. |
 
 The callers of the failed group are told that the outcome is unknown, and later ones that the store is unavailable. Opening first drops the
-file's cached pages, because a failed sync can leave a transaction in the cache alone. That step is reasoned, and only a full file system
-was tested. The file stays closed until 1 MiB can be written beside it, or else the store would seem healthy between failures.
+file's cached pages, because a failed sync can leave a transaction in the cache alone. A test fails the writes of the store's device, and
+checks that the controller then shows what a restart would. The file stays closed until 1 MiB can be written beside it, or else the store would seem healthy between failures.
 
 We guessed that this would end the hanging commands, and the new test showed otherwise. A `disk create` whose own transaction had
 committed went on waiting for the owner's claim. With etcd, the loss of the leadership ends such a wait. Now any change that is still

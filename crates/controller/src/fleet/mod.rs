@@ -475,7 +475,8 @@ impl Fleet {
             let Some(progress) = self.progress.get_mut(&report.id).filter(|_| is_source) else {
                 continue;
             };
-            if report.bytes_remaining < progress.least_remaining_bytes {
+            // A source that has not counted yet reports zero, which no later report could beat.
+            if (1..progress.least_remaining_bytes).contains(&report.bytes_remaining) {
                 progress.least_remaining_bytes = report.bytes_remaining;
                 progress.advanced = status.received;
             }

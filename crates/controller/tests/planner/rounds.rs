@@ -191,3 +191,17 @@ fn placement_keeps_copies_apart_and_likes_old_bytes() {
     };
     assert_eq!(place(&sites, &disk, Purpose::Standby), Err(no_place));
 }
+
+#[test]
+fn a_silent_move_keeps_its_destination_if_its_source_does_not_serve() {
+    let sites = sites(["s", "a", "b"]);
+    for is_served in [true, false] {
+        let mut disks = plan(sites.clone(), disks("s", 0..1)).disks;
+        disks[0].is_served = is_served;
+        let job = disks[0].job.as_mut().unwrap();
+        job.silent_seconds = 60.0;
+        let before = job.to.clone();
+        let planned = plan(sites.clone(), disks).disks;
+        assert_eq!(admitted(&planned)[0].to != before, is_served);
+    }
+}

@@ -3,10 +3,10 @@
 use std::fs::File;
 use std::io::Read;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
-use tidewater_rig::{DeviceFault, FileSystem, Operation, TIMEOUT, have_root, wait_until};
+use tidewater_rig::{DeviceFault, FileSystem, Operation, TIMEOUT, have_root, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
 
@@ -91,6 +91,43 @@ fn a_guest_that_reads_old_data_after_a_failed_write_back_is_told_before_a_handof
             !is_misled || guest.execute(Request::Flush).is_err(),
             "a flush succeeded after the guest had read old data"
         );
+        Ok(())
+    })
+}
+
+#[test]
+fn a_controller_recovers_from_a_failed_sync_and_shows_only_what_its_device_has() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?.file_systems(FileSystem::Xfs, 512 * MIB);
+    let hosts = hosts.faulty_devices().machine("cedar", &["controller-0"]);
+    run_scenario(hosts, |cluster| {
+        let controller = cluster.node("controller-0");
+        let create = |name: &str| cluster.cli().disk_create(name, MIB, "ash");
+        let names = || -> Result<Vec<_>> {
+            let disks = cluster.operate("disk list")?;
+            let disks = disks.as_array().context("no list")?;
+            Ok(disks.iter().map(|disk| disk["name"].clone()).collect())
+        };
+        create("before")?;
+
+        let files = controller.data_files()?;
+        controller.break_device(DeviceFault::FailingIn(Operation::Write, files))?;
+        let failure = create("during")
+            .err()
+            .context("the device took the write")?;
+        ensure!(!failure.is_refusal(), failure);
+        controller.repair_device()?;
+        let shown = wait_for("the registry to be back", TIMEOUT, names)?;
+        ensure!(shown.contains(&"before".into()));
+
+        controller.kill();
+        controller.drop_caches()?;
+        controller.start()?;
+        assert_eq!(wait_for("the controller to start", TIMEOUT, names)?, shown);
+        cluster.wait_until_up()?;
+        create("after")?;
         Ok(())
     })
 }
