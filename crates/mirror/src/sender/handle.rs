@@ -52,8 +52,8 @@ pub struct Status {
     pub is_mirroring: bool,
     /// Whether the peer lacks nothing but the guest's latest writes, which are on their way.
     pub is_caught_up: bool,
-    /// Whether guests should stop waiting for this peer, if it is a sync standby. The peer is
-    /// disconnected or silent, or it has left a guest's request unconfirmed for too long.
+    /// Whether guests should stop waiting for this stream. It is disconnected or stuck, or its peer
+    /// is silent or has left a guest's request unconfirmed for too long.
     pub is_lost: bool,
 }
 

@@ -1,6 +1,6 @@
 //! Either side dies or stalls at each step of the handoff: one writer is left, and nothing is lost.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
@@ -151,8 +151,21 @@ fn the_destination_stalls_after_its_swap() -> Result<()> {
     stalls_at(DESTINATION, "destination-after-swap")
 }
 
-/// One thread of `victim` stalls at `point` for longer than the test lasts. The guest must get to
-/// write more than a stream's window of 32 MiB, which shows that no backpressure is left.
+/// A Linux guest gives up on a request after this long.
+const GUEST_WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// Writes more than a stream's window of 32 MiB, which no leftover backpressure would let through.
+fn write_past_any_window(guest: &Connection) -> Result<()> {
+    for _ in 0..64 {
+        let started = Instant::now();
+        guest.write(0, &vec![1; 1 << 20])?;
+        let waited = started.elapsed();
+        ensure!(waited < GUEST_WAIT_MAX, "a write waited for {waited:?}");
+    }
+    Ok(())
+}
+
+/// One thread of `victim` stalls at `point` for longer than the test lasts.
 fn hangs_at(victim: &str, point: &str) -> Result<()> {
     with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, SOURCE)?;
@@ -164,10 +177,7 @@ fn hangs_at(victim: &str, point: &str) -> Result<()> {
             Ok(!cluster.node(victim).is_stall_pending(point))
         })?;
 
-        let guest = Connection::open(&uri)?;
-        for _ in 0..64 {
-            guest.write(0, &vec![1; 1 << 20])?;
-        }
+        write_past_any_window(&Connection::open(&uri)?)?;
         assert_eq!(cluster.cli().disk("db")?.owner, SOURCE);
         Ok(())
     })
@@ -186,6 +196,22 @@ fn a_stream_that_is_stuck_before_the_cutover_does_not_hold_the_guest() -> Result
 #[test]
 fn a_stream_that_is_stuck_before_the_preparation_does_not_hold_the_guest() -> Result<()> {
     hangs_at(SOURCE, "stream-before-prepare")
+}
+
+#[test]
+fn a_stream_that_waits_for_a_stuck_read_does_not_hold_the_guest() -> Result<()> {
+    with_cluster(|cluster| {
+        let source = cluster.node(SOURCE);
+        cluster.cli().disk_create("db", GIB, SOURCE)?;
+        let guest = Connection::open(&source.follow_uri("db"))?;
+        guest.write(0, &[1; 4096])?;
+        source.stall_at("claim-before-read", 10 * TIMEOUT)?;
+        cluster.cli().move_start("db", &["--to", DESTINATION])?;
+        wait_until("a read to be stuck", TIMEOUT, || {
+            Ok(!source.is_stall_pending("claim-before-read"))
+        })?;
+        write_past_any_window(&guest)
+    })
 }
 
 #[test]

@@ -143,10 +143,12 @@ fn a_promotion_rescues_a_guest_on_the_host_whose_device_has_hung() -> Result<()>
         let mut writing = guest.start(&ash.follow_uri("db"), Pattern::FlushHeavy)?;
         ash.break_device(DeviceFault::Slow(Operation::Flush, 10 * TIMEOUT))?;
 
-        cluster.cli().standby_promote("db")?;
-        writing.wait_for_more()?;
-        writing.stop()?;
+        let promoted = cluster.cli().standby_promote("db");
+        let rescued = promoted.map(|_| writing.wait_for_more());
+        // The device is repaired even after a failure, because an agent cannot end while it hangs.
         ash.repair_device()?;
+        rescued??;
+        writing.stop()?;
         guest.verify(&cluster.node("birch").copy_uri("db"))
     })
 }

@@ -17,8 +17,8 @@ use crate::sender::planner::pre_sync::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
 use crate::sender::planner::{Item, Outbound, SendAllowance};
 use crate::sender::verification::{Comparison, VerifyAction, VerifyMode};
 
-/// A sync standby that is silent for this long is reported as lost. This is a judgement between
-/// stalling guests and ending their protection too readily.
+/// A stream that waits this long for its peer, or for a read, is reported as lost. This is a
+/// judgement between stalling guests and dropping a sync standby too readily.
 const LOST_AFTER: Duration = Duration::from_millis(1500);
 /// The final throttle has done its work once the writes that the peer lacks would take this long to
 /// send. That time becomes part of the guest's pause. The value is a judgement.
@@ -310,7 +310,10 @@ impl<'a> ControlLoop<'a> {
         if let Some(idle_state) = outbound.idle_state() {
             *mirror.idle_state.lock() = Some(idle_state);
         }
-        let is_lost = outbound.silence(now) >= LOST_AFTER || outbound.is_sync_wait_overdue();
+        let reading_since = self.stream.reading_since.get();
+        let is_lost = outbound.silence(now) >= LOST_AFTER
+            || reading_since.is_some_and(|since| now >= since + LOST_AFTER)
+            || outbound.is_sync_wait_overdue();
         let status = Status {
             is_connected: true,
             is_mirroring,

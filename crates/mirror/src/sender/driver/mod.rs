@@ -55,6 +55,8 @@ struct Stream<'a> {
     started: Instant,
     /// When the peer last said that it is waiting for its disk.
     busy_at: Cell<Instant>,
+    /// Since when the next frame has been waiting for another thread to read it from the image.
+    reading_since: Cell<Option<Instant>>,
     /// Wakes the control loop after each reply.
     replied: Notify,
     /// Where the result of the destination's compare-and-swap goes. It is set when the cutover
@@ -94,6 +96,7 @@ impl Mirror {
             budget: Budget::new(self, route),
             started: Instant::now(),
             busy_at: Instant::now().into(),
+            reading_since: None.into(),
             replied: Notify::new(),
             cas_result: None.into(),
         };
@@ -151,11 +154,14 @@ impl Stream<'_> {
                     }
                     (frame, 0)
                 }
-                Queued::Reading(reading, Some(charged)) => (reading.await??, charged),
-                Queued::Reading(reading, None) => {
+                Queued::Reading(reading, charged) => {
+                    self.reading_since.set(Some(Instant::now()));
                     let frame = reading.await??;
-                    self.budget.wait_to_send().await;
-                    (frame, 0)
+                    self.reading_since.set(None);
+                    if charged.is_none() {
+                        self.budget.wait_to_send().await;
+                    }
+                    (frame, charged.unwrap_or(0))
                 }
             };
             self.outbound.borrow_mut().sending(Instant::now());
