@@ -10,6 +10,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [late-cutover](late-cutover.md) | a cutover names the epoch at which the gate was drained |
 | [late-commit-position](late-commit-position.md) | a destination that won a handoff after a new stream had made it forget its position |
 | [copy-task](copy-task.md) | one task owns each copy, and its decisions are one pure state machine |
+| [streams](streams.md) | the copy's task decides how long a stream lives, and whether it may hold a guest |
 | [model-cost](model-cost.md) | fewer and cheaper states in the ownership model, and a model of the attachment fence |
 | [bitmap](bitmap.md) | locked, freeable leaves; the lock-free rival is c697fd6 |
 | [tracking](tracking.md) | staged writes and exact intents; the rivals are in f142a75 |

@@ -40,7 +40,7 @@ pub(crate) struct LocalCopy {
     pub(super) received: watch::Sender<Received>,
     /// The thread that sends a cutover writes this, even if the handoff has been cancelled.
     pub(super) standby_seed: SeedSlot,
-    /// Tells the task and all of its streams to end.
+    /// Tells the task to shut the copy down.
     pub(super) stopped: CancellationToken,
     /// Fires once the task and all of its streams have ended.
     pub(super) finished: CancellationToken,

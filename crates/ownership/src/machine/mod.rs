@@ -7,8 +7,9 @@
 //! - [`enrollment`] lists a sync standby as in sync, and drops it when it is lost.
 //! - [`failover`] lets an in-sync standby take the disk from an owner that is silent.
 //!
-//! The last three only choose when to raise the first one's events. The agent, the model checker
-//! and the simulation all drive this same type.
+//! The last three only choose when to raise the first one's events. Together they also decide when
+//! a stream ends, and which stream a guest may have to wait for. The agent, the model checker and
+//! the simulation all drive this same type.
 
 pub(crate) mod enrollment;
 pub(crate) mod failover;

@@ -63,8 +63,8 @@ pub(crate) struct Agent {
 
     /// The stream that writes to this copy. It goes on writing until something ends it.
     pub(crate) inbound: Option<Stream>,
-    /// A cutover that has arrived, after all of the data. It may reach the machine late, and
-    /// repeatedly.
+    /// A cutover that has arrived, after all of the data. It may reach the machine at any time
+    /// until its stream is ended or replaced.
     pub(crate) received_cutover: Option<(Epoch, MoveId)>,
 }
 
