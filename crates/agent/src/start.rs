@@ -7,8 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use parking_lot::Mutex;
-use tidewater_api::agent::{Registration, RegistryMark};
+use tidewater_api::agent::Registration;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
 use tidewater_transport::{Role, Security};
@@ -26,7 +25,7 @@ use crate::host::copy_store::CopyStore;
 use crate::host::{device_pressure, reserve};
 use crate::{copy, metrics, peer};
 
-/// Names the host that a data directory belongs to, and the newest registry that it has seen.
+/// Names the host that a data directory belongs to.
 const HOST_FILE: &str = "host";
 
 /// Why the agent could not start. Each message tells the operator what to do.
@@ -121,7 +120,7 @@ pub async fn run(
         .as_deref()
         .map(|path| listen_nbd_socket(path, &reserve))
         .transpose()?;
-    let (slot, (owner, seen)) = open_host_file(&config).map_err(unusable)?;
+    let owner = open_host_file(&config).map_err(unusable)?;
     if owner != config.name {
         return Err(Error::OtherHost { path, owner });
     }
@@ -129,20 +128,14 @@ pub async fn run(
     let registration = register(&config, peer_address, nbd_address);
     let revocations = Revocations::load(&config.data, &security);
     let client = Client::new(controllers, &security);
-    let context = Arc::new(Context::new(
-        config,
-        security.clone(),
-        client,
-        seen,
-        reserve,
-    ));
+    let context = Arc::new(Context::new(config, security.clone(), client, reserve));
     if let Err(error) = reserve::prepare(&context) {
         tracing::warn!(%error, "cannot set space aside; will try again");
     }
     let host = Host::new(Arc::clone(&context));
     let mut found = HashMap::<_, Vec<_>>::new();
     for identity in CopyStore(context).list().map_err(unusable)? {
-        found.entry(identity.disk).or_default().push(identity.copy);
+        found.entry(identity.disk).or_default().push(identity);
     }
     let opening: Vec<_> = found
         .into_iter()
@@ -181,17 +174,12 @@ pub async fn run(
     services.spawn(revocations.keep_stored(&host.context.config.data));
     services.spawn(orders::follow(Arc::clone(&host), revocations));
     let reporting = async {
-        // A restored registry assumes that a report lists every copy on the host, so the first
+        // A roll call assumes that a report lists every copy on the host, so the first
         // report waits until all of them have been opened.
         for disk in opening {
             disk.opened.cancelled().await;
         }
-        report::keep_reporting(
-            Arc::clone(&host),
-            registration,
-            mark_writer(slot, owner, seen),
-        )
-        .await
+        report::keep_reporting(Arc::clone(&host), registration).await
     };
     let result = tokio::select! {
         () = shutdown => Ok(()),
@@ -247,58 +235,26 @@ fn listen_nbd_socket(path: &Path, reserve: &Reserve) -> Result<UnixListener, Err
         })
 }
 
-/// The contents of [`HOST_FILE`].
-type HostFile = (HostName, RegistryMark);
-
-fn open_host_file(config: &Config) -> io::Result<(Slot<HostFile>, HostFile)> {
+/// Returns the host that the data directory belongs to. A new directory becomes this host's.
+fn open_host_file(config: &Config) -> io::Result<HostName> {
     let directory = LocalDirectory(config.data.clone());
     let name = Path::new(HOST_FILE);
     match Slot::open(&directory, name) {
-        Ok(Some(found)) => return Ok(found),
+        Ok(Some((_, owner))) => return Ok(owner),
         Ok(None) => {}
-        // Losing the stored mark is tolerable, because each copy's epochs also reveal an older
-        // registry.
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {
             tracing::error!(%error, "starting the host file over")
         }
         Err(error) => return Err(error),
     }
-    let fresh = (config.name.clone(), RegistryMark::default());
-    let slot = Slot::create(&directory, name, &fresh)?;
+    Slot::create(&directory, name, &config.name)?;
     // The data directory may be new too, so its own name must be made durable.
     for parent in config.data.ancestors().skip(1) {
         if let Err(error) = fs::File::open(parent).and_then(|directory| directory.sync_all()) {
             tracing::debug!(path = %parent.display(), %error, "cannot sync a parent of --data");
         }
     }
-    Ok((slot, fresh))
-}
-
-/// Returns a function that stores each newer registry mark in the background. If the last mark is
-/// lost in a crash, the only cost is that this host cannot detect a restore of a very recent
-/// backup.
-fn mark_writer(
-    slot: Slot<HostFile>,
-    name: HostName,
-    stored: RegistryMark,
-) -> impl Fn(RegistryMark) {
-    let file = Arc::new(Mutex::new((slot, stored)));
-    move |seen| {
-        if file.try_lock().is_some_and(|file| file.1 < seen) {
-            let file = Arc::clone(&file);
-            let name = name.clone();
-            tokio::task::spawn_blocking(move || {
-                let (slot, stored) = &mut *file.lock();
-                if *stored >= seen {
-                    return;
-                }
-                match slot.store(&(name, seen)) {
-                    Ok(()) => *stored = seen,
-                    Err(error) => tracing::debug!(%error, "cannot store the registry's mark"),
-                }
-            });
-        }
-    }
+    Ok(config.name.clone())
 }
 
 /// Describes this host to the controller. A wildcard address is replaced by the machine's name.

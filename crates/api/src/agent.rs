@@ -12,15 +12,12 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
-    AttachmentNumber, Attachments, Change, CopyId, CopyLocation, DiskId, DiskName, DiskRecord,
-    DurableEpochs, Epoch, HostName, KeepReason, MoveId, MoveStats, OwnerEpoch, Position,
-    Predecessors, ReplicaAhead,
+    AttachmentNumber, Attachments, Change, CopyId, DiskId, DiskName, DiskRecord, DurableEpochs,
+    Epoch, HostName, KeepReason, MoveId, MoveStats, Position, ReplicaNotes,
 };
 
-use crate::OwnerWait;
-
 /// The version of this protocol. A controller refuses the reports of an agent with another.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 
 /// The directory in which a host keeps a copy's files.
 pub fn copy_directory(data_directory: &Path, copy: CopyId) -> PathBuf {
@@ -64,8 +61,8 @@ pub struct Report {
     /// report was measured. Together they bound the report's age on the controller's own clock,
     /// however long the report was delayed.
     pub echo: Option<(MonotonicTimestamp, u64)>,
-    /// The newest state of the registry that this host has ever seen, which it persists across
-    /// restarts. A registry that is behind this mark was restored from a backup.
+    /// The newest state of the registry that the agent has seen since it started. A registry that
+    /// is behind this mark has been rolled back.
     pub seen: RegistryMark,
     /// When the agent's certificate expires, in seconds of Unix time.
     pub certificate_expires_at: Option<u64>,
@@ -131,7 +128,7 @@ pub struct MonotonicTimestamp {
     utoipa::ToSchema,
 )]
 pub struct RegistryMark {
-    /// Rises each time the registry is found to have been restored.
+    /// Rises each time that the registry starts cold, and so may have been rolled back.
     pub generation: u64,
     /// Rises with each transaction within a generation.
     pub revision: u64,
@@ -213,31 +210,19 @@ pub struct CopyReport {
     /// opened. Only a restored registry needs to be told.
     #[serde(rename = "unbroken_since")]
     pub no_loss_since: Option<Epoch>,
-    /// The latest owner that the agent has learned of since it started, unless that owner has the
-    /// epoch which this copy has won. Only a restored registry needs to be told.
+    /// The highest position of which the copy holds any data.
+    pub furthest: Position,
+    /// Whether the copy may have been rolled back, and has not been approved as the owner since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_doubt: bool,
+    /// What the copy has noted about its replicas, and the latest record that it has seen.
+    pub notes: ReplicaNotes,
+    /// The [`Grant::proof`] of the last epoch that the copy has won.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub last_heard: Option<OwnerEpoch>,
-    /// For an owner: the replicas that could have taken the disk from it without its knowledge.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[serde(rename = "rivals")]
-    pub possible_owners: Vec<CopyLocation>,
-    /// The earlier owners that this copy descends from. A restored registry keeps any other copy
-    /// that has owned the disk and never handed it on.
-    #[serde(default, skip_serializing_if = "Predecessors::is_empty")]
-    pub predecessors: Predecessors,
-    /// Whether the copy's files were copied or overwritten since it last won an epoch or took a
-    /// stream. A standby may then be older than the record says.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub was_replaced: bool,
-    /// Whether the copy waits for the result of a compare-and-swap that would win it an epoch.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_claiming: bool,
+    pub proof: Option<u64>,
     /// Why a registry has kept this copy, in case that registry has been lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kept: Option<KeepReason>,
-    /// Set while this copy is the owner, and must hear from another host before it serves.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub waiting: Option<OwnerWait>,
     /// The attachments that the copy has stored and enforces.
     #[serde(default, skip_serializing_if = "Attachments::is_unused")]
     pub attachments: Attachments,
@@ -245,10 +230,10 @@ pub struct CopyReport {
     /// failed, and `error` says why.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub cannot_open: bool,
-    /// Set once this replica has refused an owner that lacks writes which the replica holds. A
-    /// former owner sets it if its standby took over without writes that it had confirmed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub ahead_of_owner: Option<ReplicaAhead>,
+    /// Whether the copy exists, and may hold data, but is not open. This report then says nothing
+    /// about that data.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unreadable: bool,
     /// Why the copy cannot fulfil its role. For an uninitialized disk this is final: the disk's
     /// creation has failed.
     pub error: Option<String>,
@@ -361,27 +346,20 @@ pub struct Orders {
     pub token: u64,
     /// The state of the registry from which the orders were made.
     pub mark: RegistryMark,
-    /// Every record that names a copy on this host, or is attached to it.
+    /// Every settled record that names a copy on this host, or is attached to it.
     pub records: Vec<DiskRecord>,
+    /// The disks of this host whose records are left out, because a roll call has yet to settle
+    /// them. The host carries on with what it knows of them.
+    pub unsettled: BTreeSet<DiskName>,
     /// The disks that this host reports a copy of, and of which only a tombstone is left.
     #[serde(default)]
     pub deleted: BTreeSet<DiskId>,
     /// The peer addresses of the hosts that those records name.
     pub peers: BTreeMap<HostName, String>,
-    /// For each copy on this host, the highest position at which anyone has seen it; for an
-    /// owner that includes its standbys' positions. A rise alone does not change the token.
+    /// For each copy on this host, the highest position at which anyone has seen it.
+    /// A rise alone does not change the token.
     #[serde(rename = "witnessed")]
     pub high_water_marks: BTreeMap<CopyId, Position>,
-    /// The owners on this host that the leader has seen at work, with no gap in its listening
-    /// since. For these, `high_water_marks` is as recent as the last report that could be
-    /// delivered. A change of this set alone does not change the token.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub monitored: BTreeSet<CopyId>,
-    /// The owners on this host that the leader has seen at work in its present term. The leader
-    /// would know if the registry had gone back since. This does not change the token either.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    #[serde(rename = "vouched_for")]
-    pub seen_this_term: BTreeSet<CopyId>,
     /// This host's share of its rack's uplink, and the peers that are behind it.
     pub rack_grant: Option<RackGrant>,
     /// The tasks that requests are waiting for, by id.
@@ -415,8 +393,6 @@ pub enum HostTask {
         /// The size that it is to have.
         size_bytes: u64,
     },
-    /// For an owner that reports [`CopyReport::waiting`]: stop waiting, and serve.
-    ForceStart(CopyId),
 }
 
 /// The result of a [`HostTask`] that succeeded.
@@ -448,31 +424,28 @@ pub struct CasRequest {
     pub change: Change,
     /// As in [`Report::seen`].
     pub seen: RegistryMark,
-    /// Hosts that this copy has mirrored to, and that may therefore have won an epoch which a
-    /// restored registry knows nothing of.
-    #[serde(rename = "rivals")]
-    pub possible_owners: Vec<HostName>,
-    /// The record from which this copy last learnt of a new replica. A registry with an older
-    /// record has been rolled back, though its revision may have caught up through other changes.
-    #[serde(default)]
-    pub noted: RecordMark,
+    /// The copy's durable position. If the copy wins an epoch, the record remembers it.
+    pub position: Position,
 }
 
-/// One version of a disk's record. Versions compare only within a generation.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RecordMark {
-    /// The registry's generation.
-    pub generation: u64,
-    /// The record's own version number.
-    pub version: u64,
+/// An epoch that the registry has given to a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The epoch that the copy has won.
+    pub epoch: Epoch,
+    /// A keyed hash that no host can forge. With it the copy can show a registry that was rolled
+    /// back that it really won this epoch.
+    pub proof: u64,
 }
 
 /// The result of a compare-and-swap. If there is none to give, because the registry is out of reach
-/// or frozen after a restore, the request fails instead and the agent asks again.
+/// or the record is not settled, the request fails instead and the agent asks again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CasResponse {
     /// Whether the change was made.
     pub won: bool,
+    /// The epoch that the change has won, if it has won one.
+    pub grant: Option<Grant>,
     /// The record that the change made, or the one that ruled the change out.
     pub located: LocatedRecord,
 }

@@ -105,6 +105,11 @@ impl Client {
             .await
     }
 
+    /// Lets no disk wait for some hosts until they are next heard, and returns their names.
+    pub async fn waive_hosts(&self, request: &Waive) -> ClientResult<Vec<HostName>> {
+        self.send(Method::POST, "/v1/waivers", request).await
+    }
+
     /// Revokes every certificate that was issued to the host until now.
     pub async fn revoke_host(&self, host: &HostName) -> ClientResult<()> {
         self.send_without_body(Method::POST, &format!("/v1/hosts/{host}/revoke"))
@@ -200,10 +205,14 @@ impl Client {
             .await
     }
 
-    /// Has an owner that waits for another host serve without it.
-    pub async fn force_start_disk(&self, disk: &DiskName) -> ClientResult<Disk> {
-        self.send_without_body(Method::POST, &format!("/v1/disks/{disk}/force-start"))
-            .await
+    /// Ends a disk's wait, with the owner's copy or with the one that `request` names.
+    pub async fn force_start_disk(
+        &self,
+        disk: &DiskName,
+        request: &ForceStart,
+    ) -> ClientResult<Disk> {
+        let path = format!("/v1/disks/{disk}/force-start");
+        self.send(Method::POST, &path, request).await
     }
 
     /// Compares the disk's replicas with its owner. Copies that differ are a result, not an error.
@@ -359,12 +368,6 @@ impl Client {
     /// The whole registry at one revision.
     pub async fn backup_registry(&self) -> ClientResult<serde_json::Value> {
         self.send_without_body(Method::GET, "/v1/registry/backup")
-            .await
-    }
-
-    /// Says that the registry was restored: each disk is frozen until its hosts have reported.
-    pub async fn new_generation(&self) -> ClientResult<Status> {
-        self.send_without_body(Method::POST, "/v1/registry/generation")
             .await
     }
 

@@ -1,9 +1,8 @@
 //! Building blocks for changing a disk record: new copies, new moves, and applying changes to a
 //! record.
 //!
-//! These functions do not check whether the disk is frozen, so the repairs after a restore can use
-//! them. Everything else that a controller changes on its own authority goes through
-//! `decide::revise`.
+//! These functions do not check whether the record is settled. What a controller changes on its own
+//! authority goes through `decide::revise`, which does.
 
 use tidewater_ownership::{
     Change, CopyId, CopyLocation, DiskRecord, Epoch, HostName, KeepReason, Move, MoveId, Refusal,
@@ -16,12 +15,11 @@ use crate::{assess, clock};
 /// The change that keeps the copy at `location` until an operator discards it. `owned` is the epoch
 /// of its newest writes. If the copy has a role, a new copy on the same host takes that role.
 pub(crate) fn keep(location: &CopyLocation, owned: Epoch, reason: KeepReason) -> Change {
-    let replacement = new_copy_on(&location.host).copy;
     Change::Keep {
         location: location.clone(),
         owned,
         reason,
-        replacement,
+        replacement: new_copy_id(),
     }
 }
 
@@ -36,11 +34,16 @@ fn random_id() -> u64 {
     high ^ low.rotate_left(32)
 }
 
-/// The location of a new copy on `host`, with an id that no copy has had.
+/// An id that no copy has had.
+pub(crate) fn new_copy_id() -> CopyId {
+    CopyId(random_id())
+}
+
+/// The location of a new copy on `host`.
 pub(crate) fn new_copy_on(host: &HostName) -> CopyLocation {
     CopyLocation {
         host: host.clone(),
-        copy: CopyId(random_id()),
+        copy: new_copy_id(),
     }
 }
 
@@ -55,7 +58,7 @@ pub(crate) fn new_move(record: &DiskRecord, to: &HostName) -> Move {
     Move {
         id: MoveId(random_id()),
         to: standby.cloned().unwrap_or_else(|| new_copy_on(to)),
-        successor: CopyId(random_id()),
+        successor: new_copy_id(),
         admitted: true,
         held: false,
         may_fail_over: false,
@@ -76,7 +79,13 @@ pub(crate) fn apply_to_record(
     changes: &[Change],
     reason: Option<&str>,
 ) -> Result<(RegistryUpdate, DiskRecord), Refusal> {
-    let heard = |id| ReportedFigures {
+    let heard = |id| reported_figures(cluster, id);
+    update.change(cluster.catalog, record, changes, reason, heard)
+}
+
+/// What this leader knows of the figures of a move that is ending.
+pub(crate) fn reported_figures(cluster: &Cluster, id: MoveId) -> ReportedFigures {
+    ReportedFigures {
         move_stats: cluster
             .fleet
             .progress
@@ -89,6 +98,5 @@ pub(crate) fn apply_to_record(
             .get(&id)
             .and_then(|entry| cluster.under_way(entry))
             .is_none_or(|(record, _)| assess::is_move_reported(cluster, record)),
-    };
-    update.change(cluster.catalog, record, changes, reason, heard)
+    }
 }

@@ -4,7 +4,8 @@
 //! The *fleet* is what the hosts have reported, which only the leader has and which is lost with
 //! it.
 
-use tidewater_api::OwnerWait;
+use jiff::SignedDuration;
+use tidewater_api::Waiting;
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport};
 use tidewater_ownership as ownership;
 use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, HostName, MoveId, Position};
@@ -24,17 +25,20 @@ pub(crate) struct State {
     pub leading: bool,
     /// Whether guests must use TLS, which the URIs that they are given have to say.
     pub uses_tls: bool,
+    /// How long a host may be silent before it counts as waived, if an operator has set that.
+    pub waive_after: Option<SignedDuration>,
 }
 
 impl State {
     /// The state of a controller that has not loaded the registry yet.
-    pub(crate) fn new(uses_tls: bool) -> Self {
+    pub(crate) fn new(uses_tls: bool, waive_after: Option<SignedDuration>) -> Self {
         let catalog = Catalog::default();
         Self {
             fleet: Fleet::new(&catalog),
             catalog,
             leading: false,
             uses_tls,
+            waive_after,
         }
     }
 
@@ -46,6 +50,7 @@ impl State {
             now,
             leading: self.leading,
             uses_tls: self.uses_tls,
+            waive_after: self.waive_after,
         }
     }
 
@@ -69,6 +74,7 @@ pub(crate) struct Cluster<'a> {
     /// Whether this controller is the leader, and so receives the hosts' reports.
     pub leading: bool,
     pub uses_tls: bool,
+    pub waive_after: Option<SignedDuration>,
 }
 
 impl Cluster<'_> {
@@ -109,6 +115,28 @@ impl Cluster<'_> {
         self.fleet.is_known_down(host, self.now)
     }
 
+    /// How long this leader has been able to receive reports in the registry's present generation.
+    pub(crate) fn seconds_in_generation(&self) -> Seconds {
+        self.seconds_listening()
+            .min(self.now - self.fleet.generation_since)
+    }
+
+    /// Whether the latest report of `host` is known to have been made at `moment` or later.
+    pub(crate) fn has_reported_since(&self, host: &HostName, moment: Seconds) -> bool {
+        self.host_status(host)
+            .is_some_and(|status| status.measured_since(moment))
+    }
+
+    /// Whether `host` is down, and an operator has said that no disk is to wait for it.
+    pub(crate) fn is_waived(&self, host: &HostName) -> bool {
+        let received = self.host_status(host).map_or(0.0, |status| status.received);
+        let silent = self.seconds_listening().min(self.now - received);
+        let is_overdue = self
+            .waive_after
+            .is_some_and(|limit| silent >= limit.as_secs_f64());
+        self.is_known_down(host) && (is_overdue || self.catalog.waivers.contains_key(host))
+    }
+
     /// The copy as its host last reported it, however long ago.
     pub(crate) fn copy_report(&self, location: &CopyLocation) -> Option<&CopyReport> {
         self.host_status(&location.host)?.copies.get(&location.copy)
@@ -126,17 +154,45 @@ impl Cluster<'_> {
         self.is_up(&record.owner.host) && state == Some(CopyState::Serving)
     }
 
-    /// What the owner's agent reports that it is waiting for, if its host is up. To overrule this
-    /// wait, an operator's order has to reach that agent.
-    pub(crate) fn reported_wait(&self, record: &DiskRecord) -> Option<&OwnerWait> {
-        let wait = self.copy_report(&record.owner)?.waiting.as_ref();
-        wait.filter(|_| self.is_up(&record.owner.host))
+    /// What the disk's roll call waits for, once that is worth an operator's attention.
+    pub(crate) fn waiting(&self, record: &DiskRecord) -> Option<&Waiting> {
+        self.fleet.roll_calls.open.get(&record.id)?.waiting.as_ref()
     }
 
-    /// Whether the owner's host is down, or its copy is missing or quarantined.
+    /// Whether `host` has a part in a disk whose record is not settled, or may have.
+    pub(crate) fn has_unsettled_disks(&self, host: &HostName) -> bool {
+        if self.catalog.unsettled().next().is_none() {
+            return false;
+        }
+        let Some(status) = self.host_status(host) else {
+            return !self.is_waived(host);
+        };
+        let reported = self
+            .catalog
+            .records(status.copies.values().map(|copy| &copy.disk));
+        let mut records = reported.chain(self.catalog.on_host(host));
+        records.any(|record| !self.catalog.is_settled(record))
+    }
+
+    /// Whether the owner's copy is known to be lost, or is in doubt and has not been approved. Any
+    /// other copy may then hold flushed writes that it lacks.
+    pub(crate) fn may_have_lost_writes(&self, record: &DiskRecord) -> bool {
+        let is_unfit = |owner: &CopyReport| {
+            matches!(owner.state, CopyState::Missing | CopyState::Quarantined)
+                || !record.approves_owner(owner.is_in_doubt.then_some(owner.open_id))
+        };
+        // The report of a copy that has only just won the disk may be from before it did.
+        let is_settling = self.fleet.roll_calls.open.contains_key(&record.id);
+        record.is_written_off()
+            || (is_settling && self.copy_report(&record.owner).is_some_and(is_unfit))
+    }
+
+    /// Whether the owner's host is down, or its copy is missing, quarantined or outdated.
     pub(crate) fn is_owner_lost(&self, record: &DiskRecord) -> bool {
         let state = self.copy_report(&record.owner).map(|copy| copy.state);
         self.is_known_down(&record.owner.host)
+            || record.rebuilding.is_some()
+            || (self.waiting(record).is_some() && !self.is_serving(record))
             || matches!(state, Some(CopyState::Missing | CopyState::Quarantined))
     }
 

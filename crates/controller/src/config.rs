@@ -27,6 +27,10 @@ pub struct Config {
     /// How long moves and evacuations are shown after they end
     #[arg(long, value_name = "DURATION", default_value = "168h", value_parser = parse_retention)]
     pub keep_history: SignedDuration,
+    /// Stop waiting for a host once it has been silent for this long, as `host waive` does. A disk
+    /// may then lack flushed writes that only that host holds
+    #[arg(long, value_name = "DURATION", value_parser = parse_retention)]
+    pub waive_after: Option<SignedDuration>,
     /// Alertmanagers to push alerts to, such as http://10.0.0.9:9093
     #[arg(long = "alertmanager", value_name = "URL", value_delimiter = ',')]
     pub alertmanagers: Vec<reqwest::Url>,

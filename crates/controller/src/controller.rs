@@ -28,12 +28,15 @@ use crate::decide::LAST_REPORT_TIMEOUT;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::UP_SECONDS;
 use crate::inbox::Inbox;
-use crate::store::{RegistryUpdate, RequestEntry, Store};
+use crate::store::{Generation, RegistryUpdate, RequestEntry, Store};
 use crate::{assess, decide, render};
 
 /// How long a request waits for the catalog to catch up with the registry before its client is told
 /// to try again. The value is a judgement, and was not measured.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a request waits for a roll call. It lets a silent host be found down, and the others
+/// report once more.
+const SETTLE_SECONDS: f64 = UP_SECONDS + 2.0;
 /// How often a waiting request polls the soft state, which changes too often for notifications. The
 /// value is a judgement: it adds no delay that an operator would notice.
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
@@ -62,7 +65,7 @@ pub(crate) struct Controller {
     pub peers: reqwest::Client,
     pub state: RwLock<State>,
     /// The revision of the registry that the catalog has reached. It is `None` before the first
-    /// load, and from when a restore is noticed until the catalog has been loaded again.
+    /// load, and from when the store has started cold until the catalog has been loaded again.
     pub cached_revision: watch::Sender<Option<Revision>>,
     /// When the registry last answered.
     pub confirmed_at: Mutex<Option<Instant>>,
@@ -72,8 +75,8 @@ pub(crate) struct Controller {
     pub leader: watch::Sender<Leader>,
     /// For each host, a channel that is notified when its orders may have changed.
     order_watchers: Mutex<HashMap<HostName, watch::Sender<()>>>,
-    /// Makes the registry watch check at once whether the registry has gone backwards.
-    pub suspect_restore: Notify,
+    /// Makes the registry watch check at once whether the store has started cold.
+    pub suspect_restart: Notify,
     /// Starts the next round of planning early.
     pub replan: Notify,
     /// Held for a round of planning, so that two rounds do not allot the same bandwidth or space.
@@ -129,7 +132,7 @@ impl Controller {
     pub(crate) fn new(config: Config, security: Security, address: String, store: Store) -> Self {
         Self {
             peers: tidewater_api::wire::http_client(&security),
-            state: RwLock::new(State::new(security.is_tls())),
+            state: RwLock::new(State::new(security.is_tls(), config.waive_after)),
             config,
             security,
             address,
@@ -139,7 +142,7 @@ impl Controller {
             registry_troubles: Mutex::default(),
             leader: watch::Sender::new(Leader::Unknown),
             order_watchers: Mutex::default(),
-            suspect_restore: Notify::new(),
+            suspect_restart: Notify::new(),
             replan: Notify::new(),
             planning: tokio::sync::Mutex::new(()),
             alerting: Mutex::new(()),
@@ -160,12 +163,21 @@ impl Controller {
         let known = *self.cached_revision.borrow();
         let head = self.store.head().await?;
         if known > Some(head) {
-            self.suspect_restore.notify_one();
+            self.suspect_restart.notify_one();
             return Err(ApiError::unavailable(
                 "the registry has gone backwards, and is being read again",
             ));
         }
-        self.reach(head).await
+        self.reach(head).await?;
+        let generation = self.read(|cluster| cluster.catalog.generation.clone());
+        self.expect_run(&generation.map(|current| current.value).unwrap_or_default())
+            .await
+    }
+
+    /// Fails if the store has started cold since `generation` began.
+    pub(crate) async fn expect_run(&self, generation: &Generation) -> ApiResult<()> {
+        let checked = self.store.expect_run(&generation.identity).await;
+        checked.inspect_err(|_| self.suspect_restart.notify_one())
     }
 
     /// Waits until the catalog has reached `revision`.
@@ -258,7 +270,7 @@ impl Controller {
                     && cluster.catalog.may_have_lost_results(caller.first_mark)
                 {
                     return Err(ApiError::unavailable(
-                        "the registry was restored, and has no record of whether an earlier try \
+                        "the registry has restarted, and has no record of whether an earlier try \
                          took effect, so the request is not carried out again",
                     ));
                 }
@@ -340,13 +352,37 @@ impl Controller {
         .is_ok()
     }
 
-    /// Gives the hosts time to report to a new leader, before their silence counts against them.
+    /// Gives the hosts time to report to a new leader, before their silence counts against them,
+    /// and gives a new generation time to settle the records.
     pub(crate) async fn await_hosts(&self) {
-        self.await_reports(|cluster| {
-            let is_heard = |host| cluster.is_up(host) && !cluster.catalog.awaits(host);
-            cluster.catalog.hosts.keys().all(is_heard)
-        })
-        .await;
+        self.await_reports(|cluster| cluster.catalog.hosts.keys().all(|host| cluster.is_up(host)))
+            .await;
+        let is_settling = |cluster: &Cluster| {
+            let mut unsettled = cluster.catalog.records(cluster.catalog.unsettled());
+            cluster.leading
+                && cluster.seconds_in_generation() < SETTLE_SECONDS
+                && unsettled.any(|record| cluster.waiting(record).is_none())
+        };
+        self.until(|cluster| (!is_settling(cluster)).then_some(()))
+            .await;
+    }
+
+    /// Gives the roll call of a disk that is not served time to say what the disk waits for.
+    pub(crate) async fn await_roll_call(&self, disk: &DiskName) {
+        let asked_at = self.read(|cluster| cluster.now);
+        let is_clear = |cluster: &Cluster| {
+            cluster.catalog.named(disk).is_none_or(|record| {
+                let open = cluster.fleet.roll_calls.open.get(&record.id);
+                let is_served = cluster.is_serving(record)
+                    && cluster.has_reported_since(&record.owner.host, asked_at);
+                match open.filter(|open| open.waiting.is_some()) {
+                    Some(open) => open.question.record == record.version && open.is_complete,
+                    None => is_served,
+                }
+            })
+        };
+        let limit = Duration::from_secs_f64(SETTLE_SECONDS);
+        self.wait_at_most(limit, is_clear).await;
     }
 
     /// Gives the hosts time to tell a new leader about their moves and standbys, before progress

@@ -35,7 +35,7 @@ mod http;
 mod inbox;
 pub mod planner;
 mod render;
-mod restore;
+mod roll_call;
 mod store;
 mod tasks;
 

@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::attachments::{AttachMode, AttachmentNumber, Attachments};
+use crate::attachments::{AttachMode, AttachmentNumber};
 use crate::ids::{CopyId, Epoch, HostName, MoveId, Position};
 use crate::record::{CopyLocation, KeepReason, Mode, Move, MoveStats};
 
@@ -53,10 +53,6 @@ pub enum Change {
         /// Whether acknowledged writes that were not flushed may be gone. This ends the write
         /// session.
         lost_writes: bool,
-        /// The position of the recovery point with which the standby takes over. An agent of an
-        /// older version does not send it.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        position: Option<Position>,
     },
     /// A copy that was rebuilt from the standby's recovery point takes the next epoch.
     #[serde(rename = "Supplant")]
@@ -143,15 +139,6 @@ pub enum Change {
         /// The id of the new copy.
         copy: CopyId,
     },
-    /// Retires a standby or a move's destination that can no longer accept a stream, and gives its
-    /// role to a new copy on the same host.
-    Reseed {
-        /// The replica to retire.
-        #[serde(rename = "holder")]
-        location: CopyLocation,
-        /// The id of the new copy.
-        replacement: CopyId,
-    },
     /// Lets a retired copy's host delete it. This is refused for a copy that is kept.
     Discard {
         /// The retired copy.
@@ -185,24 +172,9 @@ pub enum Change {
     Attach(HostName, AttachMode),
     /// Fences the host's attachment, if it has one, and removes its socket.
     Detach(HostName),
-    /// Updates a record that was restored from a backup with the attachments that a copy has
-    /// stored.
-    AdoptAttachments(Attachments),
     /// Deletes the disk. This ends its move and its attachments, and discards every copy that is
     /// not kept.
     Delete,
-    /// Updates a record that was restored from a backup with an epoch that a copy has won since.
-    Adopt {
-        /// The copy that won the epoch.
-        owner: CopyLocation,
-        /// The epoch that it won, which must be higher than the record's.
-        epoch: Epoch,
-        /// The epoch since which no acknowledged write can have been lost.
-        #[serde(rename = "unbroken_since")]
-        no_loss_since: Epoch,
-        /// The size of that copy. The record keeps its own size if that is larger.
-        size_bytes: u64,
-    },
 }
 
 impl Change {

@@ -23,30 +23,28 @@
 //! compare-and-swap that raises the record's epoch. Behind the gate, a [`GuestFence`] lets one
 //! guest write at a time, as the record's [`Attachments`] say.
 //!
-//! [`StartEvidence`] and [`RestartHistory`] detect an owner that was rolled back. [`Resumed`] and
-//! [`Predecessors`] detect copies whose histories have diverged after a restore.
+//! After a copy or the registry has rebooted, a [`RollCall`] makes sure that neither has gone back
+//! in time, before any epoch is given out.
 
 mod attachments;
 mod change;
 mod connection_order;
+mod gaps;
 mod guest_fence;
-mod history;
 mod ids;
-mod lineage;
 mod machine;
 mod record;
 mod refusal;
+mod roll_call;
 mod rules;
-mod startup;
 mod write_session;
 
 pub use attachments::{ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments};
 pub use change::Change;
 pub use connection_order::{ConnectionNumber, ConnectionOrder};
+pub use gaps::Gaps;
 pub use guest_fence::{Admission, GuestFence, Requester};
-pub use history::{HistoryTooLong, ReplicaAhead, Restart, RestartHistory, StartGrounds};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position, Sequence};
-pub use lineage::{Predecessors, Resumed};
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};
 pub use machine::failover::{FailoverEvent, FailoverOperation};
 pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation};
@@ -54,10 +52,12 @@ pub use machine::ownership::{Action, DurableEpochs, Event, OwnershipMachine, Val
 pub use machine::timing::{Doubling, Timing};
 pub use machine::{CopyMachine, Effect, Input, Situation, StreamState};
 pub use record::{
-    CopyLocation, DiskRecord, KeepReason, Mode, Move, MoveStats, Origin, Outcome, OwnerEpoch,
-    Retired, Role, Standby, UnixSeconds,
+    CopyLocation, DiskRecord, KeepReason, Mode, Move, MoveStats, Origin, Outcome, Retired, Role,
+    Standby, UnixSeconds,
 };
 pub use refusal::Refusal;
+pub use roll_call::{
+    Answer, Attendance, Obstacle, RecordMark, ReplicaNotes, RollCall, Settlement, Wait,
+};
 pub use rules::Applied;
-pub use startup::{FileEvidence, ReplicaWait, StartEvidence};
 pub use write_session::{InvalidWriteSession, WriteSession};

@@ -7,8 +7,9 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::attachments::Attachments;
+use crate::gaps::Gaps;
 use crate::ids::{CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
-use crate::lineage::Resumed;
+use crate::roll_call::RecordMark;
 
 /// Wall-clock time, in seconds since 1970. It is shown to people and decides when retired copies
 /// expire. No safety promise depends on it.
@@ -59,22 +60,21 @@ pub struct DiskRecord {
     pub rebuilding: Option<CopyLocation>,
     /// The copies that no longer have a role, and whose hosts have not yet deleted them.
     pub retired: Vec<Retired>,
-    /// The registry's generation in which this record was recreated from a host's report, if it
-    /// ever was. A new generation begins whenever a restore is detected.
-    #[serde(default)]
-    pub rebuilt_in: Option<u64>,
-    /// The owner's copy has held every epoch from this one on. Records that were written by older
-    /// versions of Tidewater do not have it.
-    #[serde(default)]
-    pub owner_since: Option<Epoch>,
-    /// After a restore: the replicas that may have taken the disk from the recorded owner without
-    /// the registry's knowledge. While any is listed, no epoch is given out.
-    #[serde(default)]
-    #[serde(rename = "rivals")]
-    pub possible_owners: Vec<CopyLocation>,
-    /// The epoch from which the registry carried on with this disk after its latest restore.
-    #[serde(default)]
-    pub resumed: Option<Resumed>,
+    /// The owner's copy has held every epoch from this one on.
+    pub owner_since: Epoch,
+    /// The registry's generation in which a roll call last settled this record, or in which the
+    /// record was made. In any other generation the record may have been rolled back, so it is
+    /// neither changed nor shown to agents.
+    pub generation: u64,
+    /// Set if the last roll call confirmed no owner, to the version that the record had before.
+    pub provisional: Option<RecordMark>,
+    /// Set from when a roll call approves the owner until the next epoch is won. The value is the
+    /// owner's [`crate::Answer::doubt`], so the approval does not outlast a second reboot.
+    pub approved: Option<u64>,
+    /// A position that the disk is known to have reached. An owner below it was rolled back.
+    pub reached: Position,
+    /// The positions that the disk's owners may have skipped.
+    pub gaps: Gaps,
     /// The hosts that keep a socket for the disk's guest, whoever owns it. A host whose attachment
     /// was fenced keeps its socket until it is detached, so that its guest gets errors and does
     /// not hang.
@@ -229,9 +229,9 @@ pub struct Retired {
     /// the proof that an operator did.
     #[serde(default)]
     pub kept: Option<KeepReason>,
-    /// For an owner that lost the disk in a failover: the position at which its standby took over.
-    #[serde(default)]
-    pub failed_over_at: Option<Position>,
+    /// Whether the copy is listed only because its host has reported it in a roll call. That gives
+    /// the host no right to read the disk.
+    pub was_found: bool,
 }
 
 impl Retired {
@@ -249,24 +249,10 @@ pub enum KeepReason {
     HostRemoved,
     /// The disk was deleted while its host was down.
     DeletedWhileAway,
-    /// It won an epoch that a restored registry gave to another copy as well.
+    /// It has owned the disk, and may never have handed its last writes on.
     Diverged,
-    /// It is a replica that has got further than a rolled-back owner, or was dropped before the
-    /// owner could rule that out. Or it is a former owner whose standby was rolled back and then
-    /// took over.
+    /// It has got further than an owner that was rolled back or lost, or may have.
     AheadOfOwner,
-}
-
-/// A disk's owner and its epoch, without the rest of the record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OwnerEpoch {
-    /// The copy that won the epoch.
-    pub owner: CopyId,
-    /// The epoch that it won.
-    pub epoch: Epoch,
-    /// The value of [`DiskRecord::no_loss_since`] in that epoch.
-    #[serde(rename = "unbroken_since")]
-    pub no_loss_since: Epoch,
 }
 
 /// The role that a record gives to a copy.
@@ -307,10 +293,12 @@ impl DiskRecord {
             standby: None,
             rebuilding: None,
             retired: Vec::new(),
-            rebuilt_in: None,
-            owner_since: Some(Epoch::UNINITIALIZED),
-            possible_owners: Vec::new(),
-            resumed: None,
+            owner_since: Epoch::UNINITIALIZED,
+            generation: 0,
+            provisional: None,
+            approved: None,
+            reached: Position::default(),
+            gaps: Gaps::default(),
             attached: Vec::new(),
             attachments: Attachments::default(),
             deleted: false,
@@ -382,13 +370,31 @@ impl DiskRecord {
             .map(|(_, reason)| reason)
     }
 
-    /// Returns the current owner and its epoch.
-    pub fn owner_epoch(&self) -> OwnerEpoch {
-        OwnerEpoch {
-            owner: self.owner.copy,
-            epoch: self.epoch,
-            no_loss_since: self.no_loss_since,
-        }
+    /// Returns the entry of `copy`, if it is retired.
+    pub fn retired_copy(&self, copy: CopyId) -> Option<&Retired> {
+        let mut retired = self.retired.iter();
+        retired.find(|retired| retired.location.copy == copy)
+    }
+
+    /// Returns the last epoch in which, as far as this record knows, the retired `copy` was the
+    /// owner.
+    pub(crate) fn last_epoch_of(&self, copy: CopyId) -> Epoch {
+        let owned = self.retired_copy(copy).and_then(|retired| retired.owned);
+        owned.unwrap_or_default()
+    }
+
+    /// Returns whether the owner's copy has been given up for lost, and replaced by one that does
+    /// not exist.
+    pub fn is_written_off(&self) -> bool {
+        self.owner_since > self.epoch
+    }
+
+    /// Returns whether `host` may send requests to the owner without a guest's certificate.
+    pub fn trusts(&self, host: &str) -> bool {
+        let was_found = |copy| self.retired_copy(copy).is_some_and(|old| old.was_found);
+        let holders = self.copies().filter(|(at, _)| !was_found(at.copy));
+        let mut hosts = holders.map(|(at, _)| &at.host).chain(&self.attached);
+        hosts.any(|named| named.as_str() == host)
     }
 
     /// Returns the standby and its replacement, where they exist.

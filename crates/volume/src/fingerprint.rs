@@ -7,10 +7,22 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::FileEvidence;
 
 use crate::state::{IDENTITY_FILE, Identity, STATE_FILE};
 use crate::storage::{Directory, FileTime};
+
+/// What a copy's files say about what happened to them since they were last known to be current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FileEvidence {
+    /// They are the same files in the same mount, and nothing else has rewritten them. Only the
+    /// agent's process has ended, so they were not rolled back.
+    Untouched,
+    /// They seem to be the same files, but the file system may have been mounted anew. A reboot and
+    /// a power loss look like this, and so does a block device that was reverted to a snapshot.
+    Remounted,
+    /// They were copied, or overwritten from outside.
+    Replaced,
+}
 
 /// Identifies a copy's files, and the mount in which they were seen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,15 +16,14 @@
 
 mod attachments;
 mod buffer;
-mod confirmed;
 pub mod crash;
+mod doubt;
 mod error;
 mod extents;
 mod fingerprint;
 mod gate;
 mod guest;
 mod heat_map;
-mod history;
 mod image;
 mod io_wait;
 mod notes;

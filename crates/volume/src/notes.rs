@@ -6,33 +6,22 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{CopyId, CopyLocation, HostName, KeepReason, MoveId, Predecessors};
+use tidewater_ownership::{CopyId, KeepReason, MoveId, ReplicaNotes};
 
 use crate::error::VolumeError;
 use crate::storage::{Directory, Slot};
 
 const NOTES_FILE: &str = "notes";
-/// Older versions noted only the last host that the copy was about to hand over to.
-const OLD_RIVAL_FILE: &str = "rival";
 
 /// The facts about a copy that only the registry would otherwise hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notes {
-    /// The replicas that this copy has streamed to, and that could still take the disk from it.
-    pub replicas: Vec<CopyLocation>,
-    /// The registry's generation, and the version of the disk's record, when a replica was last
-    /// added. A record with a lower version in that generation has been rolled back.
-    pub generation: u64,
-    /// See [`Notes::generation`].
-    pub record_version: u64,
+    /// The replicas that could take the disk from this copy.
+    pub replicas: ReplicaNotes,
+    /// The registry's proof that it granted this copy the last epoch that it won.
+    pub proof: Option<u64>,
     /// Set once the record keeps this copy until an operator discards it.
     pub kept: Option<KeepReason>,
-    /// The owners that this copy descends from. They stop changing once it has won an epoch.
-    pub predecessors: Predecessors,
-    /// Set if the disk may have been taken from this copy while it still admitted writes. Its image
-    /// may then hold writes that were sent after flushed writes which only its successor has.
-    #[serde(default)]
-    pub was_overtaken: bool,
     /// The baseline of the latest move that needed one. It serves only to show progress.
     pub move_baseline: Option<MoveBaseline>,
 }
@@ -73,21 +62,8 @@ pub struct NotesFile {
 
 impl NotesFile {
     pub(crate) fn open(directory: &Arc<dyn Directory>) -> io::Result<Self> {
-        let notes = match Slot::open(&**directory, Path::new(NOTES_FILE))? {
-            Some((_, notes)) => notes,
-            None => {
-                let old = Slot::<HostName>::open(&**directory, Path::new(OLD_RIVAL_FILE))?;
-                // The old file does not say which copy it was, and no copy has this id.
-                let replica = old.map(|(_, host)| CopyLocation {
-                    host,
-                    copy: CopyId(0),
-                });
-                Notes {
-                    replicas: replica.into_iter().collect(),
-                    ..Notes::default()
-                }
-            }
-        };
+        let stored = Slot::open(&**directory, Path::new(NOTES_FILE))?;
+        let notes = stored.map(|(_, notes)| notes).unwrap_or_default();
         Ok(Self {
             directory: Arc::clone(directory),
             durable: Mutex::new(notes),

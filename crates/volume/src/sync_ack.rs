@@ -109,12 +109,6 @@ impl SyncAckWaiter {
         }
     }
 
-    /// Returns the sequence number up to which the standby that guests wait for has synced every
-    /// write, or zero if there is no such standby.
-    pub(crate) fn confirmed_durable(&self) -> Sequence {
-        self.state.lock().confirmed.durable
-    }
-
     /// Waits until the standby has every write up to `received`, has synced every write up to
     /// `durable`, and has acknowledged something that was sent after this call.
     pub(crate) async fn wait(&self, received: Sequence, durable: Sequence) -> Result<(), Error> {

@@ -46,8 +46,7 @@ pub(crate) struct Context {
     pub report_due: Notify,
     /// When a controller last accepted a report.
     pub reported_at: Mutex<Option<Instant>>,
-    /// The generation of the registry that last accepted a report. Each restore begins a new
-    /// generation.
+    /// The generation of the registry that last accepted a report.
     pub reports_to: Mutex<u64>,
     /// The newest state of the registry that this host has seen.
     pub seen: Mutex<RegistryMark>,
@@ -71,7 +70,6 @@ impl Context {
         config: Config,
         security: Security,
         client: Client,
-        seen: RegistryMark,
         reserve: Reserve,
     ) -> Self {
         Self {
@@ -87,7 +85,7 @@ impl Context {
             report_due: Notify::new(),
             reported_at: None.into(),
             reports_to: 0.into(),
-            seen: seen.into(),
+            seen: Mutex::default(),
             start_permits: Semaphore::new(STARTS_AT_ONCE),
             cas_permit: tokio::sync::Mutex::new(()),
             addresses: Mutex::default(),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::ClientError;
-use tidewater_api::agent::{CasRequest, LocatedRecord, RecordMark, RegistryMark};
-use tidewater_ownership::{Change, DiskId, DiskName, HostName};
+use tidewater_api::agent::{CasRequest, Grant, LocatedRecord, RegistryMark};
+use tidewater_ownership::{Change, DiskId, DiskName, HostName, Position};
 
 use super::{Backoff, CachedRecord, Context};
 
@@ -21,6 +21,8 @@ const CAS_RETRY_PAUSE_MAX: Duration = Duration::from_millis(400);
 pub(crate) struct CasOutcome {
     /// Whether the registry made the change.
     pub won: bool,
+    /// The epoch that the change has won, if it has won one.
+    pub grant: Option<Grant>,
     /// The disk's record afterwards.
     pub cached_record: CachedRecord,
 }
@@ -40,6 +42,13 @@ impl Context {
         let mut seen = self.seen.lock();
         *seen = mark.max(*seen);
         self.addresses.lock().extend(peers);
+    }
+
+    /// Returns whether a response is from an earlier generation than the one that this host reports
+    /// to, and so must be ignored. A roll call may have been told that an epoch was not won, and
+    /// may give it to another copy.
+    pub(crate) fn is_superseded(&self, mark: RegistryMark) -> bool {
+        mark.generation < *self.reports_to.lock()
     }
 
     /// Returns whether a controller has accepted a report recently.
@@ -63,22 +72,19 @@ impl Context {
     /// Asks the registry for `change`, and retries until it gives a result. Returns `None` if the
     /// disk's record is gone.
     ///
-    /// `possible_owners` and `noted` let a restored registry check that no other copy has won the
-    /// disk. A request is urgent if a guest is waiting for it.
+    /// `position` is the copy's durable position. A request is urgent if a guest is waiting for it.
     pub(crate) async fn compare_and_swap(
         &self,
         disk: DiskId,
         change: Change,
-        possible_owners: Vec<HostName>,
-        noted: RecordMark,
+        position: Position,
         is_urgent: bool,
     ) -> Option<CasOutcome> {
         let mut request = CasRequest {
             disk,
             change,
             seen: RegistryMark::default(),
-            possible_owners,
-            noted,
+            position,
         };
         let mut backoff = Backoff::up_to(CAS_RETRY_PAUSE_MAX);
         let mut has_warned = false;
@@ -92,12 +98,11 @@ impl Context {
             let response = self.client.compare_and_swap(self.name(), &request).await;
             drop(permit);
             match response {
-                // This result comes from a registry that has since been replaced. The restored one
-                // may have been told that the epoch was not won, and may give it to another copy.
-                Ok(response) if response.located.mark.generation < *self.reports_to.lock() => {}
+                Ok(response) if self.is_superseded(response.located.mark) => {}
                 Ok(response) => {
                     return Some(CasOutcome {
                         won: response.won,
+                        grant: response.grant,
                         cached_record: self.cache_located(response.located),
                     });
                 }
@@ -120,11 +125,8 @@ impl Context {
         } = located;
         self.record_mark_and_peers(mark, peers);
         CachedRecord {
-            generation: mark.generation,
             record: Arc::new(record),
             high_water_marks: None,
-            is_owner_monitored: false,
-            is_registry_vouched_for: false,
         }
     }
 }

@@ -19,8 +19,6 @@ use crate::host::copy_store::{CopyStore, StoreError};
 enum HostTaskError {
     #[error("the disk's owner is not on this host; try again")]
     OwnerNotHere,
-    #[error("its owner is no longer waiting")]
-    NotWaiting,
     #[error("its copy is not open; try again")]
     CopyNotOpen,
     #[error(transparent)]
@@ -35,7 +33,6 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
         HostTask::Verify(disk) => verify(&host, disk, VerifyMode::Count).await,
         HostTask::Repair(disk) => verify(&host, disk, VerifyMode::Repair).await,
         HostTask::Fit { copy, size_bytes } => check_fit(&host, copy, size_bytes).await,
-        HostTask::ForceStart(copy) => force_start(&host, copy),
     };
     if let Some(slot) = host.host_tasks.lock().get_mut(&id) {
         *slot = Some(result.map_err(|error| error.to_string()));
@@ -49,15 +46,6 @@ async fn verify(host: &Host, disk: DiskId, mode: VerifyMode) -> Result<Verified,
         .and_then(|disk| disk.copy(disk.record_cache.record()?.owner.copy))
         .ok_or(HostTaskError::OwnerNotHere)?;
     Ok(copy::verify(&owner, mode).await?)
-}
-
-fn force_start(host: &Host, id: CopyId) -> Result<Verified, HostTaskError> {
-    let was_waiting = host.copy(id).is_some_and(|copy| copy.overrule_wait());
-    if was_waiting {
-        Ok(Verified::default())
-    } else {
-        Err(HostTaskError::NotWaiting)
-    }
 }
 
 async fn check_fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified, HostTaskError> {

@@ -4,7 +4,7 @@
 //! poll, which the controller answers when the orders differ from those that the request's token
 //! names.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +45,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
     let Orders {
         mark,
         records,
+        unsettled,
         deleted,
         peers,
         high_water_marks,
@@ -53,12 +54,21 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         ..
     } = orders;
     let context = &host.context;
+    if context.is_superseded(mark) {
+        return;
+    }
     context.record_mark_and_peers(mark, peers);
     context.links.set_rack_grant(rack_grant);
 
     let wanted: HashSet<_> = records.iter().map(|record| record.id).collect();
     let numbers_before = host.attachment_numbers();
-    let mut attached = HashMap::new();
+    // A guest keeps its socket while its disk's record is being settled.
+    let mut attached = host.attached.lock().clone();
+    attached.retain(|_, cache| {
+        cache.record().is_some_and(|record| {
+            record.generation < mark.generation && unsettled.contains(&record.name)
+        })
+    });
     for record in records {
         let seen = record
             .copies()
@@ -69,9 +79,6 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
             attached.insert(record.id, disk.record_cache.clone());
         }
         disk.record_cache.learn(CachedRecord {
-            generation: mark.generation,
-            is_owner_monitored: orders.monitored.contains(&record.owner.copy),
-            is_registry_vouched_for: orders.seen_this_term.contains(&record.owner.copy),
             record: Arc::new(record),
             high_water_marks,
         });
@@ -86,6 +93,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         .filter_map(|id| host.disk(id))
         .for_each(|disk| disk.deleted.cancel());
     host.prune(|id| wanted.contains(id));
+    *host.unsettled.lock() = unsettled;
     host.has_orders.send_replace(true);
 
     let mut known = host.host_tasks.lock();

@@ -3,17 +3,17 @@
 //! A report describes every copy, move and standby on the host. To spare the leader, most reports
 //! leave out the copies that have not changed; `journal/scale.md` has the measurements.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
-    CopyReport, CopyState, MonotonicTimestamp, PROTOCOL_VERSION, Phase, Registration, RegistryMark,
-    Report, StandbyReport,
+    CopyReport, CopyState, MonotonicTimestamp, PROTOCOL_VERSION, Phase, Registration, Report,
+    StandbyReport,
 };
 use tidewater_api::{ClientError, ProblemKind};
-use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Position, Predecessors};
+use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Position, ReplicaNotes};
 use tidewater_volume::unblock;
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -56,12 +56,8 @@ pub(crate) struct Reporter {
 }
 
 /// Reports for as long as the agent runs. It returns only if the cluster rejects the agent before
-/// it has accepted any report. `store_seen` is called with the newest known state of the registry.
-pub(crate) async fn keep_reporting(
-    host: Arc<Host>,
-    registration: Registration,
-    store_seen: impl Fn(RegistryMark),
-) -> ClientError {
+/// it has accepted any report.
+pub(crate) async fn keep_reporting(host: Arc<Host>, registration: Registration) -> ClientError {
     let context = Arc::clone(&host.context);
     let mut reporter = Reporter::new(host, registration);
     let mut bumping = None;
@@ -76,17 +72,18 @@ pub(crate) async fn keep_reporting(
         let mut report = reporter.measure();
         let interval = interval(&report);
         let copies = reporter.omit_unchanged(&mut report);
-        store_seen(report.seen);
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
             Ok(receipt) => {
                 if std::mem::take(&mut is_failing) || reporter.receipt.is_none() {
                     tracing::info!("in touch with a controller");
                 }
-                *context.reports_to.lock() = receipt.generation;
+                let generation =
+                    std::mem::replace(&mut *context.reports_to.lock(), receipt.generation);
                 reporter.receipt = Some((receipt.stamp, Instant::now()));
                 reporter.lag_bounds.remember(receipt.lag_bounds, sent_at);
-                if receipt.wants_every_copy {
+                // A roll call counts only the reports that were made after this receipt.
+                if receipt.wants_every_copy || generation != receipt.generation {
                     continue;
                 }
                 reporter.last_sent = Some(copies);
@@ -146,18 +143,12 @@ fn interval(report: &Report) -> Duration {
 
 /// Stores a higher position in each copy that has been written to. The controller keeps the
 /// reported position as a high-water mark, and so can tell if the copy is later rolled back.
-/// An owner also stores how far its sync standby has got, in case that standby is rolled back.
 async fn bump_durable_sequences(host: Arc<Host>) {
     let mut copies = host.copies();
-    copies.retain(|copy| {
-        copy.volume.needs_sequence_bump() || copy.volume.has_unstored_confirmation()
-    });
-    let rounds = copies.into_iter().map(|copy| {
-        unblock(move || {
-            copy.volume.bump_durable_sequence()?;
-            copy.volume.store_confirmed_position()
-        })
-    });
+    copies.retain(|copy| copy.volume.needs_sequence_bump());
+    let rounds = copies
+        .into_iter()
+        .map(|copy| unblock(move || copy.volume.bump_durable_sequence()));
     let results = rounds.collect::<tokio::task::JoinSet<_>>().join_all().await;
     for error in results.into_iter().filter_map(Result::err) {
         tracing::debug!(%error, "cannot store a copy's position");
@@ -262,39 +253,49 @@ impl Reporter {
     }
 }
 
-/// Reports the copies of `disk` that should be on this host and could not be opened or made.
+/// Reports the copies of `disk` that are here or should be, and that are not open.
 fn missing(disk: &Disk) -> Vec<CopyReport> {
-    let Some(record) = disk.record_cache.record() else {
-        return Vec::new();
+    let record = disk.record_cache.record();
+    let unopened = disk.unopened.lock().clone();
+    let errors = disk.missing.lock();
+    let ids = errors.keys().copied();
+    let ids: BTreeSet<_> = ids.chain(unopened.iter().map(|found| found.copy)).collect();
+    let report = |copy: CopyId| {
+        let found = unopened.iter().find(|found| found.copy == copy);
+        let named = record.as_ref().map(|record| (record.id, &record.name));
+        let (id, name) = named.or(found.map(|found| (found.disk, &found.name)))?;
+        let error = errors.get(&copy);
+        Some(CopyReport {
+            disk: id,
+            name: name.clone(),
+            copy,
+            size_bytes: record.as_ref().map_or(0, |record| record.size_bytes),
+            imported_path: None,
+            state: error.map_or(CopyState::Closed, |_| CopyState::Missing),
+            epochs: DurableEpochs::default(),
+            durable: Position::default(),
+            allocated_bytes: 0,
+            write_bytes_per_second: 0,
+            writes_per_second: 0,
+            flushes_per_second: 0,
+            bytes_received: 0,
+            open_id: 0,
+            point_taken_at: None,
+            no_loss_since: None,
+            attachments: Attachments::default(),
+            furthest: Position::default(),
+            is_in_doubt: false,
+            notes: ReplicaNotes::default(),
+            proof: None,
+            kept: None,
+            cannot_open: error.is_some_and(|error| !matches!(error, StoreError::DirectoryGone)),
+            is_unreadable: found.is_some(),
+            error: error.map(ToString::to_string),
+        })
     };
-    let report = |(copy, error): (&CopyId, &StoreError)| CopyReport {
-        disk: record.id,
-        name: record.name.clone(),
-        copy: *copy,
-        size_bytes: record.size_bytes,
-        imported_path: None,
-        state: CopyState::Missing,
-        epochs: DurableEpochs::default(),
-        durable: Position::default(),
-        allocated_bytes: 0,
-        write_bytes_per_second: 0,
-        writes_per_second: 0,
-        flushes_per_second: 0,
-        bytes_received: 0,
-        open_id: 0,
-        point_taken_at: None,
-        no_loss_since: None,
-        attachments: Attachments::default(),
-        last_heard: disk.record_cache.owner_epoch(),
-        possible_owners: Vec::new(),
-        predecessors: Predecessors::default(),
-        was_replaced: false,
-        is_claiming: false,
-        kept: None,
-        waiting: None,
-        cannot_open: !matches!(error, StoreError::DirectoryGone),
-        error: Some(error.to_string()),
-        ahead_of_owner: None,
-    };
-    disk.missing.lock().iter().map(report).collect()
+    let is_closed = |copy: &CopyId| disk.copy(*copy).is_none();
+    ids.into_iter()
+        .filter(is_closed)
+        .filter_map(report)
+        .collect()
 }

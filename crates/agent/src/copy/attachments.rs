@@ -72,9 +72,11 @@ async fn take_over_when_asked(copy: &LocalCopy) {
             copy: copy.id(),
             attachment,
         };
-        let Some(CasOutcome { won, cached_record }) = copy
+        let Some(CasOutcome {
+            won, cached_record, ..
+        }) = copy
             .context
-            .compare_and_swap(disk, change, Vec::new(), Default::default(), true)
+            .compare_and_swap(disk, change, copy.volume.durable_position(), true)
             .await
         else {
             return;

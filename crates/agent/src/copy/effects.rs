@@ -5,7 +5,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_api::agent::RecordMark;
 use tidewater_ownership::{Action, Change, DiskRecord, DurableEpochs, Epoch, Validity};
 use tidewater_volume::{Volume, crash, unblock};
 
@@ -88,24 +87,12 @@ impl CopyTask {
 
     /// Stops serving for good, because the copy is stale or quarantined, and ends its streams.
     async fn refuse(&mut self) {
-        // The note comes first, because a copy can be recovered from as soon as it refuses guests.
-        let is_overtaken = self.machine.ownership().epochs().validity == Validity::Stale
-            && self.copy.may_have_been_overtaken();
-        if is_overtaken && let Err(error) = self.copy.note_overtaken().await {
-            tracing::warn!(%error, "cannot note that the copy was overtaken; will try again");
-        }
         self.copy.volume.refuse();
         self.outgoing.stop_all_but(&[]);
         if self.machine.ownership().epochs().validity == Validity::Quarantined {
             tracing::error!("this copy is older than it has been seen to be, and will not serve");
         } else {
             tracing::info!("this copy is stale, because another one has taken its place");
-        }
-        if is_overtaken {
-            self.retry_until_done("note that it was overtaken", |volume| {
-                volume.notes().update(|notes| notes.was_overtaken = true)
-            })
-            .await;
         }
         self.copy.context.report_due.notify_one();
     }
@@ -124,23 +111,16 @@ impl CopyTask {
         let copy = Arc::clone(&self.copy);
         let cutover_reply = self.cutover_reply.take();
         self.cas.start(async move {
-            let record = copy.record_cache.record();
-            let listed = record.iter().flat_map(|record| record.replicas());
-            let notes = copy.volume.notes().get();
-            let possible_owners = listed
-                .chain(&notes.replicas)
-                .map(|location| location.host.clone())
-                .collect();
-            let noted = RecordMark {
-                generation: notes.generation,
-                version: notes.record_version,
-            };
+            let position = copy.volume.durable_position();
             let disk = copy.volume.identity().disk;
             let is_urgent = copy.has_opened() || !matches!(change, Change::Claim { .. });
             let outcome = copy
                 .context
-                .compare_and_swap(disk, change.clone(), possible_owners, noted, is_urgent)
+                .compare_and_swap(disk, change.clone(), position, is_urgent)
                 .await?;
+            // From here on the copy will serve, so a roll call must be told that it has won.
+            copy.status
+                .send_modify(|status| status.grant = outcome.grant.or(status.grant));
             // The source is sent the result at once. It need not wait until this copy has stored it.
             if let Some(reply) = cutover_reply {
                 crash::point("destination-after-swap");

@@ -5,11 +5,11 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidewater_api::agent::Grant;
 use tidewater_device::{Error, Reply, Request};
 use tidewater_mirror::{Mirror, StandbySeed};
 use tidewater_ownership::{
-    CopyId, CopyLocation, DiskRecord, Epoch, Event, HandoffAbort, MoveId, MoveStats, ReplicaAhead,
-    Requester,
+    CopyId, CopyLocation, DiskRecord, Epoch, Event, HandoffAbort, MoveId, MoveStats, Requester,
 };
 use tidewater_volume::{MoveBaseline, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -17,7 +17,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::seed::SeedSlot;
 use super::task::Command;
-use super::waiting::PeerWait;
 use crate::context::{Context, RecordCache};
 use crate::peer::handshake::{PeerHello, PeerRequest};
 
@@ -50,17 +49,13 @@ pub(crate) struct LocalCopy {
 #[derive(Clone, Debug, Default)]
 pub(super) struct CopyStatus {
     pub local_role: LocalRole,
-    /// Whether the copy waits for the result of a compare-and-swap for an epoch.
-    pub is_claiming: bool,
+    /// The last epoch that the registry has granted the copy. The copy may not have stored it yet.
+    pub grant: Option<Grant>,
     /// The work that keeps failing, and the latest error of each.
     pub errors: BTreeMap<&'static str, String>,
     /// The replicas that this owner mirrors to.
     pub outgoing: BTreeMap<CopyId, Outgoing>,
     pub outgoing_move: Option<OutgoingMove>,
-    /// Set once this replica has refused an owner that lacks writes which the replica holds.
-    pub ahead_of_owner: Option<ReplicaAhead>,
-    /// What a starting owner is waiting for.
-    pub waiting: Option<PeerWait>,
 }
 
 /// What a replica has received from its owner's streams.
@@ -138,6 +133,12 @@ impl LocalCopy {
             self.local_role(),
             LocalRole::Claimant | LocalRole::Owner { .. }
         )
+    }
+
+    /// Returns the number by which a roll call approves this copy, if the copy is in doubt. A copy
+    /// that is asking for an epoch has been approved already, or is taking the disk from its owner.
+    pub(super) fn doubt(&self) -> Option<u64> {
+        (self.volume.is_in_doubt() && !self.may_own()).then(|| self.volume.open_id())
     }
 
     /// Waits until `is_wanted` accepts the copy's local role.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_mirror::{CutoverMessage, HandoffTarget, receive};
-use tidewater_ownership::{DiskRecord, Epoch, Event, ReplicaAhead, RestartHistory};
+use tidewater_ownership::{DiskRecord, Epoch, Event};
 use tidewater_transport::{Connection, LowWaterReader, on_own_thread};
 use tidewater_volume::{crash, unblock};
 use tokio::sync::oneshot;
@@ -16,7 +16,7 @@ use tracing::Instrument;
 use super::error::CopyError;
 use super::handle::{LocalCopy, Received};
 use super::task::{Command, CopyTask};
-use crate::peer::handshake::{PeerResponse, send_response};
+use crate::peer::handshake::{OwnerHistory, PeerResponse, send_response};
 
 /// The one peer connection that is writing to this replica, or reading its recovery point.
 ///
@@ -105,7 +105,7 @@ pub(crate) async fn take_stream(
     copy: Arc<LocalCopy>,
     record: &DiskRecord,
     epoch: Epoch,
-    history: RestartHistory,
+    history: OwnerHistory,
     connection: Connection,
 ) -> io::Result<()> {
     let connection = Box::new(connection);
@@ -126,23 +126,35 @@ impl CopyTask {
         &mut self,
         registry_epoch: Epoch,
         epoch: Epoch,
-        history: RestartHistory,
+        history: OwnerHistory,
         connection: Box<Connection>,
     ) -> Result<(), Refused> {
+        // Such a replica is left as it is, until the controller has it kept.
+        let held = self.copy.volume.highest_known_position();
+        if history.gaps.contain(held) || held.epoch > epoch.max(registry_epoch) {
+            let why = format!("the replica holds the disk at {held}, which the owner lacks");
+            let response = Box::new(PeerResponse::Refused(why));
+            return Err(Refused {
+                connection,
+                response,
+            });
+        }
         // The sender's epoch is trusted only up to the one that the registry is known to have
         // reached. Otherwise the sender could raise the fence for good, or keep its stream through
         // a fence that is meant for it.
         let proven = epoch.min(registry_epoch);
         self.raise(Event::Connected(proven)).await;
         if !self.machine.ownership().accepts_stream(epoch) || self.copy.stopped.is_cancelled() {
-            let response = Box::new(self.explain_refusal(registry_epoch, epoch));
+            let response = Box::new(self.explain_refusal(epoch));
             return Err(Refused {
                 connection,
                 response,
             });
         }
         self.inbound.end().await;
-        if let Some(response) = self.check_history(history).await {
+        let volume = Arc::clone(&self.copy.volume);
+        if let Err(error) = unblock(move || volume.admit_owner(history.sent)).await {
+            let response = PeerResponse::Refused(format!("cannot store its state: {error}"));
             return Err(Refused {
                 connection,
                 response: Box::new(response),
@@ -170,44 +182,14 @@ impl CopyTask {
     }
 
     /// Returns what to tell an owner at `epoch` whose stream the state machine does not accept.
-    fn explain_refusal(&self, registry_epoch: Epoch, epoch: Epoch) -> PeerResponse {
+    fn explain_refusal(&self, epoch: Epoch) -> PeerResponse {
         let ownership = self.machine.ownership();
         let epochs = ownership.epochs();
         let is_fenced = epoch < epochs.fence.max(epochs.won) && ownership.is_live();
-        let held = self.copy.volume.highest_known_position();
-        if !is_fenced {
-            PeerResponse::Refused("the copy can't take a stream now".into())
-        } else if epochs.won == Epoch::UNINITIALIZED && held.epoch > epoch.max(registry_epoch) {
-            // The registry has gone back in time as well as the owner. Told only of the fence, the
-            // owner would claim epochs until it was past it, and its history would show no gap.
-            PeerResponse::Ahead(ReplicaAhead {
-                held,
-                was_forced: false,
-            })
-        } else {
+        if is_fenced {
             PeerResponse::Fenced
-        }
-    }
-
-    /// Stores the owner's history, or returns why this replica refuses that owner.
-    async fn check_history(&mut self, history: RestartHistory) -> Option<PeerResponse> {
-        let volume = Arc::clone(&self.copy.volume);
-        match unblock(move || volume.admit_owner(history)).await {
-            Ok(Ok(())) => None,
-            Ok(Err(ahead)) => {
-                // The owner keeps calling, so the finding is only reported and need not be stored.
-                if self.copy.status.borrow().ahead_of_owner != Some(ahead) {
-                    tracing::error!("refusing the owner's stream: {ahead}");
-                    self.copy
-                        .status
-                        .send_modify(|status| status.ahead_of_owner = Some(ahead));
-                    self.copy.context.report_due.notify_one();
-                }
-                Some(PeerResponse::Ahead(ahead))
-            }
-            Err(error) => Some(PeerResponse::Refused(format!(
-                "cannot store the disk's history: {error}"
-            ))),
+        } else {
+            PeerResponse::Refused("the copy can't take a stream now".into())
         }
     }
 }

@@ -13,7 +13,7 @@
 //! | [`standby`] | runs the steps of a sync standby's enrollment and failover |
 //! | [`outbound`] | keeps a stream running from an owner to each replica |
 //! | [`inbound`] | takes an owner's stream on a replica, and the cutover at its end |
-//! | [`startup`] | checks that an owner was not rolled back, before it may claim an epoch |
+//! | [`notes`] | stores what a roll call must be told about the copy's replicas |
 //! | [`rebuild`] | rebuilds an owner's lost copy from its standby |
 //! | [`attachments`] | stores and enforces which guest may write |
 
@@ -31,12 +31,10 @@ mod reconcile;
 mod report;
 mod seed;
 mod standby;
-mod startup;
 mod task;
 #[cfg(test)]
 mod tests;
 mod verify;
-mod waiting;
 
 pub(crate) use handle::{LocalCopy, LocalRole};
 pub(crate) use inbound::take_stream;

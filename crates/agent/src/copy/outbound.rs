@@ -22,7 +22,7 @@ use tracing::Instrument;
 use super::handle::{LocalCopy, Outgoing};
 use super::operation::Operation;
 use crate::context::Backoff;
-use crate::peer::handshake::{PeerRequest, PeerResponse, dial};
+use crate::peer::handshake::{OwnerHistory, PeerRequest, PeerResponse, dial};
 use crate::peer::socket_route::SocketRoute;
 
 /// The longest pause between two tries to connect to a replica. It is a judgement.
@@ -280,9 +280,6 @@ impl Sender {
                 let event = match error {
                     // Only a new epoch gets past a fence. Asking for one also finds out who has won.
                     Error::Fenced => Some(Event::StandbyLost),
-                    // An operator has accepted the loss. The controller has the replica kept.
-                    Error::RolledBack(ahead) if ahead.was_forced => None,
-                    Error::RolledBack(_) => Some(Event::RolledBack),
                     Error::Io(_)
                     | Error::Protocol(_)
                     | Error::PeerFailed(_)
@@ -321,7 +318,14 @@ impl Sender {
         let request = PeerRequest::Mirror {
             from: copy.id(),
             epoch,
-            history: copy.volume.restart_history(),
+            history: OwnerHistory {
+                sent: copy.volume.sent_position(),
+                gaps: copy
+                    .record_cache
+                    .record()
+                    .map(|record| record.gaps.clone())
+                    .unwrap_or_default(),
+            },
         };
         let hello = copy.hello(to, request);
         let Some(dialled) = self
@@ -333,7 +337,6 @@ impl Sender {
         };
         let connection = match dialled.map_err(std::io::Error::other)? {
             (connection, PeerResponse::Mirror) => connection,
-            (_, PeerResponse::Ahead(ahead)) => return Err(ahead.into()),
             _ => return Err(Error::Fenced),
         };
         copy.note_replica(to).await?;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_device::{Reply, Request};
 use tidewater_nbd::{Client, ClientError};
-use tidewater_ownership::{CopyLocation, Epoch, Event, ReplicaAhead};
+use tidewater_ownership::{CopyLocation, Epoch, Event};
 use tidewater_transport::Connection;
 use tidewater_volume::{ByteRange, SnapshotReader, Volume, WriteOp, crash, pieces, unblock};
 use tokio::time::error::Elapsed;
@@ -51,8 +51,6 @@ enum RebuildError {
     TimedOut(#[from] Elapsed),
     #[error(transparent)]
     Nbd(#[from] ClientError),
-    #[error(transparent)]
-    Ahead(#[from] ReplicaAhead),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -94,7 +92,6 @@ impl CopyTask {
         let offer = PeerResponse::Fetch {
             point: snapshot.point(),
             size_bytes: snapshot.size_bytes(),
-            history: self.copy.volume.restart_history(),
         };
         let revoked = self.copy.context.security.revoked(connection.peer());
         let serve = async move |mut connection, stop: CancellationToken, _in_use| {
@@ -173,12 +170,7 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
         },
     );
     let (connection, response) = dial(&copy.context, standby, &hello).await?;
-    let PeerResponse::Fetch {
-        point,
-        size_bytes,
-        history,
-    } = response
-    else {
+    let PeerResponse::Fetch { point, size_bytes } = response else {
         return Err(RebuildError::UnexpectedResponse);
     };
     if size_bytes != copy.volume.size_bytes() || point.position.epoch != epoch {
@@ -189,7 +181,6 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
     let volume = &copy.volume;
     // This erases what an earlier attempt fetched.
     on_blocking_thread(volume, |volume| volume.replica().reset_to_last_point()).await?;
-    on_blocking_thread(volume, move |volume| volume.admit_owner(history)).await??;
     let erase = WriteOp::Zero {
         offset: 0,
         length: size_bytes,

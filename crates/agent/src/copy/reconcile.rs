@@ -6,52 +6,27 @@ use std::time::Duration;
 use tidewater_ownership::{DiskRecord, Epoch, Event, Role};
 use tidewater_volume::unblock;
 
-use super::startup::{self, Finding};
 use super::task::CopyTask;
-use crate::context::CachedRecord;
 
 /// How long a copy that could not grow waits before it tries again. It is a judgement.
 const GROWTH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl CopyTask {
-    /// Does all that `cached_record` calls for. Doing that again for the same record is harmless.
-    pub(super) async fn reconcile(&mut self, cached_record: CachedRecord) {
-        if self.must_grow(&cached_record.record) {
-            self.grow(cached_record.record.size_bytes).await;
-        }
-        let is_named_owner = cached_record.record.role(self.copy.id()) == Some(Role::Owner);
-        if is_named_owner && self.machine.ownership().is_live() && !self.copy.may_own() {
-            // The state machine would claim an epoch as soon as it saw this record.
-            let copy = Arc::clone(&self.copy);
-            self.startup
-                .start(async move { (startup::check(&copy, &cached_record).await, cached_record) });
-        } else {
-            self.follow(&cached_record).await;
-        }
-    }
-
-    /// Goes on with the record for which [`CopyTask::reconcile`] started a check for a rollback.
-    pub(super) async fn finish_startup(&mut self, finding: Finding, cached_record: &CachedRecord) {
-        // A cutover has made the copy ask for the disk meanwhile, so the finding is out of date.
-        if self.copy.may_own() {
-            self.must_reconcile = true;
+    /// Does all that `record` calls for. Doing that again for the same record is harmless.
+    pub(super) async fn reconcile(&mut self, record: &Arc<DiskRecord>) {
+        // The state machine would claim an epoch as soon as it saw a record that names its copy as
+        // the owner. So it is shown none until a roll call has approved the copy.
+        let is_named_owner = record.role(self.copy.id()) == Some(Role::Owner);
+        if is_named_owner && !record.approves_owner(self.copy.doubt()) {
             return;
         }
-        match finding {
-            Finding::Current(grounds) => self.copy.volume.begin_restart(grounds),
-            Finding::RolledBack => self.raise(Event::RolledBack).await,
-            Finding::NeedsNewerOrders => return,
+        if self.must_grow(record) {
+            self.grow(record.size_bytes).await;
         }
-        self.follow(cached_record).await;
-    }
-
-    /// Shows the record to the state machine, and then matches an owner's streams to the record.
-    async fn follow(&mut self, cached_record: &CachedRecord) {
-        let record = &cached_record.record;
         self.record = Some(Arc::clone(record));
         self.raise(Event::RecordReceived(DiskRecord::clone(record)))
             .await;
-        self.copy.reconcile_notes(cached_record).await;
+        self.copy.reconcile_notes(record).await;
 
         // A record from before this copy won the disk would have it drop the standbys it inherited.
         let is_owner = record.owner.copy == self.copy.id()

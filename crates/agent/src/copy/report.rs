@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Phase, Report, StandbyReport};
 use tidewater_mirror::{MirrorStats, Status};
-use tidewater_ownership::{CopyId, Epoch, FileEvidence, ReplicaAhead, Role, Validity};
+use tidewater_ownership::{CopyId, Epoch, Role, Validity};
 
 use super::handle::{LocalCopy, LocalRole, OutgoingMove};
 use crate::meter::Meter;
@@ -31,8 +31,12 @@ impl LocalCopy {
     pub(crate) fn report(&self, report: &mut Report, meters: &mut Meters, now: Instant) {
         let volume = &self.volume;
         let identity = self.volume.identity();
-        let epochs = volume.epochs();
         let status = self.status.borrow().clone();
+        let mut epochs = volume.epochs();
+        epochs.won = status.grant.map_or(epochs.won, |grant| grant.epoch);
+        let mut notes = volume.notes().get();
+        let cached = self.record_cache.record().map(|record| record.mark());
+        notes.replicas.seen = notes.replicas.seen.max(cached.unwrap_or_default());
         let state = match epochs.validity {
             Validity::Stale => CopyState::Stale,
             Validity::Quarantined => CopyState::Quarantined,
@@ -71,17 +75,12 @@ impl LocalCopy {
             },
             attachments: volume.gate().enforced_attachments(),
             cannot_open: false,
-            possible_owners: self.possible_owners(),
-            predecessors: volume.notes().get().predecessors,
-            was_replaced: volume.file_evidence() == FileEvidence::Replaced,
-            is_claiming: status.is_claiming,
-            kept: volume.notes().get().kept,
-            last_heard: self
-                .record_cache
-                .owner_epoch()
-                .filter(|heard| heard.epoch != epochs.won),
-            ahead_of_owner: status.ahead_of_owner.or_else(|| self.ahead_of_successor()),
-            waiting: self.current_wait(),
+            is_unreadable: false,
+            furthest: volume.highest_known_position(),
+            is_in_doubt: self.doubt().is_some(),
+            notes: notes.replicas,
+            proof: status.grant.map(|grant| grant.proof).or(notes.proof),
+            kept: notes.kept,
             error: volume
                 .image()
                 .failure()
@@ -111,19 +110,6 @@ impl LocalCopy {
             .standbys
             .extend(standbys.filter_map(|standby| self.report_standby(standby.copy, meters, now)));
         meters.sent.retain(|peer, _| self.mirror(*peer).is_some());
-    }
-
-    /// Returns the finding that this former owner holds flushed writes which its successor lacks,
-    /// until the record keeps the copy.
-    fn ahead_of_successor(&self) -> Option<ReplicaAhead> {
-        let held = self.volume.confirmed_position();
-        let record = self.record_cache.record()?;
-        record
-            .discards_confirmed_writes(self.id(), held)
-            .then_some(ReplicaAhead {
-                held,
-                was_forced: false,
-            })
     }
 
     /// Returns whether this copy is sending or receiving a bulk copy.

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ownership::{
-    CopyId, EnrollmentEvent, EnrollmentOperation, FailoverEvent, FailoverOperation, FileEvidence,
-    Position,
+    CopyId, EnrollmentEvent, EnrollmentOperation, FailoverEvent, FailoverOperation, Position,
 };
 use tidewater_volume::unblock;
 use tokio::time::{sleep, timeout};
@@ -79,11 +78,13 @@ impl CopyTask {
     }
 }
 
-/// Waits until `standby` durably has every write made so far, and returns its position. Returns
-/// `None` if this copy has lost the disk or the standby meanwhile.
+/// Waits until `standby` durably has every write made so far, notes that it may fail over, and
+/// returns its position. Returns `None` if this copy has lost the disk or the standby meanwhile.
 async fn confirm(copy: &LocalCopy, standby: CopyId) -> Option<Position> {
     copy.volume.wait_for_standby(true).await.ok()?;
-    Some(copy.mirror(standby)?.stats().durable)
+    let durable = copy.mirror(standby)?.stats().durable;
+    copy.note_in_sync(standby, durable.epoch).await.ok()?;
+    Some(durable)
 }
 
 async fn check_controller(copy: &LocalCopy) -> EnrollmentEvent {
@@ -122,14 +123,14 @@ async fn inspect(copy: &LocalCopy) -> FailoverEvent {
     if is_current(copy) {
         FailoverEvent::Current {
             lost_writes: copy.volume.lost_writes(),
-            position: copy.volume.replica().point().map(|point| point.position),
         }
     } else {
         FailoverEvent::Unfit
     }
 }
 
-/// Whether this is the copy that the record lists, and not an empty or an older one in its place.
+/// Whether this standby is listed as in sync, cannot have been rolled back, and has lost no recovery
+/// point to damage.
 pub(super) fn is_current(copy: &LocalCopy) -> bool {
     let Some(CachedRecord {
         record,
@@ -145,7 +146,5 @@ pub(super) fn is_current(copy: &LocalCopy) -> bool {
         .and_then(|standby| standby.in_sync_from);
     let point = copy.volume.replica().point().map(|point| point.position);
     let is_as_seen = Some(&copy.volume.durable_position()) >= high_water_marks.get(&copy.id());
-    // The high-water mark is one report behind, so files that were put back can pass for current.
-    let was_replaced = copy.volume.file_evidence() == FileEvidence::Replaced;
-    listed.is_some() && point >= listed && is_as_seen && !was_replaced
+    listed.is_some() && point >= listed && is_as_seen && !copy.volume.is_in_doubt()
 }

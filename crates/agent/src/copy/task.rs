@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_ownership::{
     Change, CopyMachine, DiskRecord, Effect, EnrollmentEvent, Epoch, Event, FailoverEvent, Input,
-    OwnershipMachine, RestartHistory, Role, Situation, Timing, Validity,
+    OwnershipMachine, Role, Situation, Timing, Validity,
 };
 use tidewater_transport::Connection;
 use tidewater_volume::{Volume, unblock};
@@ -21,9 +21,9 @@ use super::inbound::{InboundSlot, Refused};
 use super::operation::Operation;
 use super::outbound::Streams;
 use super::seed::SeedSlot;
-use super::startup::Finding;
 use super::{attachments, rebuild, standby};
 use crate::context::{CachedRecord, CasOutcome, Context, RecordCache};
+use crate::peer::handshake::OwnerHistory;
 
 /// How long a stopping copy lets its guests' requests wait for the sync standby, and then how long
 /// for its own device. It is a judgement.
@@ -44,7 +44,7 @@ pub(super) enum Command {
         registry_epoch: Epoch,
         /// The epoch that the owner says it has.
         epoch: Epoch,
-        history: RestartHistory,
+        history: OwnerHistory,
         connection: Box<Connection>,
         reply: oneshot::Sender<Result<(), Refused>>,
     },
@@ -75,8 +75,6 @@ pub(super) struct CopyTask {
     pub outgoing: Streams,
     pub inbound: InboundSlot,
 
-    /// The check for a rollback, and the record that it is for.
-    pub startup: Operation<(Finding, CachedRecord)>,
     /// The latest compare-and-swap. Its result is `None` if the disk's record is gone.
     pub cas: Operation<Option<(Change, CasOutcome)>>,
     /// Where to send the result of the compare-and-swap that a cutover is about to start.
@@ -126,7 +124,6 @@ pub(crate) fn start(
         must_reconcile: true,
         outgoing: Streams::new(&copy),
         inbound: InboundSlot::default(),
-        startup: Operation::default(),
         cas: Operation::default(),
         cutover_reply: None,
         handoff: Operation::default(),
@@ -198,15 +195,11 @@ impl CopyTask {
 
     /// Acts on how things stand, and then waits for one more thing to happen and handles it.
     async fn run_once(&mut self) {
-        // A check for a rollback ends by itself when the record changes.
-        let may_reconcile = !self.startup.is_running();
-        if may_reconcile
-            && (self.must_reconcile || self.record_cache.has_changed().unwrap_or(false))
-        {
+        if self.must_reconcile || self.record_cache.has_changed().unwrap_or(false) {
             self.must_reconcile = false;
             let cached_record = self.record_cache.borrow_and_update().clone();
             if let Some(cached_record) = cached_record {
-                self.reconcile(cached_record).await;
+                self.reconcile(&cached_record.record).await;
             }
             return self.observe().await;
         }
@@ -214,13 +207,13 @@ impl CopyTask {
             biased;
             () = self.copy.stopped.cancelled() => return,
             outcome = self.cas.finished() => {
-                if let Some((change, CasOutcome { won, cached_record })) = outcome {
+                if let Some((change, CasOutcome { won, cached_record, .. })) = outcome {
                     let record = DiskRecord::clone(&cached_record.record);
                     self.copy.record_cache.learn(cached_record);
                     self.raise(Event::CasResult { change, won, record }).await;
                 }
             }
-            _ = self.record_cache.changed(), if may_reconcile => {
+            _ = self.record_cache.changed() => {
                 self.must_reconcile = true;
                 return;
             }
@@ -230,9 +223,6 @@ impl CopyTask {
             }
             event = self.enrollment.finished() => self.step(Input::Enrollment(event)).await,
             event = self.failover.finished() => self.step(Input::Failover(event)).await,
-            (finding, cached_record) = self.startup.finished() => {
-                self.finish_startup(finding, &cached_record).await;
-            }
             cutover = self.inbound.cutover() => self.take_cutover(cutover).await,
             Some(command) = self.commands.recv() => self.handle_command(command).await,
             has_ended = self.outgoing.changed() => self.must_reconcile |= has_ended,
@@ -317,10 +307,6 @@ impl CopyTask {
 
     /// Carries out `effects` in order. `no_loss_since` is from the record that led to them.
     async fn apply(&mut self, effects: Vec<Effect>, no_loss_since: Option<Epoch>) {
-        let is_claiming = self.machine.ownership().is_asking_for_epoch();
-        self.copy.status.send_if_modified(|status| {
-            std::mem::replace(&mut status.is_claiming, is_claiming) != is_claiming
-        });
         for effect in effects {
             // A stop cuts short the retries of a store, and nothing that follows it may then be done.
             if self.copy.stopped.is_cancelled() {

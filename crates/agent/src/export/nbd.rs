@@ -19,7 +19,7 @@ use crate::context::CachedRecord;
 use crate::export::snapshot::SnapshotDevice;
 use crate::host::disk::Disk;
 use crate::host::{GuestConnection, Host};
-use crate::peer::access::{has_part, may_open, no_part};
+use crate::peer::access::{may_open, no_part};
 
 /// How long a guest waits for an agent that is starting, or a copy that is being made. It is a
 /// judgement.
@@ -147,7 +147,7 @@ impl Exports {
         match peer {
             Peer::Authenticated(_, cert_proof) => Ok(proxy.with_cert_proof(cert_proof.clone())),
             // The owner would refuse it, and the guest would only find out by hanging.
-            _ if context.security.is_tls() && !has_part(host, &record) => {
+            _ if context.security.is_tls() && !record.trusts(host) => {
                 Err(Refusal::Forbidden(no_part(host, name)))
             }
             _ => Ok(proxy),
@@ -183,6 +183,9 @@ impl Exports {
     /// Returns the disk's record. The cached one is used if this host is serving the disk, or if no
     /// controller can be reached.
     async fn locate(&self, name: &DiskName) -> Result<CachedRecord, Refusal> {
+        if *self.0.has_orders.borrow() {
+            self.0.await_record(name).await;
+        }
         let known = self.find(name);
         let is_serving = |(disk, record): &(Arc<Disk>, Arc<DiskRecord>)| {
             disk.copy(record.owner.copy)
@@ -213,7 +216,7 @@ impl Exports {
                 "{host} has no copy of {name}; {FOLLOW}{name} finds the disk wherever it is"
             ))
         };
-        self.0.await_first_orders().await;
+        self.0.await_record(name).await;
         let (disk, record) = self.find(name).ok_or_else(absent)?;
         // The record lists a host's live copy first, and its newest retired one last.
         let roles = disk.roles(&record);
@@ -233,6 +236,17 @@ impl Exports {
             return Ok(Kind::Own(OwnCopy::new(copy, Requester::Plain)));
         }
 
+        // The owner may have lost the disk, and have sent writes that it will never acknowledge. A
+        // failover discards a replacement for that reason, and until then nobody may read it.
+        if record
+            .standby
+            .as_ref()
+            .is_some_and(|standby| standby.location.copy != id)
+        {
+            return Err(Refusal::Unavailable(format!(
+                "the copy of {name} on {host} has yet to replace the disk's standby"
+            )));
+        }
         let high_water_mark = disk
             .record_cache
             .cached_record()

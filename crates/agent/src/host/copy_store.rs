@@ -38,12 +38,6 @@ pub(crate) enum StoreError {
     SourceGone,
     #[error("that copy has no point to recover from")]
     NoRecoveryPoint,
-    #[error(
-        "that copy may have taken writes after its standby was promoted, so it may match no point \
-         of the disk. If nothing better is left, copy its image file, whose path \
-         `tidewater disk show` gives, import that, and check its file system"
-    )]
-    Overtaken,
     #[error("its file system allows no file so large. Give a smaller size")]
     TooLarge(#[source] io::Error),
     #[error("cannot delete the copy: {0}")]
@@ -193,11 +187,6 @@ impl CopyStore {
         // The image of a copy without a point is read as it is, so nothing may be writing to it.
         if snapshot.is_none() && !source.gate().is_refusing() {
             return Err(StoreError::NoRecoveryPoint);
-        }
-        // A kept copy may have the only instance of some flushed writes, so it is always offered.
-        let notes = source.notes().get();
-        if notes.was_overtaken && notes.kept.is_none() {
-            return Err(StoreError::Overtaken);
         }
         source.apply_staged()?;
         let directory = self.clear(copy)?;

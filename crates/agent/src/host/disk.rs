@@ -6,9 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_api::agent::RecordMark;
-use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, Origin, Role};
-use tidewater_volume::{Volume, unblock};
+use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, Origin, Position, Role};
+use tidewater_volume::{Identity, Volume, unblock};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -34,6 +33,8 @@ pub(crate) struct Disk {
     pub copies: watch::Sender<BTreeMap<CopyId, Arc<LocalCopy>>>,
     /// The copies that should be here and could not be opened, made or deleted, with the reason.
     pub missing: Mutex<BTreeMap<CopyId, StoreError>>,
+    /// The copies that exist in the data directory, but are not open.
+    pub unopened: Mutex<Vec<Identity>>,
     /// Notified when a copy's storage has failed, so that the copy is opened again.
     pub attention: Notify,
     /// Held while the copies are being changed.
@@ -45,12 +46,13 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub(crate) fn new(context: &Arc<Context>) -> Self {
+    pub(crate) fn new(context: &Arc<Context>, found: Vec<Identity>) -> Self {
         Self {
             context: Arc::clone(context),
             record_cache: RecordCache::default(),
             copies: watch::Sender::default(),
             missing: Mutex::default(),
+            unopened: Mutex::new(found),
             attention: Notify::new(),
             opened: CancellationToken::new(),
             deleted: CancellationToken::new(),
@@ -85,21 +87,17 @@ impl Disk {
             .unwrap_or_default()
     }
 
-    /// Returns the roles that `record` gives this host's copies. A copy that has owned the disk
-    /// without the record's knowledge counts as retired even if it is discarded, so it is neither
-    /// deleted nor reused. So does a former owner whose standby took over with old data.
+    /// Returns the roles that `record` gives this host's copies. A copy that may hold writes
+    /// which the record knows nothing of counts as retired even if it is discarded, so it is neither
+    /// deleted nor reused.
     pub(crate) fn roles(&self, record: &DiskRecord) -> Vec<(CopyId, Role)> {
         let here = record
             .copies()
             .filter(|(location, _)| location.host == *self.context.name());
-        let generation = self
-            .record_cache
-            .cached_record()
-            .map_or(0, |cached_record| cached_record.generation);
         let is_spared = |id| {
             self.copy(id).is_some_and(|copy| {
-                record.discards_unknown_winner(id, copy.volume.epochs().won, generation)
-                    || record.discards_confirmed_writes(id, copy.volume.confirmed_position())
+                let furthest = copy.volume.highest_known_position();
+                record.overlooks(id, copy.volume.epochs().won, furthest)
             })
         };
         here.map(|(location, role)| match role {
@@ -110,23 +108,17 @@ impl Disk {
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        self.copies.borrow().is_empty() && self.busy.try_lock().is_ok()
+        self.copies.borrow().is_empty()
+            && self.unopened.lock().is_empty()
+            && self.busy.try_lock().is_ok()
     }
 
-    /// Opens the copies `found` at start-up, and from then on follows the record.
-    pub(crate) async fn run(self: Arc<Self>, found: Vec<CopyId>, find: Finder) {
+    /// Opens the copies that were found at start-up, and from then on follows the record.
+    pub(crate) async fn run(self: Arc<Self>, find: Finder) {
         let mut records = self.record_cache.subscribe();
         let mut releasing = BTreeSet::new();
         let mut busy = self.busy.lock().await;
-        for id in found {
-            let store = self.store();
-            let _permit = self.context.start_permits.acquire().await;
-            match unblock(move || store.open(id)).await {
-                Ok(Some(volume)) => self.adopt(volume),
-                Ok(None) => {}
-                Err(error) => tracing::error!(copy = %id, %error, "cannot open a copy"),
-            }
-        }
+        self.open_found().await;
         self.opened.cancel();
         loop {
             records.mark_unchanged();
@@ -135,6 +127,8 @@ impl Disk {
             }
             if let Some(record) = self.record_cache.record() {
                 self.reconcile(&record, &find, &mut releasing).await;
+            } else {
+                self.open_found().await;
             }
             drop(busy);
             let is_retrying = self.lacks_a_needed_copy();
@@ -148,11 +142,35 @@ impl Disk {
         }
     }
 
+    /// Tries to open the copies that were found at start-up. That needs no record, because a roll
+    /// call must hear from them before there is one.
+    async fn open_found(&self) {
+        let found = self.unopened.lock().clone();
+        for Identity { copy: id, .. } in found {
+            let store = self.store();
+            let _permit = self.context.start_permits.acquire().await;
+            match unblock(move || store.open(id)).await {
+                Ok(Some(volume)) => self.adopt(volume),
+                Ok(None) => self.forget_found(id),
+                Err(error) => {
+                    if !self.missing.lock().contains_key(&id) {
+                        tracing::error!(copy = %id, %error, "cannot open a copy");
+                    }
+                    self.missing.lock().insert(id, error.into());
+                }
+            }
+        }
+    }
+
+    fn forget_found(&self, id: CopyId) {
+        self.unopened.lock().retain(|found| found.copy != id);
+    }
+
     /// Returns whether a missing copy is worth another try. A retired copy is not, because it may
     /// never have been made and nothing waits for it.
     fn lacks_a_needed_copy(&self) -> bool {
         let Some(record) = self.record_cache.record() else {
-            return false;
+            return !self.unopened.lock().is_empty();
         };
         self.missing
             .lock()
@@ -170,10 +188,12 @@ impl Disk {
         releasing: &mut BTreeSet<CopyId>,
     ) {
         let roles = self.roles(record);
+        let unopened = self.unopened.lock().clone();
         self.missing.lock().retain(|id, _| {
             roles
                 .iter()
                 .any(|(copy, role)| copy == id && *role != Role::Discarded)
+                || unopened.iter().any(|found| found.copy == *id)
         });
         // Wanted copies are made first, because a new replica may take over a discarded copy's
         // image.
@@ -198,6 +218,9 @@ impl Disk {
                         tracing::debug!(disk = %record.name, copy = %id, %error, "no old copy");
                     } else if is_new {
                         tracing::error!(disk = %record.name, copy = %id, ?role, %error, "no copy");
+                    }
+                    if matches!(error, StoreError::DirectoryGone) {
+                        self.forget_found(id);
                     }
                     self.missing.lock().insert(id, error);
                     self.copies.send_modify(|_| {});
@@ -294,12 +317,13 @@ impl Disk {
             self.missing.lock().insert(id, StoreError::Delete(error));
             return false;
         }
+        self.forget_found(id);
         let context = Arc::clone(&self.context);
         let disk = record.id;
         tokio::spawn(async move {
             let release = Change::Release { copy: id };
             context
-                .compare_and_swap(disk, release, Vec::new(), RecordMark::default(), false)
+                .compare_and_swap(disk, release, Position::default(), false)
                 .await
         });
         true
@@ -309,6 +333,7 @@ impl Disk {
     /// back. A copy that cannot be deleted is found again at the agent's next start.
     async fn delete_all_copies(&self) {
         self.missing.lock().clear();
+        self.unopened.lock().clear();
         let ids: Vec<_> = self.copies.borrow().keys().copied().collect();
         for id in ids {
             self.close(id).await;
@@ -324,6 +349,7 @@ impl Disk {
     fn adopt(&self, volume: Volume) {
         let copy = copy::start(&self.context, &self.record_cache, volume);
         self.missing.lock().remove(&copy.id());
+        self.forget_found(copy.id());
         self.copies.send_modify(|copies| {
             copies.insert(copy.id(), copy);
         });
@@ -334,6 +360,8 @@ impl Disk {
         let Some(copy) = self.copy(id) else {
             return false;
         };
+        // A roll call must not take the copy for gone while it is being opened anew.
+        self.unopened.lock().push(copy.volume.identity().clone());
         copy.volume.refuse();
         // A request that is still inside could write to an image that another copy has taken over.
         copy.volume.gate().drained().await;

@@ -10,7 +10,7 @@ pub(crate) mod disk;
 mod import;
 pub(crate) mod reserve;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -18,6 +18,7 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::Mutex;
 use tidewater_api::agent::Verified;
 use tidewater_ownership::{AttachmentNumber, CopyId, DiskId, DiskName, DiskRecord};
+use tidewater_volume::Identity;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
@@ -37,6 +38,8 @@ pub(crate) struct Host {
     /// Whether any orders have come since the agent started. Subscribers are woken by all new
     /// orders.
     pub has_orders: watch::Sender<bool>,
+    /// The disks whose records the last orders have left out, because they are not settled.
+    pub unsettled: Mutex<BTreeSet<DiskName>>,
     guests: Mutex<BTreeMap<DiskName, u32>>,
     /// Orders each new guest's writes after those of the dead guests before it.
     pub connections: Connections,
@@ -65,6 +68,7 @@ impl Host {
             context,
             disks: Mutex::default(),
             has_orders: watch::Sender::new(false),
+            unsettled: Mutex::default(),
             guests: Mutex::default(),
             connections: Connections::default(),
             sessions: Sessions::default(),
@@ -77,16 +81,13 @@ impl Host {
 
     /// Returns the disk. If it is new here, this starts its task, which first opens the copies
     /// `found`.
-    pub(crate) fn ensure_disk(self: &Arc<Self>, id: DiskId, found: Vec<CopyId>) -> Arc<Disk> {
+    pub(crate) fn ensure_disk(self: &Arc<Self>, id: DiskId, found: Vec<Identity>) -> Arc<Disk> {
         let mut disks = self.disks.lock();
         let (disk, _) = disks.entry(id).or_insert_with(|| {
-            let disk = Arc::new(Disk::new(&self.context));
+            let disk = Arc::new(Disk::new(&self.context, found));
             let host = Arc::clone(self);
             let find = Arc::new(move |id| host.copy(id));
-            let task = self
-                .context
-                .runtime
-                .spawn(Arc::clone(&disk).run(found, find));
+            let task = self.context.runtime.spawn(Arc::clone(&disk).run(find));
             (disk, task.abort_handle())
         });
         Arc::clone(disk)
@@ -136,6 +137,19 @@ impl Host {
     pub(crate) async fn await_first_orders(&self) {
         let mut orders = self.has_orders.subscribe();
         let waited = orders.wait_for(|has_orders| *has_orders).await;
+        waited.expect("the host keeps the sender alive");
+    }
+
+    /// Waits until orders have come, and for as long as they withhold the only record of `disk`.
+    pub(crate) async fn await_record(&self, disk: &DiskName) {
+        let is_withheld = || {
+            self.unsettled.lock().contains(disk)
+                && self.records().all(|(_, record)| record.name != *disk)
+        };
+        let mut orders = self.has_orders.subscribe();
+        let waited = orders
+            .wait_for(|has_orders| *has_orders && !is_withheld())
+            .await;
         waited.expect("the host keeps the sender alive");
     }
 

@@ -17,12 +17,6 @@ pub(crate) fn is_owner(peer: Option<&Identity>, from: CopyId, record: &DiskRecor
     record.owner.copy == from && peer.is_none_or(|peer| peer.is(Role::Host, host))
 }
 
-/// Returns whether `record` names `host`. Such a host may forward requests to the owner without
-/// proof of a guest's certificate.
-pub(crate) fn has_part(host: &str, record: &DiskRecord) -> bool {
-    record.hosts().any(|named| named.as_str() == host)
-}
-
 /// Returns the message that refuses a host which the disk's record does not name.
 pub(crate) fn no_part(host: &str, disk: &DiskName) -> String {
     format!(

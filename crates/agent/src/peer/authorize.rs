@@ -4,16 +4,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ownership::{DiskRecord, Epoch, Requester, RestartHistory, Role};
+use tidewater_ownership::{DiskRecord, Epoch, Requester, Role};
 use tidewater_transport::{ClientCertProof, Connection, Identity};
 use tokio::time::timeout;
 
 use crate::copy::{LocalCopy, LocalRole};
 use crate::host::Host;
 use crate::host::disk::Disk;
-use crate::peer::access::{has_part, is_owner, may_open, no_part};
+use crate::peer::access::{is_owner, may_open, no_part};
 use crate::peer::handshake::{
-    PeerHello, PeerRequest, PeerResponse, Session, read_hello, send_response,
+    OwnerHistory, PeerHello, PeerRequest, PeerResponse, Session, read_hello, send_response,
 };
 
 /// How long a peer waits for a copy that this host may be about to learn of, or to open. It is
@@ -33,7 +33,7 @@ pub(super) enum Grant {
         copy: Arc<LocalCopy>,
         record: Arc<DiskRecord>,
         epoch: Epoch,
-        history: RestartHistory,
+        history: OwnerHistory,
     },
     /// Send a guest's requests to this host's copy.
     Forward {
@@ -46,8 +46,7 @@ pub(super) enum Grant {
 }
 
 impl PeerAuthorizer {
-    /// Reads and checks the peer's hello. Returns `None` if the peer has been sent a final
-    /// response, which is a refusal or the answer to a probe.
+    /// Reads and checks the peer's hello. Returns `None` if the peer has been sent a refusal.
     pub(super) async fn admit(
         self,
         connection: Connection,
@@ -117,7 +116,6 @@ impl PeerAuthorizer {
                     .ok_or(refusal);
             }
             PeerRequest::Mirror { from, epoch, .. } => (from, epoch),
-            PeerRequest::Probe { from } => (from, Epoch::UNINITIALIZED),
         };
         let is_known = |record: &DiskRecord| is_owner(peer, from, record) && record.epoch >= epoch;
         let record = self.record(&disk, is_known).await?;
@@ -128,9 +126,6 @@ impl PeerAuthorizer {
             _ if !is_owner => Err(PeerResponse::Forbidden(
                 "only the disk's owner may ask that".into(),
             )),
-            PeerRequest::Probe { .. } => {
-                Err(PeerResponse::Probe(copy.volume.highest_known_position()))
-            }
             _ if !is_replica => Err(PeerResponse::Refused("the copy is no longer wanted".into())),
             PeerRequest::Mirror { ref history, .. } => Ok(Grant::Stream {
                 copy,
@@ -174,7 +169,7 @@ impl PeerAuthorizer {
                 copy.await_local_role(|local_role| local_role != LocalRole::Unknown)
                     .await;
             }
-            PeerRequest::Mirror { .. } | PeerRequest::Probe { .. } | PeerRequest::Fetch { .. } => {}
+            PeerRequest::Mirror { .. } | PeerRequest::Fetch { .. } => {}
         }
         Ok((disk, copy))
     }
@@ -194,7 +189,7 @@ impl PeerAuthorizer {
             cert_proof.map(|cert_proof| self.host.context.security.verify_cert_proof(cert_proof));
         let is_allowed = |record: &DiskRecord| {
             matches!(&guest, Some(Ok(guest)) if may_open(Some(guest), &record.name))
-                || has_part(host, record)
+                || record.trusts(host)
         };
         let record = self.record(disk, is_allowed).await?;
         if is_allowed(&record) {

@@ -12,8 +12,7 @@ use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
-    CopyId, CopyLocation, DiskId, Epoch, HostName, Position, ReplicaAhead, Requester,
-    RestartHistory,
+    CopyId, CopyLocation, DiskId, Epoch, Gaps, HostName, Position, Requester,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_volume::RecoveryPoint;
@@ -48,8 +47,8 @@ pub enum PeerRequest {
         from: CopyId,
         /// The epoch that the owner has won.
         epoch: Epoch,
-        /// The owner's restarts, which show whether it lacks writes that the replica holds.
-        history: RestartHistory,
+        /// How far the owner has got, and what it may have skipped.
+        history: OwnerHistory,
     },
     /// A host wants to send a guest's requests to the owner, as NBD. They are served only after the
     /// sessions that this one revokes have ended.
@@ -59,11 +58,6 @@ pub enum PeerRequest {
         /// Proof of the guest's certificate. A host with no part in the disk needs it.
         cert_proof: Option<ClientCertProof>,
     },
-    /// An owner that is starting asks for its replica's position.
-    Probe {
-        /// The owner's copy.
-        from: CopyId,
-    },
     /// A copy that is being rebuilt wants the standby to fence an epoch, and to serve its recovery
     /// point as NBD.
     Fetch {
@@ -72,6 +66,16 @@ pub enum PeerRequest {
         /// The epoch to fence.
         epoch: Epoch,
     },
+}
+
+/// What an owner tells a replica about the disk's history, as it opens a stream.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OwnerHistory {
+    /// A position that covers every write which the owner has sent to any replica. A replica that is
+    /// in doubt stays so until it has got this far.
+    pub sent: Position,
+    /// The gaps in the owner's record. A replica whose position is in one refuses the stream.
+    pub gaps: Gaps,
 }
 
 /// Describes a connection over which a host forwards a guest's requests to the owner.
@@ -109,8 +113,6 @@ pub enum PeerResponse {
         /// The size of the owner's copy.
         size_bytes: u64,
     },
-    /// The furthest position of the disk that the replica knows of.
-    Probe(Position),
     /// The caller's epoch is older than one that the accepting host knows of.
     Fenced,
     /// The request cannot be served now, for the given reason. Asking again may help.
@@ -123,11 +125,7 @@ pub enum PeerResponse {
         point: RecoveryPoint,
         /// The size of the disk at that point.
         size_bytes: u64,
-        /// The disk's restarts, which the rebuilt copy carries on from.
-        history: RestartHistory,
     },
-    /// The replica takes no stream from this owner, since it holds writes that the owner lacks.
-    Ahead(ReplicaAhead),
 }
 
 /// Why a connection to a peer was not established.

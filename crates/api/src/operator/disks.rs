@@ -46,9 +46,8 @@ pub struct Disk {
     pub moving: Option<MoveId>,
     /// Whether the owner's latest report has it serving.
     pub serving: bool,
-    /// Set while the owner does not serve because it must first hear from another host.
-    #[serde(default)]
-    pub waiting: Option<OwnerWait>,
+    /// Set while the disk is not safe to serve without a silent host, or an operator's choice.
+    pub waiting: Option<Waiting>,
     /// The space that the owner's sparse image takes up.
     pub allocated_bytes: u64,
     /// How fast the guest writes.
@@ -58,27 +57,40 @@ pub struct Disk {
     pub recovered_from: Option<RecoveredFrom>,
 }
 
-/// Why a disk's owner does not serve yet. The wait ends when the hosts answer, or when an operator
-/// overrules it with `tidewater disk force-start`.
+/// What a disk waits for. The wait ends when the hosts answer, or when an operator overrules it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct OwnerWait {
-    /// The hosts that the owner must hear from.
+pub struct Waiting {
+    /// The silent hosts that the disk must hear from. At most 32 are listed.
     #[schema(value_type = Vec<String>)]
     pub hosts: Vec<HostName>,
-    /// Why it cannot serve safely without them, as a clause that can follow "because".
+    /// Why the disk is not safe to serve, as a clause that can follow "because".
     pub reason: String,
+    /// The copies that `tidewater disk force-start --use` can choose, the newest first.
+    pub candidates: Vec<Candidate>,
+    /// The command that ends the wait, for when bringing the hosts back is not possible.
+    pub command: String,
 }
 
-impl std::fmt::Display for OwnerWait {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let hosts: Vec<_> = self.hosts.iter().map(HostName::as_str).collect();
-        write!(
-            formatter,
-            "for {}, because {}",
-            hosts.join(" and "),
-            self.reason
-        )
-    }
+/// A copy that an operator can make the owner of a waiting disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Candidate {
+    /// The host that has the copy.
+    #[schema(value_type = String)]
+    pub host: HostName,
+    /// The epoch of the copy's newest writes.
+    #[schema(value_type = u64)]
+    pub epoch: Epoch,
+    /// How far the copy has got within that epoch.
+    pub sequence: u64,
+}
+
+/// The request of `tidewater disk force-start`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct ForceStart {
+    /// The host whose copy is to serve. By default that is the recorded owner's.
+    #[serde(rename = "use")]
+    #[schema(value_type = Option<String>)]
+    pub host: Option<HostName>,
 }
 
 /// One copy of a disk.

@@ -70,3 +70,14 @@ pub struct SetRate {
     /// The new limit, or `null` for none.
     pub bytes_per_second: Option<u64>,
 }
+
+/// The request of `tidewater host waive`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Waive {
+    /// The hosts that no disk is to wait for, until they are next heard.
+    #[schema(value_type = Vec<String>)]
+    pub hosts: Vec<HostName>,
+    /// Whether to waive every host that is silent now, too.
+    pub silent: bool,
+}

@@ -21,6 +21,9 @@ pub struct Alert {
     pub since: Timestamp,
     /// The problem, for a person to read.
     pub message: String,
+    /// For `disk_waiting`, the command that ends the wait.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub command: Option<String>,
 }
 
 /// What an alert is about. Lists of alerts follow the order of these kinds, in which a cause
@@ -45,8 +48,6 @@ pub enum AlertKind {
     // Trouble with the registry.
     /// A member of etcd is down or has no quorum, or the embedded store's file cannot be written.
     RegistryUnhealthy,
-    /// The registry was restored, and some disks are frozen until their hosts report.
-    RegistryFrozen,
 
     // Trouble with one copy of a disk.
     /// A copy that a disk needs is gone from its host.
@@ -57,12 +58,10 @@ pub enum AlertKind {
     CopyStale,
     /// A copy cannot be opened, or the storage of an owner's or an incoming copy has failed.
     CopyError,
-    /// An owner does not serve until it has heard from a host that may hold newer data.
-    OwnerWaiting,
+    /// A disk is not safe to serve until a silent host answers, or an operator chooses a copy.
+    DiskWaiting,
     /// A retired copy may hold flushed writes that no other copy has, and waits for an operator.
     CopyKept,
-    /// A host has a copy that may own its disk, and the registry knows nothing of that copy.
-    CopyUnknown,
     /// `disk verify` found that a replica differs from its owner.
     CopyDiffers,
 
@@ -91,14 +90,12 @@ impl AlertKind {
         Self::HostSpaceLow,
         Self::HostDown,
         Self::RegistryUnhealthy,
-        Self::RegistryFrozen,
         Self::CopyMissing,
         Self::CopyQuarantined,
         Self::CopyStale,
         Self::CopyError,
-        Self::OwnerWaiting,
+        Self::DiskWaiting,
         Self::CopyKept,
-        Self::CopyUnknown,
         Self::CopyDiffers,
         Self::StandbyLost,
         Self::StandbyReseeding,
@@ -179,13 +176,12 @@ pub struct EventCursor {
 pub struct Status {
     /// The address of the leading controller.
     pub leader: String,
-    /// Rises each time the registry is found to have been restored.
+    /// Rises each time that the registry starts cold, and so may have been rolled back.
     pub generation: u64,
     /// Rises with each transaction in the registry.
     pub revision: u64,
-    /// After a restore: the hosts whose disks are frozen until they report.
-    #[schema(value_type = Vec<String>)]
-    pub awaited_hosts: Vec<HostName>,
+    /// How many disks have records that a roll call has yet to settle in this generation.
+    pub unsettled_disks: u64,
     /// How many hosts are registered.
     pub hosts: u64,
     /// How many hosts are up.

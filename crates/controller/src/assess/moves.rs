@@ -142,6 +142,6 @@ pub(crate) fn source_problem(cluster: &Cluster, record: &DiskRecord) -> Option<W
     if cluster.is_known_down(&record.owner.host) {
         return Some(Wait::SourceDown(host()));
     }
-    let is_unserved = cluster.is_owner_lost(record) || cluster.reported_wait(record).is_some();
+    let is_unserved = cluster.is_owner_lost(record) || cluster.waiting(record).is_some();
     is_unserved.then(|| Wait::NotServed(host()))
 }

@@ -9,6 +9,7 @@ use tidewater_ownership::{DiskRecord, HostName};
 
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
+use crate::render;
 
 /// Fails unless `host` has joined. A host that was removed still counts while a disk keeps a
 /// copy on it.
@@ -77,23 +78,17 @@ pub(crate) fn check_move_filter(cluster: &Cluster, filter: &MoveFilter) -> ApiRe
     Ok(())
 }
 
-/// Fails if the disk is frozen because the registry was restored. See [`mod@crate::restore`].
-pub(crate) fn expect_unfrozen(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
-    cluster.catalog.freezing(record).map_or(Ok(()), |host| {
-        if !cluster.catalog.awaits(host) && cluster.is_up(host) {
-            return Err(ApiError::conflict(format!(
-                "disk {0} is frozen: the registry was restored, and although {host} has \
-                 reported, the disk may have been passed on from there to another host. Start \
-                 every agent that is down. If none is, or no other host took the disk over, \
-                 run `tidewater disk force-start {0}`",
-                record.name
-            )));
-        }
-        Err(ApiError::conflict(format!(
-            "disk {} is frozen: the registry was restored, and {host} has not reported since. \
-             Start its agent, or if it is gone for good, run `tidewater host remove {host}`",
-            record.name
-        )))
+/// Fails unless a roll call has settled the record since the registry last started cold.
+pub(crate) fn expect_settled(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
+    if cluster.catalog.is_settled(record) {
+        return Ok(());
+    }
+    let subject = format!("disk {}", record.name);
+    Err(match cluster.waiting(record) {
+        Some(waiting) => ApiError::conflict(render::explain_wait(&subject, waiting)),
+        None => ApiError::unavailable(format!(
+            "the registry has restarted, and the hosts of {subject} have yet to report"
+        )),
     })
 }
 

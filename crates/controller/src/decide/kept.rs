@@ -3,25 +3,14 @@
 //! Such a copy is *kept*: it serves nobody, raises an alert, can be recovered from, and is deleted
 //! only on an operator's order. Its disk's record lists it, even after the disk has been deleted.
 
-use tidewater_api::OwnerWait;
-use tidewater_api::agent::CopyState;
+use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
     Change, CopyLocation, DiskName, DiskRecord, Epoch, HostName, KeepReason, Retired,
 };
 
 use crate::changes::keep;
 use crate::cluster::Cluster;
-use crate::restore;
 use crate::store::Versioned;
-
-/// What the disk's owner is waiting for before it serves, unless its host has gone silent. The wait
-/// is either the agent's own, or is imposed by a restored registry.
-pub(crate) fn owner_wait(cluster: &Cluster, record: &DiskRecord) -> Option<OwnerWait> {
-    cluster
-        .reported_wait(record)
-        .cloned()
-        .or_else(|| restore::wait_after_restore(cluster, record))
-}
 
 /// Whether the owner's copy is out of reach or unusable, so that any other copy of the disk may
 /// be the best that is left.
@@ -29,23 +18,33 @@ pub(crate) fn may_lack_owner(cluster: &Cluster, record: &DiskRecord) -> bool {
     let state = cluster.copy_report(&record.owner).map(|copy| copy.state);
     cluster.is_owner_lost(record)
         || state == Some(CopyState::Stale)
-        || owner_wait(cluster, record).is_some()
+        || cluster.may_have_lost_writes(record)
 }
 
-/// The changes that keep each replica which `after` no longer has, if the owner is waiting to
-/// learn whether that replica is newer.
-pub(super) fn keep_awaited_replicas(
+/// The changes that keep each replica which `after` no longer has, if that replica may hold flushed
+/// writes which the owner has lost. A standby that is in sync makes the other replicas expendable,
+/// and whoever deletes a disk gives up its standby too.
+pub(super) fn keep_dropped_replicas(
     cluster: &Cluster,
     before: &DiskRecord,
     after: &DiskRecord,
 ) -> Vec<Change> {
-    let Some(wait) = cluster.reported_wait(before) else {
-        return Vec::new();
+    let standby = before.standby.as_ref().map(|standby| &standby.location);
+    let is_needed = |replica: &CopyLocation| {
+        if Some(replica) == standby {
+            !after.deleted
+        } else {
+            before.in_sync().is_none()
+        }
     };
+    let may_hold_data = |copy: &CopyReport| copy.allocated_bytes > 0 || copy.is_unreadable;
     let dropped = before.replicas().filter(|replica| {
-        wait.hosts.contains(&replica.host)
+        cluster.may_have_lost_writes(before)
+            && is_needed(replica)
             && after.replicas().all(|remaining| remaining != *replica)
             && after.keep_reason(replica.copy).is_none()
+            && (!cluster.is_up(&replica.host)
+                || cluster.copy_report(replica).is_some_and(may_hold_data))
     });
     dropped
         .map(|replica| keep(replica, before.epoch, KeepReason::AheadOfOwner))
@@ -54,7 +53,7 @@ pub(super) fn keep_awaited_replicas(
 
 /// The changes that delete a disk. An operator who deletes a disk on a dead host has given it up
 /// for lost, and may want it if that host returns. So the newest copies on hosts that are down are
-/// kept. So is a standby that a restored registry has found to be newer than the owner.
+/// kept.
 pub(crate) fn deletion(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
     let standbys = record
         .standby_locations()
@@ -67,10 +66,7 @@ pub(crate) fn deletion(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
             && !cluster.is_up(&location.host)
     });
     let keeps = away.map(|location| keep(location, record.epoch, KeepReason::DeletedWhileAway));
-    std::iter::once(Change::Delete)
-        .chain(keeps)
-        .chain(restore::keep_newer_standbys(cluster, record))
-        .collect()
+    std::iter::once(Change::Delete).chain(keeps).collect()
 }
 
 /// The change that keeps a deleted disk's last copy, if its host turns out to have been down.

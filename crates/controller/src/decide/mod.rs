@@ -9,24 +9,20 @@ mod checks;
 mod grants;
 mod kept;
 mod move_stats;
-mod newer_destinations;
 mod planner_input;
 mod promotion;
 mod removal;
 mod revise;
 
 pub(crate) use checks::{
-    check_disk_filter, check_move_filter, expect_host, expect_rack, expect_unfrozen, expect_up,
+    check_disk_filter, check_move_filter, expect_host, expect_rack, expect_settled, expect_up,
     expect_usable,
 };
 pub(crate) use grants::{rack_grant, rack_grants};
-pub(crate) use kept::{
-    deletion, has_kept_copy, keep_unreached_copy, kept_copies, kept_copy, owner_wait,
-};
+pub(crate) use kept::{deletion, has_kept_copy, keep_unreached_copy, kept_copies, kept_copy};
 pub(crate) use move_stats::{
     LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats,
 };
-pub(crate) use newer_destinations::{keep_newer_destinations, newer_destinations};
 pub(crate) use planner_input::{bare_sites, planner_disk, planner_input, sites};
 pub(crate) use promotion::{PromotionObstacle, check_failover, check_promotion};
 pub(crate) use removal::{removal_steps, removed_hosts};

@@ -66,7 +66,7 @@ pub(crate) fn bare_sites<'a>(
         });
         let site = Site {
             rack: entry.registration.rack.clone(),
-            up: status.is_some_and(|status| status.is_up(now)) && !cluster.catalog.awaits(host),
+            up: status.is_some_and(|status| status.is_up(now)),
             cordoned: entry.cordoned,
             evacuating: false,
             capacity_bytes: status.map_or(0, |status| status.capacity_bytes),

@@ -15,8 +15,8 @@ pub(crate) enum PromotionObstacle {
     /// The disk has no standby, or another move is under way.
     #[error(transparent)]
     Refused(Refusal),
-    #[error("the disk is frozen until {0} reports, since the registry was restored")]
-    Frozen(HostName),
+    #[error("the registry has restarted, and no roll call has settled the disk yet")]
+    Unsettled,
     #[error("a verification found that the standby differs from the owner")]
     Differs,
     #[error("{0} is down")]
@@ -29,11 +29,8 @@ pub(crate) enum PromotionObstacle {
     DataLost,
     #[error("the standby was rolled back, so it may lack flushed writes")]
     RolledBack,
-    #[error(
-        "the standby's files were copied or overwritten since it last heard from its owner, so it \
-         may lack flushed writes"
-    )]
-    Replaced,
+    #[error("the standby has rebooted since it last heard from its owner, and may be outdated")]
+    InDoubt(HostName),
 }
 
 /// Checks that the standby of `record` can become the owner without losing a flushed write.
@@ -80,9 +77,9 @@ pub(crate) fn check_failover<'a>(
     }
     if cluster
         .copy_report(location)
-        .is_some_and(|own| own.was_replaced)
+        .is_some_and(|own| own.is_in_doubt)
     {
-        return Err(PromotionObstacle::Replaced);
+        return Err(PromotionObstacle::InDoubt(location.host.clone()));
     }
     Ok(location)
 }
@@ -94,8 +91,8 @@ fn usable_standby<'a>(
 ) -> Result<&'a Standby, PromotionObstacle> {
     let standby = record.standby.as_ref();
     let standby = standby.ok_or(PromotionObstacle::Refused(Refusal::NoStandby))?;
-    if let Some(host) = cluster.catalog.freezing(record) {
-        return Err(PromotionObstacle::Frozen(host.clone()));
+    if !cluster.catalog.is_settled(record) {
+        return Err(PromotionObstacle::Unsettled);
     }
     if assess::differs(cluster, record, &standby.location) {
         return Err(PromotionObstacle::Differs);

@@ -6,7 +6,6 @@
 use tidewater_ownership::{Change, DiskRecord, Epoch, HostName, KeepReason};
 
 use super::kept::{keep_unreached_copy, may_lack_owner};
-use super::newer_destinations::{keep_newer_destinations, newer_destinations};
 use crate::changes;
 use crate::changes::keep;
 use crate::cluster::Cluster;
@@ -19,7 +18,8 @@ use crate::store::{LostStandby, RegistryUpdate};
 /// off, and as the destination of moves until these give up.
 pub(crate) fn removal_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec<RegistryUpdate>> {
     let mut updates = Vec::new();
-    for record in cluster.catalog.on_host(host) {
+    let records = cluster.catalog.on_host(host);
+    for record in records.filter(|record| cluster.catalog.is_settled(record)) {
         let changes = next_removal_changes(cluster, record, host);
         if !changes.is_empty() {
             let changed =
@@ -36,7 +36,7 @@ pub(crate) fn removal_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec
 
 /// The removed hosts that some record still names.
 pub(crate) fn removed_hosts<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a HostName> {
-    cluster.catalog.heard.keys().filter(|host| {
+    cluster.catalog.waivers.keys().filter(|host| {
         !cluster.catalog.hosts.contains_key(host)
             && cluster.catalog.is_removed(host)
             && cluster.catalog.count_on(host) > 0
@@ -60,36 +60,29 @@ fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName)
         return vec![keep];
     }
     let may_be_newest = !record.deleted && may_lack_owner(cluster, record);
+    let has_lost_writes = !record.deleted && cluster.may_have_lost_writes(record);
     let mut retired = record
         .retired
         .iter()
         .filter(|retired| retired.discard || retired.kept.is_none());
     if let Some(retired) = retired.find(|retired| retired.location.host == *host) {
-        let keeps = keep_newer_destinations(cluster, record, record);
-        if !keeps.is_empty() {
-            return keeps;
-        }
         let copy = retired.location.copy;
         return vec![match retired.owned {
             _ if retired.discard => Change::Release { copy },
             Some(owned) if may_be_newest => keep(&retired.location, owned, KeepReason::HostRemoved),
+            None if has_lost_writes => {
+                keep(&retired.location, record.epoch, KeepReason::HostRemoved)
+            }
             _ => Change::Discard { copy },
         }];
     }
     let Some(standby) = &record.standby else {
         return Vec::new();
     };
-    if standby
-        .replacement
-        .as_ref()
-        .is_some_and(|location| location.host == *host)
-    {
-        let keeps = newer_destinations(cluster, record)
-            .filter(|location| location.host == *host)
-            .map(|location| keep(location, record.epoch, KeepReason::HostRemoved));
-        return std::iter::once(Change::RehomeStandby(None))
-            .chain(keeps)
-            .collect();
+    if let Some(replacement) = standby.replacement.as_ref().filter(|at| at.host == *host) {
+        let kept =
+            has_lost_writes.then(|| keep(replacement, record.epoch, KeepReason::HostRemoved));
+        return Vec::from_iter(std::iter::once(Change::RehomeStandby(None)).chain(kept));
     }
     let is_destination = record
         .moving

@@ -2,9 +2,8 @@
 
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Role};
 
-use super::checks::expect_unfrozen;
-use super::kept::{keep_awaited_replicas, may_lack_owner};
-use super::newer_destinations::keep_newer_destinations;
+use super::checks::expect_settled;
+use super::kept::{keep_dropped_replicas, may_lack_owner};
 use crate::changes;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
@@ -22,9 +21,8 @@ pub(crate) fn revise(
 /// Adds `changes` to `update`. A move that they abort is given `reason`.
 ///
 /// This enforces the rules that need more than the record itself:
-/// - A frozen disk is not changed.
-/// - A replica that the owner is waiting for is kept, not dropped.
-/// - So is a move's destination or a standby's replacement that may be newer than a lost owner.
+/// - A record that is not settled is not changed.
+/// - A replica that may be newer than its owner is kept, not dropped.
 /// - A new replica goes only to a registered host, and reuses a retired copy there as its seed.
 /// - A copy is not discarded while a disk is being recovered from it.
 pub(crate) fn revise_within(
@@ -34,7 +32,7 @@ pub(crate) fn revise_within(
     changes: &[Change],
     reason: Option<&str>,
 ) -> ApiResult<RegistryUpdate> {
-    expect_unfrozen(cluster, record)?;
+    expect_settled(cluster, record)?;
     let refuse = |why| ApiError::conflict(format!("cannot change disk {}: {why}", record.name));
     let mut changes = changes.to_vec();
     let apply = |record: DiskRecord, change| record.apply(change, 0).map(|applied| applied.record);
@@ -43,8 +41,7 @@ pub(crate) fn revise_within(
         .try_fold(record.value.clone(), apply)
         .map_err(refuse)?;
 
-    changes.extend(keep_awaited_replicas(cluster, record, &after));
-    changes.extend(keep_newer_destinations(cluster, record, &after));
+    changes.extend(keep_dropped_replicas(cluster, record, &after));
 
     let is_new = |(location, role): &(&CopyLocation, Role)| {
         matches!(role, Role::Incoming | Role::Standby)
@@ -61,7 +58,6 @@ pub(crate) fn revise_within(
             retired.location.host == new.host
                 && retired.is_expendable()
                 && !may_lack_owner(cluster, record)
-                && !record.is_written_off()
         });
         changes.extend(seeds.map(|seed| Change::Discard {
             copy: seed.location.copy,

@@ -43,7 +43,7 @@ pub(crate) struct HostStatus {
     pub forwarding_demand: BTreeMap<HostName, u64>,
     /// All of the host's copies, including those that the latest report left out as unchanged.
     pub copies: HashMap<CopyId, CopyReport>,
-    /// The copies that may need an alert or a repair. The list saves scanning all copies.
+    /// The copies that may need an alert or a roll call. The list saves scanning all copies.
     pub troubled: Vec<CopyId>,
     pub moves: HashMap<MoveId, MoveReport>,
     pub standbys: HashMap<CopyId, StandbyReport>,
@@ -71,9 +71,7 @@ impl HostStatus {
         copies.extend(report.copies.into_iter().map(|copy| (copy.copy, copy)));
         let troubled = copies.values().filter(|copy| {
             copy.error.is_some()
-                || copy.waiting.is_some()
-                || copy.ahead_of_owner.is_some()
-                || copy.is_claiming
+                || copy.is_in_doubt
                 || matches!(copy.state, CopyState::Quarantined | CopyState::Missing)
         });
         Self {

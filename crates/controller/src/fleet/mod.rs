@@ -7,7 +7,7 @@
 mod events;
 mod host_status;
 mod lag;
-mod restore_evidence;
+mod roll_calls;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -16,7 +16,7 @@ pub(crate) use events::{EventLog, event};
 pub(crate) use host_status::{FRESH_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use jiff::SignedDuration;
 pub(crate) use lag::{LAG_SECONDS_MAX, Lag, ReportedPosition};
-pub(crate) use restore_evidence::RestoreEvidence;
+pub(crate) use roll_calls::{OpenRollCall, Question, RollCalls};
 use tidewater_api::agent::{
     CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, Verified,
 };
@@ -55,9 +55,7 @@ pub(crate) struct Fleet {
     /// When this leader learnt of the registry's generation.
     pub generation_since: Seconds,
     pub hosts: HashMap<HostName, HostStatus>,
-    /// The reports that contradict the catalog. The next round of planning checks them, so that no
-    /// report has to wait for the registry.
-    pub restore_evidence: HashMap<HostName, RestoreEvidence>,
+    pub roll_calls: RollCalls,
     /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
     pub progress: HashMap<MoveId, MoveProgress>,
     /// The lag of each standby.
@@ -66,9 +64,6 @@ pub(crate) struct Fleet {
     pub seeding: HashMap<CopyId, DiskId>,
     /// The highest durable position at which this leader has seen each copy.
     pub high_water_marks: HashMap<CopyId, Position>,
-    /// A time at which each copy was seen active, which means serving as the owner or running as a
-    /// replica.
-    active_at: HashMap<CopyId, Seconds>,
     /// The one-off tasks in each host's orders, by their id.
     pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
     /// The latest disks that were deleted because they could not be created, with the reasons.
@@ -163,12 +158,11 @@ impl Fleet {
             last_awake: 0.0,
             generation_since: 0.0,
             hosts: HashMap::new(),
-            restore_evidence: HashMap::new(),
+            roll_calls: RollCalls::default(),
             progress,
             lags: HashMap::new(),
             seeding: HashMap::new(),
             high_water_marks: HashMap::new(),
-            active_at: HashMap::new(),
             host_tasks: HashMap::new(),
             creation_failures: VecDeque::new(),
             grants: HashMap::new(),
@@ -226,6 +220,12 @@ impl Fleet {
             && self.hosts.get(host).is_none_or(|status| !status.is_up(now))
     }
 
+    /// Whether a report of `host` has arrived in the registry's present generation.
+    pub(crate) fn has_heard(&self, host: &HostName) -> bool {
+        let status = self.hosts.get(host);
+        status.is_some_and(|status| status.received >= self.generation_since)
+    }
+
     /// The timestamp for a receipt. The host echoes it in its next report, which bounds that
     /// report's age without comparing two machines' clocks.
     pub(crate) fn stamp(&self) -> MonotonicTimestamp {
@@ -262,10 +262,12 @@ impl Fleet {
         if previous.is_some_and(|previous| previous.overtook(&report, measured)) {
             return false;
         }
-        self.restore_evidence.extend(
-            RestoreEvidence::raised_by(catalog, host, &report)
-                .map(|evidence| (host.clone(), evidence)),
-        );
+        let calls = &mut self.roll_calls;
+        calls.latest_seen = calls.latest_seen.max(report.seen);
+        if let Some(previous) = previous.filter(|_| report.changed_since.is_none()) {
+            calls.remove(host, previous);
+        }
+        calls.add(catalog, host, &report.copies);
         for (id, outcome) in report.host_tasks.drain(..) {
             if let Some(pending) = self
                 .host_tasks
@@ -288,7 +290,6 @@ impl Fleet {
                 .get(copy)
                 .is_some_and(|report| catalog.index.uninitialized.contains(&report.disk))
         });
-        self.note_active_copies(catalog, host, &status);
         self.apply_standby_reports(catalog, host, &status);
         self.apply_lag_bounds(catalog, host, &status, lag_bounds);
         self.apply_move_reports(catalog, host, &status);
@@ -327,53 +328,6 @@ impl Fleet {
                 Some(Role::Retired | Role::Discarded) | None => {}
             }
         }
-    }
-
-    /// Notes which of the host's copies are active. An owner that has yet to serve does not count,
-    /// because it may have just been rolled back.
-    fn note_active_copies(&mut self, catalog: &Catalog, host: &HostName, status: &HostStatus) {
-        let Some(measured) = status.measured else {
-            return;
-        };
-        for report in status.copies.values() {
-            if self
-                .active_at
-                .get(&report.copy)
-                .is_some_and(|heard| *heard >= self.listening_since)
-            {
-                continue;
-            }
-            let Some(record) = catalog.disks.get(&report.disk) else {
-                continue;
-            };
-            let is_active = record.copies().any(|(location, role)| {
-                let is_working = matches!(
-                    (role, report.state),
-                    (Role::Owner, CopyState::Serving)
-                        | (Role::Standby | Role::Incoming, CopyState::Replica)
-                );
-                location.copy == report.copy && location.host == *host && is_working
-            });
-            if is_active {
-                self.active_at.insert(report.copy, measured);
-            }
-        }
-    }
-
-    /// Whether this leader has seen `copy` active since it took office and last loaded the
-    /// registry.
-    pub(crate) fn has_seen_active(&self, copy: CopyId) -> bool {
-        self.active_at.contains_key(&copy)
-    }
-
-    /// Whether this leader has seen `copy` active, and has been listening without a pause since.
-    pub(crate) fn has_monitored(&self, copy: CopyId, now: Seconds) -> bool {
-        let is_awake = now - self.last_awake <= FRESH_SECONDS;
-        is_awake
-            && self
-                .active_at
-                .get(&copy)
-                .is_some_and(|heard| *heard >= self.listening_since)
     }
 
     /// Applies the destination's count of the bytes sent, which stands in for the count of a source
@@ -539,7 +493,6 @@ impl Fleet {
             }
             if role.is_none() {
                 self.high_water_marks.remove(&location.copy);
-                self.active_at.remove(&location.copy);
             }
         }
     }

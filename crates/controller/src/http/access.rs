@@ -47,7 +47,7 @@ pub(super) fn is_idempotent(method: &Method, path: &str) -> bool {
     !is_operator_change(method, path)
         || matches!(
             segments(path)[..],
-            ["v1", "hosts" | "racks" | "revocations", ..]
+            ["v1", "hosts" | "waivers" | "racks" | "revocations", ..]
         )
 }
 

@@ -6,7 +6,7 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
-use tidewater_api::agent::{Orders, PROTOCOL_VERSION, Receipt, Registration, RegistryMark, Report};
+use tidewater_api::agent::{Orders, PROTOCOL_VERSION, Receipt, Registration, Report};
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep_until};
 use utoipa_axum::routes;
@@ -15,11 +15,9 @@ use super::reply::{Reply, Routes, Shared};
 use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Caller};
 use crate::failure::{ApiError, ApiResult};
-use crate::fleet::RestoreEvidence;
 use crate::inbox::IngestResult;
 use crate::render;
-use crate::store::{Heard, HostEntry, RegistryUpdate};
-use crate::tasks::check_restore_evidence;
+use crate::store::{HostEntry, RegistryUpdate, Waiver};
 
 /// How long a long poll for orders lasts. It is random, so that agents which started together do
 /// not keep polling together.
@@ -48,12 +46,7 @@ async fn report(
             IngestResult::Answered(receipt) => return Ok(Json(receipt)),
             IngestResult::Returned(report) => *report,
         };
-        // The report came back, so the host must be registered first. Before that, check whether
-        // the report shows a restore. Otherwise the host could get orders from a registry that has
-        // lost its disks.
-        let evidence =
-            controller.read(|cluster| RestoreEvidence::raised_by(cluster.catalog, &host, &report));
-        check_restore_evidence(&controller, evidence.as_slice()).await?;
+        // The report came back, so the host must be registered first, or its waiver must end.
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
         controller
             .decide(&caller.without_request(), register)
@@ -121,27 +114,11 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         registration: new.clone(),
         cordoned: known.is_some_and(|entry| entry.cordoned),
     };
-    let mut edit = cluster
+    let edit = cluster
         .new_update()
         .replace(host, known, &entry)
+        .delete::<Waiver>(host)
         .note(format!("{host} joins as {new:?}"));
-    let generation = cluster.catalog.mark().generation;
-    let heard = cluster.catalog.heard.get(host).map(|heard| heard.value);
-    let knows_nothing =
-        known.is_none() && report.seen == RegistryMark::default() && report.copies.is_empty();
-    if heard
-        == Some(Heard::RemovedIn {
-            generation,
-            was_heard: true,
-        })
-        || (knows_nothing && cluster.catalog.awaits(host))
-    {
-        edit = edit.put(host, &Heard::In(generation));
-    } else if cluster.catalog.is_removed(host) {
-        // If the registry has been restored, the records have yet to be checked against this host's
-        // copies.
-        edit = edit.delete::<Heard>(host);
-    }
     Ok(edit)
 }
 
@@ -174,10 +151,10 @@ async fn orders(
 ) -> Reply<Orders> {
     let deadline = Instant::now() + Duration::from_secs(fastrand::u64(POLL_SECONDS));
     controller.catch_up().await?;
-    // Orders wait until the host is registered. After a restore they also wait for its report,
-    // without which they would be out of date.
+    // Orders wait until the host is registered. They also wait for its report, which says
+    // which unsettled disks it has.
     let is_ready = |cluster: &Cluster| {
-        cluster.catalog.hosts.contains_key(&host) && !cluster.catalog.awaits(&host)
+        cluster.catalog.hosts.contains_key(&host) && cluster.fleet.has_heard(&host)
     };
     let not_reported = || ApiError::unavailable(format!("it waits for a report from {host}"));
     if !controller

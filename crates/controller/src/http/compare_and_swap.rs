@@ -6,19 +6,19 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use tidewater_api::agent::{CasRequest, CasResponse, LocatedRecord, RegistryMark};
+use tidewater_api::agent::{CasRequest, CasResponse, Grant, LocatedRecord, RegistryMark};
 use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
 use tidewater_registry::Revision;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::cluster::Cluster;
-use crate::cluster::no_such_disk;
+use crate::changes;
+use crate::cluster::{Cluster, no_such_disk};
 use crate::controller::{CONFLICTS_MAX, Controller};
 use crate::failure::{ApiError, ApiResult};
-use crate::store::{Generation, NameEntry, RegistryUpdate, Versioned};
-use crate::{changes, restore};
+use crate::fleet::UP_SECONDS;
+use crate::store::{Generation, NameEntry, RegistryUpdate, Tombstone, Versioned};
 
 /// How long a claim waits for a permit. It is less than the second after which an agent asks
 /// another controller too, which would double the work.
@@ -53,16 +53,25 @@ async fn swap(
             current_generation(&controller),
             store.get::<DiskRecord>(&request.disk)
         )?;
-        let has_gone_back = request.noted.generation == generation.number
-            && record
-                .as_ref()
-                .is_some_and(|record| record.value.version < request.noted.version);
-        if generation.is_disproved_by(request.seen, head) || has_gone_back {
-            let spoiled = generation.number.max(request.seen.generation);
-            store.begin_generation_for(&host, spoiled).await?;
+        controller.expect_run(&generation).await?;
+        if request.seen > mark(&generation, head) {
+            let why = format!("{host} has seen a later state of it");
+            store
+                .begin_generation(request.seen.generation, &why)
+                .await?;
             continue;
         }
-        expect_hosts_reported(&controller, &host, &request, record.as_deref())?;
+        // A disk that has neither a record nor a tombstone is about to get its record back.
+        let is_settled = match &record {
+            Some(record) => record.is_settled_for(&request.change, generation.number),
+            None => {
+                store.get::<Tombstone>(&request.disk).await?.is_some()
+                    || matches!(request.change, Change::Release { .. })
+            }
+        };
+        if !is_settled {
+            return Err(unsettled());
+        }
         let gone = || ApiError::not_found(format!("disk {} has been deleted", request.disk));
         let record = record.ok_or_else(gone)?;
         if record
@@ -71,12 +80,17 @@ async fn swap(
         {
             return Err(not_its_own());
         }
+        let epoch = request.change.target_epoch();
+        let mut witnessed = record.clone();
+        if epoch.is_some() {
+            witnessed.value.reached = record.reached.max(request.position);
+        }
         let changes = std::slice::from_ref(&request.change);
         let applied = controller.read(|cluster| {
             changes::apply_to_record(
                 cluster,
                 RegistryUpdate::new(Some(&generation)),
-                &record,
+                &witnessed,
                 changes,
                 None,
             )
@@ -88,8 +102,13 @@ async fn swap(
                 None => continue,
             },
         };
+        let grant = epoch.filter(|_| won).map(|epoch| Grant {
+            epoch,
+            proof: generation.proof(record.id, &record.owner, epoch),
+        });
         return Ok(Json(CasResponse {
             won,
+            grant,
             located: located(&controller, record, &generation, revision),
         }));
     }
@@ -98,38 +117,15 @@ async fn swap(
     ))
 }
 
-/// After a restore, withholds a result until every host has reported that may have won an epoch
-/// which the record knows nothing of.
-fn expect_hosts_reported(
-    controller: &Controller,
-    host: &HostName,
-    request: &CasRequest,
-    record: Option<&DiskRecord>,
-) -> ApiResult<()> {
-    let awaited = controller.read(|Cluster { catalog, .. }| {
-        if catalog.awaits(host) {
-            return Some(host);
-        }
-        // The wait for other hosts is over for good once it has ended, or has been overruled.
-        let generation = catalog.mark().generation;
-        if record.is_some_and(|record| record.resumed_from(generation).is_some()) {
-            return None;
-        }
-        let frozen = record.and_then(|record| catalog.freezing(record));
-        frozen.or_else(|| {
-            request
-                .possible_owners
-                .iter()
-                .find(|possible_owner| catalog.awaits(possible_owner))
-        })
-    });
-    awaited.map_or(Ok(()), |awaited| Err(not_reported(awaited)))
+fn unsettled() -> ApiError {
+    ApiError::unavailable("the registry has restarted, and no roll call has settled the disk yet")
 }
 
-fn not_reported(host: &HostName) -> ApiError {
-    ApiError::unavailable(format!(
-        "the registry was restored, and what happened on {host} before that is not yet known"
-    ))
+fn mark(generation: &Generation, at: Revision) -> RegistryMark {
+    RegistryMark {
+        generation: generation.number,
+        revision: at.0,
+    }
 }
 
 /// A disk's record as it is now, and the addresses of the hosts in it.
@@ -145,13 +141,15 @@ async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<
         Some(name) => store.get::<DiskRecord>(&name.0).await?,
         None => None,
     };
-    // A guest is dropped if its disk is said not to exist, and an awaited host may have it.
-    let absent = || match controller.read(|cluster| restore::awaited_hosts(cluster).next().cloned())
-    {
-        Some(awaited) => not_reported(&awaited),
-        None => no_such_disk(&disk),
+    controller.expect_run(&generation).await?;
+    // A guest is dropped if its disk is said not to exist, so the hosts first get time to report the
+    // disks that the registry has forgotten.
+    let is_early = |cluster: &Cluster| cluster.now - cluster.fleet.generation_since < UP_SECONDS;
+    let record = match record.filter(|record| !record.deleted) {
+        Some(record) if record.generation == generation.number => record,
+        None if !controller.read(is_early) => return Err(no_such_disk(&disk)),
+        _ => return Err(unsettled()),
     };
-    let record = record.filter(|record| !record.deleted).ok_or_else(absent)?;
     let revision = head.max(record.version);
     Ok(Json(located(
         &controller,
@@ -162,8 +160,7 @@ async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<
 }
 
 /// Reads the generation and the head revision from the registry, and waits until the catalog is of
-/// that generation too. The catalog can then tell which hosts have yet to report. If it lags within
-/// the generation, that only makes the caller wait longer.
+/// that generation too.
 async fn current_generation(
     controller: &Controller,
 ) -> ApiResult<(Versioned<Generation>, Revision)> {
@@ -174,7 +171,7 @@ async fn current_generation(
     let unready = || ApiError::unavailable("it has not loaded the registry yet");
     let generation = generation.ok_or_else(unready)?;
     if known > Some(head) {
-        controller.suspect_restore.notify_one();
+        controller.suspect_restart.notify_one();
         return Err(unready());
     }
     controller.reach(generation.version).await?;
@@ -191,10 +188,7 @@ fn located(
 ) -> LocatedRecord {
     let peers = controller.read(|cluster| cluster.catalog.peers([&record]));
     LocatedRecord {
-        mark: RegistryMark {
-            generation: generation.number,
-            revision: at.0,
-        },
+        mark: mark(generation, at),
         record,
         peers,
     }

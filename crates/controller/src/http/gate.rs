@@ -134,7 +134,7 @@ pub(super) async fn admit(
         && controller.read(|cluster| cluster.catalog.may_have_lost_results(first_mark))
     {
         return Err(ApiError::unavailable(
-            "the request is refused now, but the registry was restored, and has no record of \
+            "the request is refused now, but the registry has restarted, and has no record of \
              whether an earlier try took effect",
         ));
     }

@@ -62,6 +62,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::with_openapi(OpenApiBuilder::new().info(info).build())
         .merge(hosts::routes())
         .merge(hosts::removal::routes())
+        .merge(hosts::waivers::routes())
         .merge(hosts::racks::routes())
         .merge(revocations::routes())
         .merge(disks::routes())

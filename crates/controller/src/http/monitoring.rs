@@ -3,15 +3,14 @@
 
 use std::time::Duration;
 
+use axum::Json;
 use axum::extract::{Query, State};
 use axum::response::IntoResponse;
-use axum::{Extension, Json};
 use tidewater_api::agent::RegistryMark;
 use tidewater_api::{Alert, EventCursor, Events, Status};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
-use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::EventLog;
 use crate::render;
@@ -33,7 +32,6 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(events))
         .routes(routes!(backup_registry))
         .routes(routes!(registry_mark))
-        .routes(routes!(begin_generation))
 }
 
 /// Whether this controller has loaded the registry, and can still use it.
@@ -113,20 +111,4 @@ async fn backup_registry(State(controller): Shared) -> Reply<Backup> {
 async fn registry_mark(State(controller): Shared) -> Reply<RegistryMark> {
     controller.reach(Default::default()).await?;
     Ok(Json(controller.read(|cluster| cluster.catalog.mark())))
-}
-
-/// Says that the registry was restored: each disk is frozen until its hosts have reported.
-#[utoipa::path(post, path = "/v1/registry/generation", tag = "registry", responses((status = OK, body = Status)))]
-async fn begin_generation(
-    State(controller): Shared,
-    Extension(caller): Extension<Caller>,
-) -> Reply<Status> {
-    let spoiled = controller
-        .read_current(|cluster| Ok(cluster.catalog.mark().generation))
-        .await?;
-    controller
-        .store
-        .begin_generation(spoiled, &format!("{} says so", caller.name))
-        .await?;
-    status(State(controller)).await
 }

@@ -207,8 +207,8 @@ fn covers(revocation: &Revocation, identity: &Identity) -> bool {
 fn knows(catalog: &Catalog, role: Role, name: &str) -> bool {
     match role {
         Role::Host => name.parse::<HostName>().is_ok_and(|host| {
-            // A host that was removed still has an entry in `heard`.
-            catalog.hosts.contains_key(&host) || catalog.heard.contains_key(&host)
+            // A host that was removed still has a waiver.
+            catalog.hosts.contains_key(&host) || catalog.waivers.contains_key(&host)
         }),
         Role::Guest => name
             .parse::<DiskName>()

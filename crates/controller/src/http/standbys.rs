@@ -136,7 +136,16 @@ async fn promote_standby(
     };
     let is_clear = |cluster: &Cluster| {
         cluster.catalog.named(&disk).is_none_or(|record| {
-            is_alive(cluster, record) || cluster.is_owner_lost(record) || record.standby.is_none()
+            // A standby's doubt may have ended since its last report.
+            let is_known = record.in_sync().is_none_or(|standby| {
+                cluster
+                    .copy_report(standby)
+                    .is_none_or(|copy| !copy.is_in_doubt)
+                    || cluster.has_reported_since(&standby.host, asked_at)
+            });
+            is_alive(cluster, record)
+                || (cluster.is_owner_lost(record) && is_known)
+                || record.standby.is_none()
         })
     };
     controller.wait_at_most(OWNER_TIMEOUT, is_clear).await;
@@ -154,8 +163,13 @@ async fn promote_standby(
     };
     // The leader's reconciliation aborts a promotion that cannot succeed, so this wait ends.
     let ending = controller
-        .until(|cluster| cluster.catalog.moves.get(&id)?.ending.clone())
-        .await;
+        .until(|cluster| match cluster.catalog.moves.get(&id) {
+            Some(entry) => entry.ending.clone().map(Ok),
+            None => Some(Err(ApiError::unavailable(
+                "the registry has forgotten the promotion",
+            ))),
+        })
+        .await?;
     if ending.state != MoveState::Completed {
         return Err(refusal(
             &disk,
@@ -172,6 +186,7 @@ fn promotion(
     record: &Versioned<DiskRecord>,
     is_owner_alive: bool,
 ) -> ApiResult<(RegistryUpdate, MoveId)> {
+    decide::expect_settled(cluster, record)?;
     let standby = decide::check_promotion(cluster, record, is_owner_alive).map_err(|obstacle| {
         let disk = &record.name;
         let advice = match &obstacle {
@@ -180,8 +195,9 @@ fn promotion(
             PromotionObstacle::StandbyDown(_) => {
                 ". Start its agent, and check that it can reach a controller".to_owned()
             }
-            PromotionObstacle::Frozen(host) => format!(
-                ". Start its agent, or if it is gone for good, run `tidewater host remove {host}`"
+            PromotionObstacle::InDoubt(host) => format!(
+                ". Bring its owner back, or accept that with `tidewater disk force-start {disk} \
+                 --use {host}`"
             ),
             _ => {
                 let owner = &record.owner.host;

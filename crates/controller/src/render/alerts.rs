@@ -9,15 +9,16 @@ use std::collections::BTreeMap;
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_api::units::show_size;
-use tidewater_api::{AlertKind, MoveState};
+use tidewater_api::{AlertKind, MoveState, Waiting};
 use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, Epoch, HostName, Role};
 
 use super::disks::explain;
 use super::standbys::lag_seconds;
+use super::waiting::explain_wait;
 use crate::assess::shortage;
 use crate::cluster::Cluster;
 use crate::fleet::{AlertKey, LAG_SECONDS_MAX, UP_SECONDS};
-use crate::{assess, clock, decide, restore};
+use crate::{assess, clock, decide};
 
 /// How long before a certificate expires its alert starts. A month is a judgement.
 const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
@@ -28,6 +29,8 @@ const STUCK_SECONDS: f64 = 60.0;
 
 /// Keeps the message about a host that is down to a few lines.
 const DISKS_NAMED_MAX: usize = 10;
+/// If more disks than this wait for the same command, they share one alert. It is a judgement.
+const WAITING_DISKS_LISTED_MAX: usize = 100;
 
 /// What the image of a copy is worth if the copy has never owned the disk and has no recovery point.
 const UNFINISHED_IMAGE_WARNING: &str = "Its image may be incomplete, and may not match the disk as \
@@ -35,7 +38,11 @@ const UNFINISHED_IMAGE_WARNING: &str = "Its image may be incomplete, and may not
 
 /// The alerts whose conditions hold, each with its message.
 #[derive(Debug, Default)]
-pub(crate) struct Firing(pub BTreeMap<AlertKey, String>);
+pub(crate) struct Firing {
+    pub messages: BTreeMap<AlertKey, String>,
+    /// For some of the alerts, the command that deals with the problem.
+    pub commands: BTreeMap<AlertKey, String>,
+}
 
 impl Firing {
     fn about_disk(
@@ -45,14 +52,14 @@ impl Firing {
         host: &HostName,
         message: String,
     ) {
-        self.0.insert(
+        self.messages.insert(
             (kind, Some(record.name.clone()), Some(host.clone())),
             message,
         );
     }
 
     fn about_host(&mut self, kind: AlertKind, host: Option<&HostName>, message: String) {
-        self.0.insert((kind, None, host.cloned()), message);
+        self.messages.insert((kind, None, host.cloned()), message);
     }
 
     /// Adds an alert if the store has any `troubles`.
@@ -80,10 +87,10 @@ impl Firing {
 
 /// Tells the operator how to get the disk back when its owner's copy, which is in `state`, cannot
 /// serve. It names the newest copies that are known.
-fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyState) -> String {
+fn advice_for_lost_owner(record: &DiskRecord, state: CopyState) -> String {
     let disk = &record.name;
     let host = &record.owner.host;
-    if let Some(standby) = record.in_sync() {
+    if let Some(standby) = record.in_sync().filter(|_| record.rebuilding.is_some()) {
         return format!(
             "It is being rebuilt from the standby on {}. To serve from there at once instead, run \
              `tidewater standby promote {disk}`",
@@ -95,9 +102,14 @@ fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyStat
     if record.standby.is_some() {
         ways.push(format!("from the standby's point with {recover}`"));
     }
-    let newer = restore::newer_standbys(cluster, record).max_by_key(|(_, epoch)| *epoch);
-    ways.push(match (newer, state) {
-(Some((CopyLocation { host, .. }, epoch)), _) => format!("from the former standby on {host}, which has writes of epoch {epoch}, with {recover} --from {host}`"),
+    let kept = record
+        .kept_copies()
+        .max_by_key(|(retired, _)| retired.owned);
+    ways.push(match (kept, state) {
+        (Some((kept, _)), _) => {
+            let host = &kept.location.host;
+            format!("from the copy that is kept on {host} with {recover} --from {host}`")
+        }
         (None, CopyState::Quarantined | CopyState::Stale) => {
             format!("from this copy with {recover} --from {host}`")
         }
@@ -106,27 +118,59 @@ fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyStat
     format!(
         "Unless its data can be put back, make a new, older disk {}{}",
         ways.join(", or "),
-        advice_for_newer_destinations(cluster, record)
+        advice_for_destination(record)
     )
 }
 
-/// Names each move's destination or standby's replacement that may be newer than the lost owner, in
-/// sentences to append to a message. It is empty if there is none.
-fn advice_for_newer_destinations(cluster: &Cluster, record: &DiskRecord) -> String {
-    let disk = &record.name;
-    let advice = decide::newer_destinations(cluster, record).map(|location| {
-        let host = &location.host;
-        let command = match record.moving.as_ref().filter(|job| job.to == *location) {
-            Some(job) => format!("move abort {}", job.id),
-            None => format!("disk delete {disk}"),
-        };
-        format!(
-            ". The unfinished copy on {host} may hold flushed writes that no other copy has. It is \
-             kept after `tidewater {command}`, and `tidewater disk recover {disk} --as NEW --from \
-             {host}` then makes a disk of it. {UNFINISHED_IMAGE_WARNING}"
-        )
-    });
-    advice.collect()
+/// Names a move's destination that may be newer than the lost owner, in sentences to append to a
+/// message. It is empty if there is none.
+fn advice_for_destination(record: &DiskRecord) -> String {
+    let job = record.moving.as_ref();
+    let Some(job) = job.filter(|job| job.admitted && !record.is_promotion(job)) else {
+        return String::new();
+    };
+    let (disk, host, id) = (&record.name, &job.to.host, job.id);
+    format!(
+        ". The unfinished copy on {host} may hold flushed writes that no other copy has. It is \
+         kept after `tidewater move abort {id}`, and `tidewater disk recover {disk} --as NEW \
+         --from {host}` then makes a disk of it. {UNFINISHED_IMAGE_WARNING}"
+    )
+}
+
+/// Alerts on each waiting disk. Many disks that one command would start share one alert.
+fn check_waiting_disks(cluster: &Cluster, firing: &mut Firing) {
+    let mut by_command = BTreeMap::<_, Vec<_>>::new();
+    for record in cluster
+        .catalog
+        .records(cluster.fleet.roll_calls.open.keys())
+    {
+        if let Some(waiting) = cluster.waiting(record) {
+            by_command
+                .entry(&waiting.command)
+                .or_default()
+                .push((record, waiting));
+        }
+    }
+    let mut fire = |disk, host, subject: &str, waiting: &Waiting| {
+        let key = (AlertKind::DiskWaiting, disk, host);
+        firing.commands.insert(key.clone(), waiting.command.clone());
+        firing.messages.insert(key, explain_wait(subject, waiting));
+    };
+    for disks in by_command.into_values() {
+        if disks.len() > WAITING_DISKS_LISTED_MAX {
+            let (_, waiting) = disks
+                .iter()
+                .min_by_key(|(record, _)| record.id)
+                .expect("it is not empty");
+            let subject = format!("each of {} disks", disks.len());
+            fire(None, waiting.hosts.first().cloned(), &subject, waiting);
+            continue;
+        }
+        for (record, waiting) in disks {
+            let (disk, host) = (record.name.clone(), record.owner.host.clone());
+            fire(Some(disk), Some(host), record.name.as_str(), waiting);
+        }
+    }
 }
 
 /// Checks every alert except those of [`check_standbys`]. `own_expiry` is when this controller's
@@ -158,27 +202,7 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
     check_written_off_disks(cluster, &mut firing);
     check_lost_standbys(cluster, &mut firing);
     check_differences(cluster, &mut firing);
-    // The message names a silent host if there is one. A host that has reported may only be waiting
-    // for what a silent host knows.
-    if let Some(first) = restore::awaited_hosts(cluster)
-        .min_by_key(|host| restore::post_restore_report(cluster, host).is_some())
-    {
-        let message = format!(
-            "the registry was restored, and the disks of {} hosts, such as {first}, are frozen \
-             until these report. Run `tidewater host remove` for any that is gone for good",
-            restore::awaited_hosts(cluster).count()
-        );
-        let message = match restore::disputes(cluster).next() {
-            Some((record, claimant)) => format!(
-                "{claimant} claims {}, and neither the registry nor its owner {} confirms \
-                 that. If you restored the registry, run `tidewater registry new-generation` to \
-                 have every host believed. If not, revoke and remove {claimant}",
-                record.name, record.owner.host
-            ),
-            None => message,
-        };
-        firing.about_host(AlertKind::RegistryFrozen, None, message);
-    }
+    check_waiting_disks(cluster, &mut firing);
     firing
 }
 
@@ -229,7 +253,7 @@ fn check_lost_standbys(cluster: &Cluster, firing: &mut Firing) {
         let disk = &record.name;
         let host = &lost.host;
         let message = format!(
-            "{disk} has had no standby since {host} was removed. Run `tidewater standby add \
+            "{disk} has lost its standby on {host}. Run `tidewater standby add \
              {disk}`, or `tidewater standby remove {disk}` if it needs none"
         );
         firing.about_disk(AlertKind::StandbyLost, record, host, message);
@@ -282,12 +306,12 @@ fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
     }
 }
 
-/// Alerts on each disk that was written off and has a newer destination. No host reports such a
+/// Alerts on each disk that was written off and has a move's destination. No host reports such a
 /// disk's owner as missing, unless the removed host has returned.
 fn check_written_off_disks(cluster: &Cluster, firing: &mut Firing) {
     let keeping = cluster.catalog.records(&cluster.catalog.index.keeping);
     for record in keeping.filter(|record| record.is_written_off()) {
-        let advice = advice_for_newer_destinations(cluster, record);
+        let advice = advice_for_destination(record);
         if !advice.is_empty() {
             let host = &record.owner.host;
             let message = format!("{} was written off with {host}{advice}", record.name);
@@ -348,20 +372,6 @@ fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
     };
     let expires_at = status.certificate_expires_at.map(clock::from_unix_seconds);
     firing.about_certificate(Some(host), expires_at);
-    for copy in restore::unknown_owners(cluster, host) {
-        let message = format!(
-            "{host} has a copy of {} that won epoch {}, and the registry knows nothing of it. \
-             If the registry was restored or rolled back, run `tidewater registry \
-             new-generation`. If not, revoke and remove {host}",
-            copy.name, copy.epochs.won
-        );
-        let key = (
-            AlertKind::CopyUnknown,
-            Some(copy.name.clone()),
-            Some(host.clone()),
-        );
-        firing.0.insert(key, message);
-    }
     for copy in status
         .troubled
         .iter()
@@ -376,18 +386,8 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
         return;
     };
     let disk = &record.name;
-    if let Some(wait) =
-        decide::owner_wait(cluster, record).filter(|_| record.owner.copy == copy.copy)
-    {
-        let message = format!(
-            "{host} does not serve {disk}: it waits {wait}. Bring back what it waits for. If \
-             that is gone for good, `tidewater disk force-start {disk}` serves the copy on \
-             {host} as it is, which may lack flushed writes"
-        );
-        firing.about_disk(AlertKind::OwnerWaiting, record, host, message);
-    }
     let advice = match record.role(copy.copy) {
-        Some(Role::Owner) => advice_for_lost_owner(cluster, record, copy.state),
+        Some(Role::Owner) => advice_for_lost_owner(record, copy.state),
         Some(Role::Standby) => {
             "If it does not catch up, remove the standby and add it again".to_owned()
         }
@@ -417,8 +417,8 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
         // A stale owner that reports no error has just handed over, and the catalog is a moment
         // behind.
         (CopyState::Stale, Some(_)) if record.owner.copy == copy.copy => {
-            // Just after a restore, the copy that took over has had no time to report.
-            if !restore::have_hosts_had_time(cluster) {
+            // The copy that took over may yet answer the roll call.
+            if !cluster.catalog.is_settled(record) {
                 return;
             }
             let what = "is stale, and no host has reported the copy that took over from it";

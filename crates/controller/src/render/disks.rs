@@ -2,11 +2,10 @@
 
 use tidewater_api::agent::{CopyState, IMAGE_FILE, copy_directory};
 use tidewater_api::{CopyRole, Disk, DiskCopy};
-use tidewater_ownership::{CopyLocation, DiskRecord, Epoch, HostName, KeepReason, Role};
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName, KeepReason, Role};
 
 use super::standbys::standby;
 use crate::cluster::Cluster;
-use crate::{decide, restore};
 
 /// A disk as the API shows it.
 pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
@@ -41,7 +40,7 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         fenced: fenced.cloned().collect(),
         moving: record.moving.as_ref().map(|job| job.id),
         serving: cluster.is_serving(record),
-        waiting: decide::owner_wait(cluster, record),
+        waiting: cluster.waiting(record).cloned(),
         allocated_bytes: owner.map_or(0, |copy| copy.allocated_bytes),
         write_bytes_per_second: owner
             .filter(|_| cluster.is_up(&record.owner.host))
@@ -63,7 +62,7 @@ fn copy(
         Role::Incoming => (CopyRole::Incoming, record.epoch),
         Role::Standby => (CopyRole::Standby, record.epoch),
         Role::Retired if cluster.is_missing(location) => return None,
-        Role::Retired => (CopyRole::Stale, retired_epoch(cluster, record, location)?),
+        Role::Retired => (CopyRole::Stale, record.retired_copy(location.copy)?.owned?),
         Role::Discarded => return None,
     };
     let path = record.imported_path(location.copy).cloned().or_else(|| {
@@ -110,20 +109,7 @@ pub(super) fn explain(reason: KeepReason) -> &'static str {
     match reason {
         KeepReason::HostRemoved => "its host was removed while it may have had the newest data",
         KeepReason::DeletedWhileAway => "the disk was deleted while its host was down",
-        KeepReason::Diverged => "it served the disk without the knowledge of the restored registry",
+        KeepReason::Diverged => "it has owned the disk, and may not have handed it on",
         KeepReason::AheadOfOwner => "the owner's copy may be older than it, or lost",
     }
-}
-
-/// The epoch of a retired copy's newest writes, or `None` if it holds nothing worth listing.
-fn retired_epoch(cluster: &Cluster, record: &DiskRecord, location: &CopyLocation) -> Option<Epoch> {
-    let retired = record
-        .retired
-        .iter()
-        .find(|retired| retired.location == *location)?;
-    retired.owned.or_else(|| {
-        restore::newer_standbys(cluster, record)
-            .find(|(standby, _)| *standby == location)
-            .map(|(_, epoch)| epoch)
-    })
 }

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use tidewater_api::{Host, Rack, Status};
 use tidewater_ownership::{DiskRecord, HostName, Role};
 
+use crate::clock;
 use crate::cluster::Cluster;
 use crate::store::HostEntry;
-use crate::{clock, restore};
 
 /// A host as the API shows it.
 pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Host {
@@ -85,7 +85,7 @@ pub(crate) fn status(cluster: &Cluster, leader: &str) -> Status {
         leader: leader.to_owned(),
         generation: mark.generation,
         revision: mark.revision,
-        awaited_hosts: restore::awaited_hosts(cluster).cloned().collect(),
+        unsettled_disks: cluster.catalog.unsettled().count() as u64,
         hosts: cluster.catalog.hosts.len() as u64,
         hosts_up: cluster
             .catalog

@@ -11,6 +11,7 @@ mod hosts;
 mod moves;
 mod orders;
 mod standbys;
+mod waiting;
 
 pub(crate) use alerts::{Firing, check_standbys, firing};
 pub(crate) use disks::{disk, uri};
@@ -19,3 +20,4 @@ pub(crate) use hosts::{host, racks, status};
 pub(crate) use moves::show_move;
 pub(crate) use orders::orders;
 pub(crate) use standbys::{standby, standbys};
+pub(crate) use waiting::{explain_wait, waiting};

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidewater_api::agent::Orders;
-use tidewater_ownership::{CopyId, HostName, Position, Role};
+use tidewater_ownership::{CopyId, HostName, Position};
 
 use crate::cluster::Cluster;
 use crate::decide;
+use crate::fleet::UP_SECONDS;
 
 /// The current orders of `host`.
 ///
@@ -16,11 +17,21 @@ use crate::decide;
 /// The token is a hash of the contents, so it means the same to the next leader. It leaves out what
 /// changes all the time, such as the high-water marks.
 pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
-    let records: Vec<_> = cluster
+    let (records, withheld): (Vec<_>, Vec<_>) = cluster
         .catalog
         .on_host(host)
         .map(|record| record.value.clone())
-        .collect();
+        .partition(|record| cluster.catalog.is_settled(record));
+    // A record that was rolled back or lost may not name this host at all.
+    let reported = cluster.host_status(host).into_iter().flat_map(|status| {
+        let copies = status.copies.values().map(|copy| &copy.name);
+        copies.chain(status.sockets.keys())
+    });
+    let forgotten = reported.filter(|name| match cluster.catalog.named(name) {
+        Some(record) => !cluster.catalog.is_settled(record),
+        None => cluster.seconds_in_generation() < UP_SECONDS,
+    });
+    let unsettled = withheld.iter().map(|record| &record.name).chain(forgotten);
     let peers = cluster.catalog.peers(&records);
     let host_tasks = cluster.fleet.host_tasks.get(host).into_iter().flatten();
     let held = cluster
@@ -35,22 +46,12 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     // its tombstone covers every one of them.
     let deleted = covered.into_iter().map(|(disk, _)| disk);
     let deleted = deleted.filter(|disk| spared.iter().all(|(other, _)| other != disk));
-    let owners = records.iter().map(|record| &record.owner);
-    let owners = owners
-        .filter(|owner| owner.host == *host)
-        .map(|owner| owner.copy);
     let mut orders = Orders {
         token: 0,
         mark: cluster.catalog.mark(),
         rack_grant: decide::rack_grant(cluster, host, peers.keys()),
         high_water_marks: high_water_marks_on(cluster, host),
-        monitored: owners
-            .clone()
-            .filter(|copy| cluster.fleet.has_monitored(*copy, cluster.now))
-            .collect(),
-        seen_this_term: owners
-            .filter(|copy| cluster.fleet.has_seen_active(*copy))
-            .collect(),
+        unsettled: unsettled.cloned().collect(),
         host_tasks: host_tasks
             .map(|(id, pending)| (*id, pending.host_task.clone()))
             .collect(),
@@ -68,6 +69,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     (
         orders.mark.generation,
         &orders.records,
+        &orders.unsettled,
         &orders.deleted,
         &orders.peers,
     )
@@ -85,22 +87,9 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     orders
 }
 
-/// The high-water mark of each copy on `host`. An owner's includes those of its standbys, because a
-/// standby can have only what its owner had.
 fn high_water_marks_on(cluster: &Cluster, host: &HostName) -> BTreeMap<CopyId, Position> {
-    let mut marks = BTreeMap::new();
-    for record in cluster.catalog.on_host(host) {
-        for (location, role) in record
-            .copies()
-            .filter(|(location, _)| location.host == *host)
-        {
-            let replicas = record.standby_locations().filter(|_| role == Role::Owner);
-            let highest = replicas
-                .chain([location])
-                .filter_map(|replica| cluster.high_water_mark(replica))
-                .max();
-            marks.extend(highest.map(|position| (location.copy, position)));
-        }
-    }
-    marks
+    let copies = cluster.catalog.live_copies_on(host);
+    copies
+        .filter_map(|(location, _)| Some((location.copy, cluster.high_water_mark(location)?)))
+        .collect()
 }

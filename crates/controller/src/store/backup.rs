@@ -11,7 +11,7 @@ use tidewater_transport::Security;
 use super::entries::{Entry, Generation, HEAD};
 
 /// The version of the backup document.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// Every entry of the registry at one revision, by key.
 #[derive(Debug, Serialize, Deserialize)]

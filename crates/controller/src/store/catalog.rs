@@ -38,7 +38,7 @@ pub(crate) struct Catalog {
     pub stored_high_water_marks: BTreeMap<HostName, Versioned<HighWaterMarksEntry>>,
     pub revocations: BTreeMap<String, Versioned<Revocation>>,
     pub requests: BTreeMap<uuid::Uuid, Versioned<RequestEntry>>,
-    pub heard: BTreeMap<HostName, Versioned<Heard>>,
+    pub waivers: BTreeMap<HostName, Versioned<Waiver>>,
     pub index: Index,
 }
 
@@ -46,6 +46,7 @@ pub(crate) struct Catalog {
 #[derive(Debug, Default)]
 pub(crate) struct Index {
     by_host: HashMap<HostName, BTreeSet<DiskId>>,
+    by_generation: HashMap<u64, BTreeSet<DiskId>>,
     by_vm: HashMap<String, BTreeSet<DiskId>>,
     /// Disks whose first owner has yet to claim them.
     pub uninitialized: BTreeSet<DiskId>,
@@ -61,8 +62,8 @@ pub(crate) struct Index {
     pub retaining: BTreeSet<DiskId>,
     /// Disks, deleted ones included, with a copy that only an operator may discard.
     pub keeping: BTreeSet<DiskId>,
-    /// Disks whose owner may have lost them to a replica before the registry was restored.
-    pub contested: BTreeSet<DiskId>,
+    /// Disks whose records are provisional, or whose owners have been written off.
+    pub ownerless: BTreeSet<DiskId>,
     /// Every move, in the order in which they started.
     pub history: BTreeSet<(Timestamp, MoveId)>,
     /// For each evacuation, each disk's latest move.
@@ -86,7 +87,6 @@ pub(crate) enum CatalogChange {
     Racks,
     Revocations,
     Generation,
-    Heard(HostName),
 }
 
 /// The error of a key or a value that cannot be decoded.
@@ -150,9 +150,8 @@ impl Catalog {
                 self.generation = decode(value, version)?;
                 return Ok(Some(CatalogChange::Generation));
             }
-            Heard::PREFIX => {
-                set(&mut self.heard, change)?;
-                return Ok(Some(CatalogChange::Heard(id.parse()?)));
+            Waiver::PREFIX => {
+                set(&mut self.waivers, change)?;
             }
             NameEntry::PREFIX => {
                 set(&mut self.names, change)?;
@@ -198,7 +197,11 @@ impl Catalog {
         if let Some(before) = &before {
             self.index.history.remove(&(before.started_at, id));
             if let Some(evacuation) = before.job.evacuation.as_ref().filter(|_| after.is_none()) {
-                self.index.evacuated.remove(evacuation);
+                let moves = self.index.evacuated.entry(evacuation.clone()).or_default();
+                moves.retain(|_, (_, latest)| *latest != id);
+                if moves.is_empty() {
+                    self.index.evacuated.remove(evacuation);
+                }
             }
         }
         let after = after?;
@@ -227,7 +230,7 @@ impl Catalog {
     }
 
     /// Whether the stored result of a request may have been lost since its first try, which was
-    /// sent when the registry was at `first_mark`. Without that mark, any restore may have lost it.
+    /// sent when the registry was at `first_mark`. Without that mark, any cold start may have lost it.
     pub(crate) fn may_have_lost_results(&self, first_mark: Option<RegistryMark>) -> bool {
         let now = self.mark();
         match first_mark {
@@ -235,7 +238,7 @@ impl Catalog {
             None => self
                 .generation
                 .as_ref()
-                .is_none_or(|generation| generation.restored),
+                .is_none_or(|generation| generation.is_restart),
         }
     }
 
@@ -330,38 +333,22 @@ impl Catalog {
             .find(|record| record.origin == Origin::Recovery { from: copy })
     }
 
-    /// Whether the registry was restored and still waits for a report from `host`, which may know
-    /// more than the records do.
-    pub(crate) fn awaits(&self, host: &HostName) -> bool {
-        self.generation.as_ref().is_some_and(|generation| {
-            let heard = self.heard.get(host).map(|heard| heard.value);
-            generation.restored
-                && heard != Some(Heard::In(generation.number))
-                && !self.is_removed(host)
-        })
+    /// Whether a roll call has settled `record` in the present generation. Until then the record may
+    /// have been rolled back.
+    pub(crate) fn is_settled(&self, record: &DiskRecord) -> bool {
+        record.generation == self.mark().generation
+    }
+
+    /// The disks whose records are not settled.
+    pub(crate) fn unsettled(&self) -> impl Iterator<Item = &DiskId> {
+        let generations = self.index.by_generation.iter();
+        let earlier = generations.filter(|(number, _)| **number != self.mark().generation);
+        earlier.flat_map(|(_, disks)| disks)
     }
 
     /// Whether an operator has removed `host`, and it has not reported since.
     pub(crate) fn is_removed(&self, host: &HostName) -> bool {
-        let heard = self.heard.get(host).map(|heard| heard.value);
-        matches!(heard, Some(Heard::Removed | Heard::RemovedIn { .. }))
-    }
-
-    /// Whether `host` was removed in this generation. One that was removed before the backup may
-    /// have joined again since.
-    pub(crate) fn was_removed_since_restore(&self, host: &HostName) -> bool {
-        let heard = self.heard.get(host).map(|heard| heard.value);
-        matches!(heard, Some(Heard::RemovedIn { generation, .. }) if generation == self.mark().generation)
-    }
-
-    /// A host that keeps `record` frozen after a restore: one that has yet to report, or one that
-    /// may have taken the disk over.
-    pub(crate) fn freezing<'a>(&self, record: &'a DiskRecord) -> Option<&'a HostName> {
-        let awaited = record
-            .copies()
-            .map(|(location, _)| &location.host)
-            .find(|host| self.awaits(host));
-        awaited.or(record.possible_owners.first().map(|owner| &owner.host))
+        self.waivers.get(host).map(|waiver| waiver.value) == Some(Waiver::Removed)
     }
 }
 
@@ -371,6 +358,12 @@ impl Index {
         for host in record.hosts() {
             enter_under(&mut self.by_host, host, record.id, present);
         }
+        enter_under(
+            &mut self.by_generation,
+            &record.generation,
+            record.id,
+            present,
+        );
         if let Some(vm) = record.vm.as_ref().filter(|_| !record.deleted) {
             enter_under(&mut self.by_vm, vm, record.id, present);
         }
@@ -387,7 +380,10 @@ impl Index {
                 &mut self.retaining,
                 record.retired.iter().any(Retired::is_expendable),
             ),
-            (&mut self.contested, !record.possible_owners.is_empty()),
+            (
+                &mut self.ownerless,
+                !record.deleted && (record.provisional.is_some() || record.is_written_off()),
+            ),
             (&mut self.keeping, record.kept_copies().next().is_some()),
         ];
         for (set, belongs) in sets {

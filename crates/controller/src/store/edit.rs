@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use tidewater_api::MoveState;
-use tidewater_ownership::{Applied, Change, DiskRecord, MoveId, MoveStats, Outcome, Refusal};
+use tidewater_ownership::{Applied, Change, DiskRecord, Move, MoveId, MoveStats, Outcome, Refusal};
 use tidewater_registry::Transaction;
 
 use super::catalog::Catalog;
@@ -22,6 +22,8 @@ use crate::clock;
 #[derive(Debug)]
 pub(crate) struct RegistryUpdate {
     transaction: Transaction,
+    /// The run of the store that the update was decided in, unless the update begins a generation.
+    pub(super) run: Option<String>,
     /// The lines to log once the transaction is committed.
     notes: Vec<Note>,
 }
@@ -36,10 +38,11 @@ pub(crate) struct Note {
 
 impl RegistryUpdate {
     /// Starts an update that expects `generation` to be current, so that nothing which was decided
-    /// before a restore was noticed can take effect afterwards.
+    /// before a cold start can take effect afterwards.
     pub(crate) fn new(generation: Option<&Versioned<Generation>>) -> Self {
         let edit = Self {
             transaction: Transaction::new().put(HEAD, ""),
+            run: generation.map(|generation| generation.identity.clone()),
             notes: Vec::new(),
         };
         edit.expect(Generation::ID, generation)
@@ -118,25 +121,13 @@ impl RegistryUpdate {
     ) -> Result<(Self, DiskRecord), Refusal> {
         let mut record = read.value.clone();
         for change in changes {
-            let restored = catalog
-                .generation
-                .as_ref()
-                .filter(|generation| generation.restored);
-            if let Some(generation) = restored.filter(|_| change.target_epoch().is_some()) {
-                record.resume(generation.number);
-            }
             let Applied {
                 record: next,
                 ended,
             } = record.apply(change, clock::unix_seconds())?;
-            if let Some((job, outcome)) = ended {
-                let ending = ending(outcome, reason, reported(job.id));
-                let mut entry = MoveEntry::new(&record, job, Some(ending));
-                entry.started_at = match catalog.moves.get(&entry.job.id) {
-                    Some(started) => started.started_at,
-                    None => clock::from_unix_seconds(entry.job.started_at),
-                };
-                self = self.put(&entry.job.id, &entry);
+            if let Some(ended) = ended {
+                let reported = reported(ended.0.id);
+                self = self.end_move(catalog, &record, ended, reason, reported);
             }
             if let Change::StartMove(job) = change {
                 let mut entry = MoveEntry::new(&record, job.clone(), None);
@@ -175,6 +166,23 @@ impl RegistryUpdate {
             false => self.put(&record.id, &record),
         };
         Ok((edit, record))
+    }
+
+    /// Stores how a move of `record` has ended. An aborted move is given `reason` as its error.
+    pub(crate) fn end_move(
+        self,
+        catalog: &Catalog,
+        record: &DiskRecord,
+        (job, outcome): (Move, Outcome),
+        reason: Option<&str>,
+        reported: ReportedFigures,
+    ) -> Self {
+        let mut entry = MoveEntry::new(record, job, Some(ending(outcome, reason, reported)));
+        entry.started_at = match catalog.moves.get(&entry.job.id) {
+            Some(started) => started.started_at,
+            None => clock::from_unix_seconds(entry.job.started_at),
+        };
+        self.put(&entry.job.id, &entry)
     }
 
     pub(crate) fn finish(self) -> (Transaction, Vec<Note>) {

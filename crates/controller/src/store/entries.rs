@@ -11,7 +11,7 @@ use std::ops::Deref;
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewater_api::agent::{CopyReport, Registration, RegistryMark};
+use tidewater_api::agent::{CopyReport, Registration};
 use tidewater_api::{EvacuationState, Problem, Revocation};
 use tidewater_ownership::{
     CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Move, MoveId, MoveStats,
@@ -56,7 +56,7 @@ entries! {
     "revoked" / str => Revocation,
     "request" / uuid::Uuid => RequestEntry,
     "generation" / str => Generation,
-    "heard" / HostName => Heard,
+    "waiver" / HostName => Waiver,
 }
 
 /// An entry's value, with the revision that last wrote it. An update can expect that version.
@@ -83,14 +83,13 @@ pub(crate) struct NameEntry(pub DiskId);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Tombstone {
     pub at: Timestamp,
-    /// The disk's last owner, and the first epoch that it held. Older versions did not record it.
-    #[serde(default)]
-    pub last_owner: Option<(CopyId, Epoch)>,
+    /// The disk's last owner, and the first epoch that it held.
+    pub last_owner: (CopyId, Epoch),
 }
 
 impl Tombstone {
     pub(crate) fn of(record: &DiskRecord) -> Self {
-        let last_owner = Some((record.owner.copy, record.first_epoch_of_owner()));
+        let last_owner = (record.owner.copy, record.owner_since);
         Self {
             at: Timestamp::now(),
             last_owner,
@@ -101,14 +100,13 @@ impl Tombstone {
     /// without the knowledge of a restored registry.
     pub(crate) fn covers(&self, copy: &CopyReport) -> bool {
         let won = copy.epochs.won;
-        self.last_owner.is_none_or(|(owner, since)| {
-            copy.copy == owner || won == Epoch::UNINITIALIZED || won < since
-        })
+        let (owner, since) = self.last_owner;
+        copy.copy == owner || won == Epoch::UNINITIALIZED || won < since
     }
 }
 
-/// Says that a disk lost its standby when `host` was removed. The entry lasts until the disk gets
-/// another standby or is deleted, or until an operator says that the disk needs none.
+/// Says that a disk lost its standby on `host` to a roll call, or when that host was removed. The
+/// entry lasts until the disk gets another standby or is deleted, or until an operator says that the disk needs none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LostStandby {
     pub host: HostName,
@@ -213,48 +211,50 @@ pub(crate) struct RequestEntry {
     pub result: Result<serde_json::Value, Problem>,
 }
 
-/// A period in the registry's life in which nothing went backwards.
+/// A period in which the registry cannot have gone backwards. Each cold start begins a new one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Generation {
-    /// Rises from one generation to the next. It is usually the Unix time at which this one began.
-    pub number: u64,
-    /// The store's identity when the generation began.
-    pub identity: String,
-    /// Whether the generation began with a restore. If so, each host may know more than the records
-    /// do, until it has a [`Heard`] entry for this generation.
-    pub restored: bool,
-    /// Whether the only evidence of the restore is a host's word, which a compromised host could
-    /// give falsely.
+    /// The version of the entries' formats. Registries from before it was recorded have 0.
     #[serde(default)]
-    #[serde(rename = "on_hearsay")]
-    pub is_unconfirmed: bool,
+    pub format: u32,
+    /// Rises from one generation to the next. It is usually the Unix time at which this one began,
+    /// in milliseconds.
+    pub number: u64,
+    /// The run of the store in which the generation began.
+    pub identity: String,
+    /// Whether the registry has had an earlier generation.
+    #[serde(default)]
+    pub is_restart: bool,
+    /// The key of [`Generation::proof`], which all generations of a registry share.
+    #[serde(default)]
+    pub secret: [uuid::Uuid; 2],
 }
 
 impl Generation {
     /// The id of the only generation entry.
     pub(crate) const ID: &str = "current";
 
-    /// Whether a host that has `seen` this mark proves that the registry, now at `head`, has gone
-    /// backwards.
-    ///
-    /// A later mark proves it. So does a mark of any other generation if this one did not begin
-    /// with a restore: such a registry has had no other generation, so it has replaced a lost one.
-    pub(crate) fn is_disproved_by(&self, seen: RegistryMark, head: Revision) -> bool {
-        seen > RegistryMark {
-            generation: self.number,
-            revision: head.0,
-        } || (!self.restored && ![0, self.number].contains(&seen.generation))
+    /// The value of [`Generation::format`] that this version reads and writes.
+    pub(crate) const FORMAT: u32 = 1;
+
+    /// The proof that this registry gave `epoch` of `disk` to the copy at `owner`. It needs no
+    /// stored state, so it can be checked after the registry has forgotten that epoch.
+    pub(crate) fn proof(&self, disk: DiskId, owner: &CopyLocation, epoch: Epoch) -> u64 {
+        let [first, second] = self.secret;
+        let grant = format!(
+            "{first} {second} {disk} {} {} {epoch}",
+            owner.host, owner.copy
+        );
+        let hash = blake3::hash(grant.as_bytes());
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 }
 
-/// Why a restored registry need not wait for a host.
+/// Why no disk waits for a host. The entry is deleted when the host next reports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Heard {
-    /// The records were brought up to date with the host's report in this generation.
-    In(u64),
-    /// An operator removed the host, under a version that did not record when.
+pub(crate) enum Waiver {
+    /// An operator has waived the host.
+    UntilHeard,
+    /// An operator has removed the host.
     Removed,
-    /// An operator removed the host in `generation`. `was_heard` says whether the host had reported
-    /// in that generation first.
-    RemovedIn { generation: u64, was_heard: bool },
 }

@@ -5,8 +5,8 @@
 //! that takes effect only if the entries that it was decided from are unchanged. [`Store`] reads
 //! single entries, commits updates and begins generations.
 //!
-//! A *generation* is a period in which the registry never went backwards. A new one begins when the
-//! registry is found to have been restored from a backup or replaced.
+//! A *generation* is a period in which the registry cannot have gone backwards. A new one begins
+//! with each *run* of the store, which is to say whenever the store has started cold.
 
 mod backup;
 mod catalog;
@@ -21,15 +21,13 @@ pub(crate) use catalog::{Catalog, CatalogChange};
 use edit::Note;
 pub(crate) use edit::{RegistryUpdate, ReportedFigures};
 pub(crate) use entries::*;
-use tidewater_ownership::HostName;
 use tidewater_registry::{Outcome, Registry, Revision};
 
-use crate::clock;
 use crate::failure::{ApiError, ApiResult};
 
-/// Generations are numbered by the clock, in seconds. A host that names one more than ten years
+/// Generations are numbered by the clock, in milliseconds. A host that names one more than ten years
 /// ahead is not trusted, because it could otherwise use up the numbers. The margin is a judgement.
-const GENERATION_LEAP_MAX: u64 = 10 * 365 * 24 * 3600;
+const GENERATION_LEAP_MAX: u64 = 10 * 365 * 24 * 3600 * 1000;
 
 /// Typed access to the registry itself, which bypasses the [`Catalog`].
 #[derive(Clone, Debug)]
@@ -73,6 +71,7 @@ impl Store {
         edit: RegistryUpdate,
         by: &str,
     ) -> ApiResult<Option<Revision>> {
+        let run = edit.run.clone();
         let (transaction, notes) = edit.finish();
         match self.registry.commit(transaction).await {
             Ok(Outcome::Committed(revision)) => {
@@ -83,6 +82,10 @@ impl Store {
                 } in notes
                 {
                     tracing::info!(disk, "move" = move_id, by, %revision, "{text}");
+                }
+                // A store that was rolled back may accept what the lost one would have refused.
+                if let Some(run) = run {
+                    self.expect_run(&run).await?;
                 }
                 Ok(Some(revision))
             }
@@ -103,138 +106,74 @@ impl Store {
         }
     }
 
-    /// Makes sure that the registry has a generation, and that the generation began in this store.
-    /// If it began in another, the entries came from a backup, and a new generation begins.
+    /// Fails unless the store is still in the run that has this `identity`. Success vouches for
+    /// every read and commit that had returned before the call.
+    pub(crate) async fn expect_run(&self, identity: &str) -> ApiResult<()> {
+        if self.registry.status().await?.identity == identity {
+            return Ok(());
+        }
+        Err(ApiError::unavailable(
+            "the registry has restarted, and is being read again",
+        ))
+    }
+
+    /// Makes sure that the registry has a generation, and that the generation began in the store's
+    /// present run.
     pub(crate) async fn check_generation(&self) -> ApiResult<()> {
-        loop {
-            let identity = self.registry.status().await?.identity;
-            let is_used = self.head().await? != Revision::default();
-            match self.get::<Generation>(Generation::ID).await? {
-                Some(current) if current.identity == identity => return Ok(()),
-                Some(current) => {
-                    return self
-                        .begin_generation(current.number, "the store is another")
-                        .await;
-                }
-                None if is_used => {
-                    return Err(ApiError::conflict(
-                        "the registry was only partly restored. Restore it into an empty store",
-                    ));
-                }
-                None => {
-                    let first = Generation {
-                        number: clock::unix_seconds(),
-                        identity,
-                        ..Generation::default()
-                    };
-                    self.commit(
-                        RegistryUpdate::new(None).put(Generation::ID, &first),
-                        "controller",
-                    )
-                    .await?;
-                }
+        let is_used = self.head().await? != Revision::default();
+        match self.get::<Generation>(Generation::ID).await? {
+            None if is_used => Err(ApiError::conflict(
+                "the registry was only partly restored. Restore it into an empty store",
+            )),
+            Some(current) if current.format != Generation::FORMAT => {
+                Err(ApiError::conflict(format!(
+                    "the registry has format {}, and this version needs format {}",
+                    current.format,
+                    Generation::FORMAT
+                )))
             }
+            _ => self.begin_generation(0, "the store has started cold").await,
         }
     }
 
-    /// Begins a generation after `spoiled`, the one that was found to have gone backwards, unless
-    /// another controller has already done so. This freezes every disk until its hosts have
-    /// reported.
+    /// Begins a generation of the store's present run, unless there is one already and its number
+    /// is above `spoiled`. No record is settled in a new generation.
     ///
-    /// A restored store forgets which numbers came after its backup, so the clock helps to find an
-    /// unused one. If the number was used after all, the first host that has seen a higher one
-    /// causes another call.
+    /// A store that was rolled back has forgotten which numbers it has used, so the clock helps to
+    /// find an unused one. If the number is too low after all, the first host that has seen a
+    /// higher one causes another call.
     pub(crate) async fn begin_generation(&self, spoiled: u64, why: &str) -> ApiResult<()> {
-        self.begin(spoiled, why, false).await
-    }
-
-    /// Like [`Store::begin_generation`], when the only evidence is what `host` says. The generation
-    /// is marked as unconfirmed.
-    pub(crate) async fn begin_generation_for(
-        &self,
-        host: &HostName,
-        spoiled: u64,
-    ) -> ApiResult<()> {
-        self.begin(spoiled, &format!("{host} knows more than it"), true)
-            .await
-    }
-
-    async fn begin(&self, spoiled: u64, why: &str, is_unconfirmed: bool) -> ApiResult<()> {
         loop {
-            let identity = self.registry.status().await?.identity;
             let current = self.get::<Generation>(Generation::ID).await?;
-            // A generation that rests on a host's word cannot stand in for a confirmed one, because
-            // fewer reports are trusted in it.
-            let has_begun = current.as_ref().is_some_and(|generation| {
-                generation.restored
-                    && generation.number > spoiled
-                    && (is_unconfirmed || !generation.is_unconfirmed)
-            });
-            if has_begun {
+            let identity = self.registry.status().await?.identity;
+            let last = current.as_ref().map_or(0, |generation| generation.number);
+            let is_of_this_run =
+                |generation: &Versioned<Generation>| generation.identity == identity;
+            if last > spoiled && current.as_ref().is_some_and(is_of_this_run) {
                 return Ok(());
             }
-            let last = current.as_ref().map_or(0, |generation| generation.number);
-            let now = clock::unix_seconds();
-            if is_unconfirmed && spoiled.saturating_sub(last.max(now)) > GENERATION_LEAP_MAX {
+            let now = jiff::Timestamp::now().as_millisecond().unsigned_abs();
+            if spoiled.saturating_sub(last.max(now)) > GENERATION_LEAP_MAX {
                 return Err(ApiError::invalid(format!(
                     "no registry has had generation {spoiled}. Check the controllers' clocks"
                 )));
             }
             let number = last.max(spoiled).saturating_add(1).max(now);
-            let edit = RegistryUpdate::new(current.as_ref())
-                .put(
-                    Generation::ID,
-                    &Generation {
-                        number,
-                        identity,
-                        restored: true,
-                        is_unconfirmed,
-                    },
-                )
-                .note(format!(
-                    "the registry was restored, since {why}: generation {number} begins"
-                ));
-            if self.commit(edit, "controller").await?.is_some() {
-                return Ok(());
-            }
+            let next = Generation {
+                format: Generation::FORMAT,
+                number,
+                identity,
+                is_restart: current.is_some(),
+                secret: current.as_ref().map_or_else(
+                    || [uuid::Uuid::new_v4(), uuid::Uuid::new_v4()],
+                    |generation| generation.secret,
+                ),
+            };
+            let mut edit = RegistryUpdate::new(current.as_ref())
+                .put(Generation::ID, &next)
+                .note(format!("generation {number} begins, because {why}"));
+            edit.run = None;
+            self.commit(edit, "controller").await?;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn an_operator_confirms_a_restore_that_a_host_reported_at_the_same_moment() {
-        let directory = tempfile::tempdir().unwrap();
-        let location = directory.path().to_str().unwrap();
-        let registry = tidewater_registry::open(location, None).await.unwrap();
-        let store = Store { registry };
-        let current = async || {
-            store
-                .get::<Generation>(Generation::ID)
-                .await
-                .unwrap()
-                .unwrap()
-        };
-        store.check_generation().await.unwrap();
-        let spoiled = current().await.number;
-        let host = "ash".parse().unwrap();
-
-        store.begin_generation_for(&host, spoiled).await.unwrap();
-        store
-            .begin_generation(spoiled, "an operator says so")
-            .await
-            .unwrap();
-        let confirmed = current().await;
-        assert!(!confirmed.is_unconfirmed);
-
-        store.begin_generation_for(&host, spoiled).await.unwrap();
-        store
-            .begin_generation(spoiled, "an operator says so")
-            .await
-            .unwrap();
-        assert_eq!(current().await.version, confirmed.version);
     }
 }

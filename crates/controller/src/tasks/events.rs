@@ -54,13 +54,8 @@ pub(super) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
                     });
                 }
             }
-            CatalogChange::Generation => {
-                state.fleet.generation_since = state.fleet.now();
-                wakeups.every_host = true;
-            }
-            CatalogChange::Racks | CatalogChange::Revocations => wakeups.every_host = true,
-            CatalogChange::Heard(host) => {
-                wakeups.hosts.insert(host);
+            CatalogChange::Generation | CatalogChange::Racks | CatalogChange::Revocations => {
+                wakeups.every_host = true
             }
         }
     }
@@ -87,7 +82,9 @@ fn apply_host_change(
         wakeups.hosts.extend(peers.cloned());
     }
     if after.is_none() {
-        state.fleet.hosts.remove(&name);
+        if let Some(status) = state.fleet.hosts.remove(&name) {
+            state.fleet.roll_calls.remove(&name, &status);
+        }
         state.fleet.announced_up.remove(&name);
     }
     wakeups.hosts.insert(name);
@@ -195,9 +192,9 @@ fn announce_move(state: &mut State, id: MoveId, move_state: MoveState) {
 
 /// Replaces the current alerts with `firing`. An alert that continues keeps its start time, and an
 /// alert that starts or ends is recorded as an event.
-pub(super) fn set_alerts(state: &mut State, firing: Firing) {
+pub(super) fn set_alerts(state: &mut State, mut firing: Firing) {
     let mut former = std::mem::take(&mut state.fleet.alerts);
-    for (key, message) in firing.0 {
+    for (key, message) in firing.messages {
         let since = former.remove(&key).map(|alert| alert.since);
         let (kind, disk, host) = key.clone();
         let alert = Alert {
@@ -206,6 +203,7 @@ pub(super) fn set_alerts(state: &mut State, firing: Firing) {
             host,
             since: since.unwrap_or_else(Timestamp::now),
             message,
+            command: firing.commands.remove(&key),
         };
         if since.is_none() {
             announce_alert(state, &alert, "firing");

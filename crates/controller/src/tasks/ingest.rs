@@ -53,11 +53,14 @@ fn receive(
             .hosts
             .get(host)
             .is_none_or(|entry| entry.registration != report.registration)
-            || catalog.is_removed(host)
+            || catalog.waivers.contains_key(host)
         {
             return IngestResult::Returned(Box::new(report));
         }
-        if fleet.apply_report(catalog, host, report) || catalog.awaits(host) {
+        if !fleet.has_heard(host) {
+            controller.notify([host]);
+        }
+        if fleet.apply_report(catalog, host, report) {
             controller.replan.notify_one();
         }
     }

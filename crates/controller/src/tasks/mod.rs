@@ -1,8 +1,8 @@
 //! The background tasks: what a controller does without being asked.
 //!
 //! Every controller caches the registry (`registry_watch`), applies the reports that reach it
-//! (`ingest`) and stands for election (`election`). The leader also plans and reconciles
-//! (`planning`, `reconcile`), raises alerts (`alerting`) and collects garbage (`gc`).
+//! (`ingest`) and stands for election (`election`). The leader also settles disks (`roll_calls`),
+//! plans and reconciles (`planning`, `reconcile`), raises alerts (`alerting`) and collects garbage (`gc`).
 //!
 //! Safety does not depend on there being only one leader. Every write is conditional on what it was
 //! decided from, so a leader that has been replaced without knowing it does no harm.
@@ -15,9 +15,10 @@ mod ingest;
 mod planning;
 mod reconcile;
 mod registry_watch;
+mod roll_calls;
 
 pub(crate) use alerting::refresh_alerts;
-pub(crate) use planning::{check_restore_evidence, plan_once};
+pub(crate) use planning::plan_once;
 
 use crate::controller::Controller;
 
@@ -32,6 +33,7 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
     spawned.spawn(async move { ingest::run(&for_ingest).await });
     election::run(controller, || async {
         tokio::join!(
+            roll_calls::run(controller),
             planning::run(controller),
             alerting::run(controller),
             gc::run(controller)

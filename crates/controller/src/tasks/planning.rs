@@ -1,8 +1,7 @@
 //! The leader's main loop. Each round looks at the cluster, decides, and commits.
 //!
-//! A round checks the evidence of a restore, repairs a restored registry (`restore`), ends what is
-//! finished or cannot go on (`reconcile`), and asks the planner for the next steps of the
-//! evacuations. Between rounds, the loop records events and updates the racks' grants.
+//! A round ends what is finished or cannot go on (`reconcile`), and asks the planner for the next
+//! steps of the evacuations. Between rounds, the loop records events and updates the racks' grants.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -15,11 +14,11 @@ use super::{events, reconcile};
 use crate::changes::{new_copy_on, new_move};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
+use crate::decide;
 use crate::failure::{ApiError, ApiResult};
-use crate::fleet::{FRESH_SECONDS, RestoreEvidence};
+use crate::fleet::FRESH_SECONDS;
 use crate::planner::{self, Decision, Disk, Sites, Step};
 use crate::store::RegistryUpdate;
-use crate::{decide, restore};
 
 /// The longest wait for a reason to plan, after which a round runs anyway and notices timeouts. The
 /// value is a judgement, and was not measured.
@@ -51,15 +50,7 @@ pub(super) async fn run(controller: &Controller) {
 /// Runs one round. HTTP handlers also call this, so that their response shows the first decisions.
 pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
     let _guard = controller.planning.lock().await;
-    let restore_evidence: Vec<_> = controller
-        .state
-        .write()
-        .fleet
-        .restore_evidence
-        .drain()
-        .map(|(_, evidence)| evidence)
-        .collect();
-    check_restore_evidence(controller, &restore_evidence).await?;
+    controller.catch_up().await?;
     controller.state.write().fleet.notice_pause();
     let failed_creations = controller.read(reconcile::failed_creations);
     for (disk, reason) in &failed_creations {
@@ -69,8 +60,7 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
             .fleet
             .note_creation_failure(*disk, reason.clone());
     }
-    let mut updates = controller.read(restore::repair_records);
-    updates.extend(controller.read(|cluster| reconcile::reconcile(cluster, &failed_creations)));
+    let mut updates = controller.read(|cluster| reconcile::reconcile(cluster, &failed_creations));
 
     let mut waiting = HashMap::new();
     if let Some((as_of, (sites, disks))) = controller.read(planner_input_if_due) {
@@ -103,34 +93,6 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
     controller.commit_all(updates, "controller").await
 }
 
-/// Catches up with the registry, and begins a new generation if any of the evidence still holds.
-/// The evidence must have been collected before this call, or catching up would not rule out a
-/// catalog that is merely behind.
-pub(crate) async fn check_restore_evidence(
-    controller: &Controller,
-    restore_evidence: &[RestoreEvidence],
-) -> ApiResult<()> {
-    let proof = controller.read_current(|Cluster { catalog, .. }| {
-        let confirmed = restore_evidence
-            .iter()
-            .find(|evidence| evidence.still_holds(catalog));
-        Ok(confirmed.map(|evidence| {
-            (
-                &evidence.host,
-                catalog.mark().generation.max(evidence.seen.generation),
-            )
-        }))
-    });
-    let Some((host, outdated)) = proof.await? else {
-        return Ok(());
-    };
-    controller
-        .store
-        .begin_generation_for(host, outdated)
-        .await?;
-    controller.catch_up().await
-}
-
 /// The planner's input and the revision that it was taken at, or `None` if no evacuation is active
 /// or it is too early to plan.
 fn planner_input_if_due(cluster: &Cluster) -> Option<(Revision, (Sites, Vec<Disk>))> {
@@ -161,8 +123,11 @@ fn carry_out(
         .ok_or_else(outdated)?;
     // Replacing the replica that an owner waits for would end that wait, which only an operator may
     // do.
-    if let Some(wait) = cluster.reported_wait(record) {
-        return Err(ApiError::conflict(format!("its owner waits {wait}")));
+    if let Some(waiting) = cluster.waiting(record) {
+        return Err(ApiError::conflict(format!(
+            "it waits, because {}",
+            waiting.reason
+        )));
     }
     let evacuation = cluster
         .catalog

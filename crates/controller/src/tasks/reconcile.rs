@@ -4,13 +4,10 @@
 //! operation depends on the request that started it, so a controller that dies midway leaves
 //! nothing half done. The functions here do no I/O.
 
-use std::collections::BTreeSet;
-
 use jiff::Timestamp;
 use tidewater_api::EvacuationState;
-use tidewater_ownership::{Change, CopyLocation, DiskId, DiskRecord, KeepReason, Move, Role};
+use tidewater_ownership::{Change, DiskId, DiskRecord, Move};
 
-use crate::changes::{keep, new_copy_on};
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, HostEntry, RegistryUpdate, Versioned};
 use crate::{assess, decide};
@@ -25,7 +22,7 @@ pub(super) fn failed_creations(cluster: &Cluster) -> Vec<(DiskId, String)> {
         .catalog
         .records(&cluster.catalog.index.uninitialized);
     let failed = uninitialized
-        .filter(|record| cluster.catalog.freezing(record).is_none())
+        .filter(|record| cluster.catalog.is_settled(record))
         .filter_map(|record| {
             let host = &record.owner.host;
             let error = cluster
@@ -48,7 +45,7 @@ pub(super) fn reconcile(
 ) -> Vec<RegistryUpdate> {
     let catalog = &cluster.catalog;
     let mut updates = Vec::new();
-    // `extend` skips a change that is refused, as it is for a frozen disk. That is not an error:
+    // `extend` skips a change that is refused, as it is for an unsettled disk. That is not an error:
     // the next round tries again.
     for record in catalog.records(failed_creations.iter().map(|(disk, _)| disk)) {
         if catalog.index.uninitialized.contains(&record.id) {
@@ -73,8 +70,6 @@ pub(super) fn reconcile(
             ));
         }
     }
-    updates.extend(keep_abandoned_destinations(cluster));
-    updates.extend(keep_copies_ahead(cluster));
     for record in catalog.records(&catalog.index.rehoming) {
         let replacement = record
             .standby
@@ -101,10 +96,6 @@ pub(super) fn reconcile(
             Err(error) => tracing::warn!(%host, %error, "cannot clear up after a removed host"),
         }
     }
-    for record in to_rebuild(cluster) {
-        let copy = new_copy_on(&record.owner.host).copy;
-        updates.extend(decide::revise(cluster, record, &[Change::Rebuild { copy }]));
-    }
     for evacuation in catalog.active_evacuations() {
         let cordons = cordons(cluster, evacuation);
         if cordons.is_empty() {
@@ -113,81 +104,6 @@ pub(super) fn reconcile(
         updates.extend(cordons);
     }
     updates
-}
-
-/// Keeps each replica that is ahead of an owner which an operator forced to start, so that a new
-/// replica can take its role. If nobody forced the start, the owner stops instead, and the replica
-/// stays as it is. Also keeps each former owner whose standby took over with old data.
-fn keep_copies_ahead(cluster: &Cluster) -> Vec<RegistryUpdate> {
-    let mut updates = Vec::new();
-    for (host, status) in &cluster.fleet.hosts {
-        for report in status
-            .troubled
-            .iter()
-            .filter_map(|copy| status.copies.get(copy))
-        {
-            let Some(ahead) = report.ahead_of_owner else {
-                continue;
-            };
-            let Some(record) = cluster.catalog.disks.get(&report.disk) else {
-                continue;
-            };
-            let location = CopyLocation {
-                host: host.clone(),
-                copy: report.copy,
-            };
-            let is_replica = record.copies().any(|(named, role)| {
-                *named == location && matches!(role, Role::Standby | Role::Incoming)
-            });
-            // The change is refused if the record has the copy on another host.
-            if (is_replica && ahead.was_forced)
-                || record.discards_confirmed_writes(report.copy, ahead.held)
-            {
-                let epoch = ahead.held.epoch.max(report.epochs.won);
-                let change = keep(&location, epoch, KeepReason::AheadOfOwner);
-                updates.extend(decide::revise(cluster, record, &[change]));
-            }
-        }
-    }
-    updates
-}
-
-/// Keeps the destination of a move that has already ended, once the owner turns out to be lost.
-fn keep_abandoned_destinations(cluster: &Cluster) -> Vec<RegistryUpdate> {
-    let troubled = cluster.fleet.hosts.values().flat_map(|host| {
-        host.troubled
-            .iter()
-            .filter_map(|copy| Some(&host.copies.get(copy)?.disk))
-    });
-    // No host reports the owner of a disk that was written off, but such a disk has a kept copy.
-    let disks: BTreeSet<_> = troubled.chain(&cluster.catalog.index.keeping).collect();
-    let mut updates = Vec::new();
-    for record in cluster.catalog.records(disks) {
-        let keeps = decide::keep_newer_destinations(cluster, record, record);
-        if !keeps.is_empty() {
-            updates.extend(decide::revise(cluster, record, &keeps));
-        }
-    }
-    updates
-}
-
-/// The disks whose owner's host is up and has lost its copy, while a sync standby has every write.
-fn to_rebuild<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a Versioned<DiskRecord>> {
-    let hosts = cluster.fleet.hosts.values();
-    let troubled = hosts.flat_map(|host| {
-        host.troubled
-            .iter()
-            .filter_map(|copy| host.copies.get(copy))
-    });
-    troubled.filter_map(|copy| {
-        cluster.catalog.disks.get(&copy.disk).filter(|record| {
-            record.owner.copy == copy.copy
-                && record.in_sync().is_some()
-                && record.rebuilding.is_none()
-                && cluster.is_up(&record.owner.host)
-                && cluster.is_owner_lost(record)
-        })
-    })
 }
 
 /// Why the move has to be aborted, if it does. The disks of one VM leave together or not at all.
@@ -221,7 +137,9 @@ fn why_promotion_fails(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Op
         .get(&job.id)?
         .advanced
         .max(cluster.fleet.listening_since);
-    if cluster.is_owner_lost(record) && record.in_sync().is_none() {
+    // A roll call makes a disk wait if its owner is lost and its standby is in doubt.
+    let is_unfit = record.in_sync().is_none() || cluster.waiting(record).is_some();
+    if cluster.is_owner_lost(record) && is_unfit {
         let owner = &record.owner.host;
         Some(format!(
             "{owner} does not serve it, and the standby may lack flushed writes"
@@ -243,7 +161,7 @@ fn why_promotion_fails(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Op
 /// contact for its `--give-up` time. A held move's destination can still be repaired.
 fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
     // Without its destination the owner would stop waiting, and only an operator may decide that.
-    if cluster.reported_wait(record).is_some() {
+    if cluster.waiting(record).is_some() {
         return None;
     }
     if !job.held && assess::differs(cluster, record, &job.to) {
@@ -301,10 +219,11 @@ fn conclusion(
     let stays = |record: &&Versioned<DiskRecord>| {
         record.moving.is_none() && assess::is_spared(cluster, id, record.id)
     };
+    // A record that was rolled back may not show that its disk is on one of these hosts.
     let is_certain = evacuation
         .hosts
         .iter()
-        .all(|host| !cluster.catalog.awaits(host));
+        .all(|host| !cluster.has_unsettled_disks(host));
     if !is_certain || !remaining.standbys.is_empty() || !remaining.disks.values().all(stays) {
         return None;
     }

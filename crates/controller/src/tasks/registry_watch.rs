@@ -1,7 +1,7 @@
-//! Keeps the catalog equal to the registry, and notices when the registry goes backwards.
+//! Keeps the catalog equal to the registry, and begins a generation when the store starts cold.
 //!
 //! The task loads the whole registry, and then applies the changes from a watch. It starts over
-//! when the watch fails or the registry turns out to have been restored.
+//! when the watch fails or the store has started cold.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Catalog, CatalogChange};
 
-/// How often the registry is asked whether it has gone backwards, which costs two small reads. The
+/// How often the registry is asked whether it has started cold, which costs two small reads. The
 /// value is a judgement, and was not measured.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The delay after a failed load. The value is a judgement, and was not measured.
@@ -36,7 +36,7 @@ pub(super) async fn run(controller: &Controller) {
                 };
                 tokio::select! {
                     () = follow => {}
-                    () = until_restored(controller) => {}
+                    () = until_restarted(controller) => {}
                 }
             }
             Err(error) => {
@@ -48,7 +48,7 @@ pub(super) async fn run(controller: &Controller) {
 }
 
 /// Replaces the catalog with the registry's contents, and returns a watch that continues from
-/// there. If the registry is behind the old catalog, it was restored, and a new generation begins
+/// there. If the registry is behind the old catalog, it was rolled back, and a new generation begins
 /// first.
 async fn load(controller: &Controller) -> ApiResult<Watch> {
     controller.store.check_generation().await?;
@@ -100,6 +100,12 @@ fn apply(controller: &Controller, changes: Changes) {
         {
             revoke(controller, &state.catalog);
         }
+        if applied
+            .iter()
+            .any(|change| matches!(change, CatalogChange::Generation))
+        {
+            state.fleet.generation_since = state.fleet.now();
+        }
         if state.leading {
             let wakeups = super::events::apply_changes(&mut state, applied);
             controller.notify(&wakeups.hosts);
@@ -124,12 +130,12 @@ fn revoke(controller: &Controller, catalog: &Catalog) {
         .set_revoked(revocations.map(|entry| (&entry.value).into()));
 }
 
-/// Returns once the registry is found to have been restored. A watch on a store that has gone
+/// Returns once the store is found to have started cold. A watch on a store that has gone
 /// backwards just stays silent, so this has to poll.
-async fn until_restored(controller: &Controller) {
+async fn until_restarted(controller: &Controller) {
     loop {
         tokio::select! {
-            () = controller.suspect_restore.notified() => {}
+            () = controller.suspect_restart.notified() => {}
             () = sleep(CHECK_INTERVAL) => {}
         }
         let (revision, generation) = controller
@@ -139,7 +145,7 @@ async fn until_restored(controller: &Controller) {
         let (status, head) = match (status.map_err(ApiError::from), head) {
             (Ok(status), Ok(head)) => (status, head),
             (Err(error), _) | (_, Err(error)) => {
-                tracing::debug!(%error, "cannot check whether the registry was restored");
+                tracing::debug!(%error, "cannot check whether the store has started cold");
                 continue;
             }
         };

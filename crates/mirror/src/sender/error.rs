@@ -3,13 +3,11 @@
 use std::io;
 use std::time::Duration;
 
-use tidewater_ownership::ReplicaAhead;
-
 use crate::protocol::error::ProtocolError;
 
 /// Why the sender's end of a stream ended.
 ///
-/// [`Error::Fenced`] and [`Error::RolledBack`] put the sender's ownership in question. After any
+/// [`Error::Fenced`] puts the sender's ownership in question. After any
 /// other error the caller only has to connect again.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -19,9 +17,6 @@ pub enum Error {
     /// The peer knows of a later epoch, and refuses streams from this one.
     #[error("the peer has fenced this owner's epoch")]
     Fenced,
-    /// The peer has writes that this copy lacks, so this copy was rolled back.
-    #[error(transparent)]
-    RolledBack(#[from] ReplicaAhead),
     /// The peer sent a reply that the protocol does not allow.
     #[error(transparent)]
     Protocol(#[from] ProtocolError),

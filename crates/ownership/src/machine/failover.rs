@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::ownership::Event;
 use super::{Context, Effect, Situation};
-use crate::ids::{Epoch, MoveId, Position};
+use crate::ids::{Epoch, MoveId};
 
 /// Work that a failover waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -39,8 +39,6 @@ pub enum FailoverEvent {
     Current {
         /// Whether a power cut or a failed sync may have dropped writes that were not flushed.
         lost_writes: bool,
-        /// The position of the standby's newest recovery point, which the record will remember.
-        position: Option<Position>,
     },
     /// The inspection failed, or found that this copy is not current.
     Unfit,
@@ -107,19 +105,12 @@ impl Failover {
             (Phase::Watching | Phase::Pausing, FailoverEvent::Finished) => {
                 self.promotion = Some((promotion, Phase::Due));
             }
-            (
-                Phase::Inspecting,
-                FailoverEvent::Current {
-                    lost_writes,
-                    position,
-                },
-            ) => {
+            (Phase::Inspecting, FailoverEvent::Current { lost_writes }) => {
                 let Promotion { id, from } = promotion;
                 context.raise(Event::OwnerFenced {
                     from,
                     id,
                     lost_writes,
-                    position,
                 });
                 self.pause(promotion, context);
             }

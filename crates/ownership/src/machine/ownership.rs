@@ -72,11 +72,7 @@ pub enum Validity {
 pub enum Event {
     /// A version of the disk's record has arrived. It may be older than one that arrived before.
     RecordReceived(DiskRecord),
-    /// A controller or a replica has seen this copy at a later position than it has now.
-    ///
-    /// The driver checks for this at start-up. It checks again before it shows a closed copy a
-    /// record that names it as the owner, because a compare-and-swap from before the rollback may
-    /// have taken effect since.
+    /// The copy's own files show that some of them were rolled back.
     RolledBack,
     /// A controller has responded to an [`Action::CompareAndSwap`].
     CasResult {
@@ -138,8 +134,6 @@ pub enum Event {
         /// Whether a power cut or a failed sync may have dropped writes that the standby had
         /// acknowledged. This cannot be known before the standby has synced.
         lost_writes: bool,
-        /// The position of the standby's newest recovery point, which the record will remember.
-        position: Option<Position>,
     },
     /// On a rebuilt copy: it durably holds the recovery point that the standby had after fencing
     /// this epoch.
@@ -378,7 +372,6 @@ impl OwnershipMachine {
                     from,
                     id,
                     lost_writes,
-                    position,
                 },
             ) if is_idle && self.epochs.won == Epoch::UNINITIALIZED && self.epochs.fence > from => {
                 // The inspection is newer than what the copy knew when it was opened.
@@ -388,7 +381,6 @@ impl OwnershipMachine {
                     from,
                     id,
                     lost_writes: self.lost_writes,
-                    position,
                 })
             }
 
@@ -421,7 +413,8 @@ impl OwnershipMachine {
         if record.role(self.copy) != Some(Role::Owner) {
             return self.retire_if_replaced(record);
         }
-        if record.epoch > self.epochs.asked {
+        // Only a roll call gives a copy an epoch that the copy has not asked for.
+        if record.epoch > self.epochs.asked && record.approved.is_none() {
             return self.invalidate(Validity::Quarantined);
         }
         // A record whose epoch is below `won` is out of date, or comes from a restored registry

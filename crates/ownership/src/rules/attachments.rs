@@ -32,11 +32,12 @@ impl DiskRecord {
         self.attachments.take_over(attachment)
     }
 
-    pub(super) fn adopt_attachments(&mut self, stored: &Attachments) -> Result<(), Refusal> {
-        require(stored.live().len() <= ATTACHED_MAX, Refusal::Attachments)?;
-        self.attachments = self.attachments().merge(stored);
-        self.give_sockets();
-        Ok(())
+    /// Updates a record that may have been rolled back with the attachments that a copy has stored.
+    pub(crate) fn adopt_attachments(&mut self, stored: &Attachments) {
+        if stored.live().len() <= ATTACHED_MAX && !self.attachments().includes(stored) {
+            self.attachments = self.attachments().merge(stored);
+            self.give_sockets();
+        }
     }
 
     /// Adds the host of every live attachment to `attached`. If that makes too many hosts, the

@@ -25,7 +25,7 @@ impl DiskRecord {
     }
 
     /// Lists a copy as retired. The caller must remove it from its former role.
-    pub(super) fn retire(
+    pub(crate) fn retire(
         &mut self,
         location: CopyLocation,
         owned: Option<Epoch>,
@@ -37,11 +37,11 @@ impl DiskRecord {
             since,
             discard: false,
             kept: None,
-            failed_over_at: None,
+            was_found: false,
         })
     }
 
-    pub(super) fn retired_mut(&mut self, copy: CopyId) -> Result<&mut Retired, Refusal> {
+    pub(crate) fn retired_mut(&mut self, copy: CopyId) -> Result<&mut Retired, Refusal> {
         self.retired
             .iter_mut()
             .find(|retired| retired.location.copy == copy)
@@ -59,7 +59,7 @@ impl DiskRecord {
     ///
     /// This takes back a discard that the host has not confirmed. The host may have deleted the
     /// copy already, and then reports it as missing.
-    pub(super) fn keep(
+    pub(crate) fn keep(
         &mut self,
         location: &CopyLocation,
         owned: Epoch,
@@ -72,12 +72,18 @@ impl DiskRecord {
             .any(|(named, _)| named.copy == location.copy && named.host != location.host);
         require(!is_elsewhere, Refusal::Copy(location.copy))?;
         self.replace_copy(location, replacement)?;
+        let was_found = self
+            .retired_copy(location.copy)
+            .is_some_and(|old| old.was_found);
         self.retired.retain(|retired| retired.location != *location);
-        self.retire(location.clone(), Some(owned), now).kept = Some(reason);
+        let retired = self.retire(location.clone(), Some(owned), now);
+        retired.kept = Some(reason);
+        retired.was_found = was_found;
         Ok(())
     }
 
-    pub(super) fn reseed(
+    /// Retires a replica, and gives its role to a new copy on the same host.
+    pub(crate) fn reseed(
         &mut self,
         location: &CopyLocation,
         replacement: CopyId,

@@ -3,8 +3,8 @@
 //! Each request names the epoch that it expects the record to be at. Of all requests that name the
 //! same epoch, the first valid one wins, and the others are refused.
 
-use crate::ids::{CopyId, Epoch, MoveId, Position};
-use crate::record::{CopyLocation, DiskRecord, Move, MoveStats, Outcome, UnixSeconds};
+use crate::ids::{CopyId, Epoch, MoveId};
+use crate::record::{CopyLocation, DiskRecord, KeepReason, Move, MoveStats, Outcome, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
 impl DiskRecord {
@@ -40,17 +40,24 @@ impl DiskRecord {
         from: Epoch,
         id: MoveId,
         lost_writes: bool,
-        position: Option<Position>,
         now: UnixSeconds,
     ) -> Result<(Move, Outcome), Refusal> {
         let standby = self.standby_mut()?;
         require(standby.location.copy == copy, Refusal::Copy(copy))?;
         require(standby.in_sync_from.is_some(), Refusal::OutOfSync)?;
         require(self.move_mut(id)?.may_fail_over, Refusal::Held(id))?;
+        let is_provisional = self.provisional.is_some();
         self.advance(from, lost_writes)?;
         let former_owner = self.owner.copy;
         let ended = self.hand_over(id, copy, from, MoveStats::default(), now)?;
-        self.retired_mut(former_owner)?.failed_over_at = position;
+        if is_provisional {
+            // The former owner has not confirmed that its standby was still in sync.
+            let retired = self.retired_mut(former_owner)?;
+            retired.discard = false;
+            retired.kept = Some(KeepReason::Diverged);
+        }
+        // The former owner may have sent a replacement writes that it could no longer acknowledge.
+        self.rehome_standby(None, now)?;
         Ok(ended)
     }
 
@@ -66,60 +73,7 @@ impl DiskRecord {
         // The write session ends, because the standby may have lost power along with the owner.
         self.advance(from, true)?;
         self.retire(old, Some(from), now);
-        Ok(())
-    }
-
-    /// Moves a restored record forward to an epoch that `owner` won after the backup was taken.
-    pub(super) fn adopt(
-        &mut self,
-        owner: &CopyLocation,
-        epoch: Epoch,
-        no_loss_since: Epoch,
-        size_bytes: u64,
-        now: UnixSeconds,
-    ) -> Result<Option<(Move, Outcome)>, Refusal> {
-        require(
-            epoch > self.epoch,
-            Refusal::Epoch {
-                expected: epoch,
-                now: self.epoch,
-            },
-        )?;
-        require(
-            self.keep_reason(owner.copy).is_none(),
-            Refusal::Kept(owner.copy),
-        )?;
-        let mut ended = None;
-        if self.owner != *owner {
-            ended = match self.moving.take_if(|job| job.to == *owner) {
-                Some(job) => Some((job, Outcome::Completed(MoveStats::default()))),
-                None => {
-                    let cause = "it had ended before the registry was restored from a backup";
-                    self.end_any_move(Outcome::Aborted(Some(cause.to_owned())), now)
-                }
-            };
-            if self
-                .standby_locations()
-                .any(|location| location.host == owner.host)
-            {
-                // Neither the standby nor its replacement is discarded. A copy that has not
-                // reported yet may have owned the disk since the backup.
-                for location in self.standby_locations().cloned().collect::<Vec<_>>() {
-                    self.retire(location, None, now);
-                }
-                self.standby = None;
-            }
-            self.retired.retain(|retired| retired.location != *owner);
-            self.rebuilding.take_if(|location| location == owner);
-            let old = std::mem::replace(&mut self.owner, owner.clone());
-            self.retire(old, Some(self.epoch), now);
-        }
-        self.resumed = None;
-        self.size_bytes = self.size_bytes.max(size_bytes);
-        self.epoch = Epoch(epoch.0 - 1);
-        self.advance(self.epoch, false)?;
-        self.no_loss_since = no_loss_since;
-        Ok(ended)
+        self.rehome_standby(None, now)
     }
 
     pub(super) fn expect_epoch(&self, expected: Epoch) -> Result<(), Refusal> {
@@ -139,9 +93,9 @@ impl DiskRecord {
         if lost_writes {
             self.no_loss_since = self.epoch;
         }
-        if let Some(standby) = &mut self.standby {
-            standby.in_sync_from = None;
-        }
+        self.provisional = None;
+        self.approved = None;
+        self.clear_in_sync();
         Ok(())
     }
 

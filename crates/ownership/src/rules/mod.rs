@@ -46,21 +46,24 @@ impl DiskRecord {
             // An owner that is replaced without a new epoch was written off as lost. Its
             // replacement has not held any epoch yet.
             let has_won = record.epoch > self.epoch;
-            record.owner_since = Some(if has_won {
+            record.owner_since = if has_won {
                 record.epoch
             } else {
                 record.epoch.next()
-            });
+            };
         }
-        if record.owner != self.owner || record.deleted {
-            record.possible_owners.clear();
-        }
-        if record.in_sync().is_none()
-            && let Some(unfinished) = record.rebuilding.take()
-        {
-            record.retire(unfinished, None, now).discard = true;
-        }
+        record.discard_pointless_rebuild(now);
         Ok(Applied { record, ended })
+    }
+
+    /// Returns whether a copy's request for `change` may be answered in the registry's present
+    /// `generation`. If not, the copy must ask again once a roll call has settled the record.
+    pub fn is_settled_for(&self, change: &Change, generation: u64) -> bool {
+        let replaces_owner = matches!(
+            change,
+            Change::Failover { .. } | Change::PromoteRebuilt { .. } | Change::Release { .. }
+        );
+        self.generation == generation && (self.provisional.is_none() || replaces_owner)
     }
 
     /// Runs the rule for `change`, and returns the move that it ended, if any.
@@ -88,15 +91,8 @@ impl DiskRecord {
                 from,
                 id,
                 lost_writes,
-                position,
-            } => ended = Some(self.fail_over(*copy, *from, *id, *lost_writes, *position, now)?),
+            } => ended = Some(self.fail_over(*copy, *from, *id, *lost_writes, now)?),
             Change::PromoteRebuilt { copy, from } => self.promote_rebuilt(*copy, *from, now)?,
-            Change::Adopt {
-                owner,
-                epoch,
-                no_loss_since,
-                size_bytes,
-            } => ended = self.adopt(owner, *epoch, *no_loss_since, *size_bytes, now)?,
 
             Change::StartMove(job) => self.start_move(job)?,
             Change::Admit(id) => self.move_mut(*id)?.admitted = true,
@@ -122,10 +118,6 @@ impl DiskRecord {
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
             Change::Rebuild { copy } => self.rebuild(*copy)?,
 
-            Change::Reseed {
-                location,
-                replacement,
-            } => self.reseed(location, *replacement, now)?,
             Change::Discard { copy } => self.discard(*copy)?,
             Change::Keep {
                 location,
@@ -140,7 +132,6 @@ impl DiskRecord {
             Change::Attach(host, mode) => self.attach(host, *mode)?,
             Change::Detach(host) => self.detach(host),
             Change::TakeOver { copy, attachment } => self.take_over(*copy, *attachment)?,
-            Change::AdoptAttachments(stored) => self.adopt_attachments(stored)?,
             Change::Delete => ended = self.delete(now),
         }
         Ok(ended)

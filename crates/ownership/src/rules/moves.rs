@@ -49,7 +49,7 @@ impl DiskRecord {
         Ok((job, outcome))
     }
 
-    pub(super) fn end_any_move(
+    pub(crate) fn end_any_move(
         &mut self,
         outcome: Outcome,
         now: UnixSeconds,

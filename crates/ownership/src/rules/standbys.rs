@@ -79,13 +79,28 @@ impl DiskRecord {
         Ok(())
     }
 
-    pub(super) fn rebuild(&mut self, copy: CopyId) -> Result<(), Refusal> {
+    pub(crate) fn rebuild(&mut self, copy: CopyId) -> Result<(), Refusal> {
         require(self.in_sync().is_some(), Refusal::OutOfSync)?;
         let host = self.owner.host.clone();
         let is_new = self.rebuilding.is_none() && self.role(copy).is_none();
         require(is_new, Refusal::Occupied(host.clone()))?;
         self.rebuilding = Some(CopyLocation { host, copy });
         Ok(())
+    }
+
+    /// Discards a copy that is being rebuilt from a standby which is no longer listed as in sync.
+    pub(crate) fn discard_pointless_rebuild(&mut self, now: UnixSeconds) {
+        if self.in_sync().is_none()
+            && let Some(unfinished) = self.rebuilding.take()
+        {
+            self.retire(unfinished, None, now).discard = true;
+        }
+    }
+
+    pub(crate) fn clear_in_sync(&mut self) {
+        if let Some(standby) = &mut self.standby {
+            standby.in_sync_from = None;
+        }
     }
 
     pub(super) fn discard_standbys(&mut self, now: UnixSeconds) {

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use tidewater_api::units::parse_size;
 use tidewater_api::{
-    AddStandby, Client, CreateDisk, DiskFilter, ImportDisk, RecoverDisk, VerifyOptions,
+    AddStandby, Client, CreateDisk, DiskFilter, ForceStart, ImportDisk, RecoverDisk, VerifyOptions,
 };
 use tidewater_ownership::{AttachMode, DiskName, HostName};
 
@@ -104,11 +104,13 @@ pub(crate) enum DiskCommand {
         #[arg(long)]
         repair: bool,
     },
-    /// Make an owner that is waiting for another host start serving without it. The disk may then
-    /// lack flushed writes that only the other host holds
+    /// End a disk's wait. It may then lack flushed writes, and any copy that may hold them is kept
     ForceStart {
         /// The disk's name
         disk: DiskName,
+        /// Serve this host's copy instead of the owner's. `disk show` lists the candidates
+        #[arg(long = "use", value_name = "HOST")]
+        host: Option<HostName>,
     },
     /// Make a new disk from the standby's last recovery point, or from an old copy
     Recover {
@@ -225,7 +227,9 @@ impl DiskCommand {
                 ensure!(verification.equal, "the copies of {disk} differ. {advice}");
                 Ok(())
             }
-            Self::ForceStart { disk } => output.show(&client.force_start_disk(&disk).await?),
+            Self::ForceStart { disk, host } => {
+                output.show(&client.force_start_disk(&disk, &ForceStart { host }).await?)
+            }
             Self::DiscardCopy { disk, host } => {
                 client.discard_copy(&disk, &host).await?;
                 let text = format!("Discarded the copy of {disk} on {host}.");

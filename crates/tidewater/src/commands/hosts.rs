@@ -2,7 +2,7 @@
 
 use clap::Subcommand;
 use serde_json::json;
-use tidewater_api::{Client, DiskFilter, HostFilter};
+use tidewater_api::{Client, DiskFilter, HostFilter, Waive};
 use tidewater_ownership::HostName;
 
 use super::values::Cap;
@@ -26,6 +26,16 @@ pub(crate) enum HostCommand {
         /// The host's name
         host: HostName,
     },
+    /// Let no disk wait for silent hosts, until they are next heard. A disk may then lack flushed
+    /// writes that only such a host holds, and that host's copy is kept when it returns
+    Waive {
+        /// The hosts' names
+        #[arg(value_name = "HOST", required_unless_present = "silent")]
+        hosts: Vec<HostName>,
+        /// Every host that is silent now
+        #[arg(long, conflicts_with = "hosts")]
+        silent: bool,
+    },
     /// Remove a host that is permanently gone, and write off the disks that only it had
     Remove {
         /// The host's name
@@ -44,6 +54,15 @@ impl HostCommand {
             Self::List { rack } => output.show(&client.hosts(&HostFilter { rack }).await?),
             Self::Cordon { host } => output.show(&client.cordon_host(&host).await?),
             Self::Uncordon { host } => output.show(&client.uncordon_host(&host).await?),
+            Self::Waive { hosts, silent } => {
+                let waived = client.waive_hosts(&Waive { hosts, silent }).await?;
+                let names = Vec::from_iter(waived.iter().map(HostName::as_str)).join(", ");
+                let text = match &waived[..] {
+                    [] => "No host is silent.".to_owned(),
+                    _ => format!("No disk waits for {names} now."),
+                };
+                output.answer(&json!({ "waived": waived }), text)
+            }
             Self::Remove { host } => {
                 let filter = DiskFilter {
                     host: Some(host.clone()),

@@ -27,8 +27,6 @@ pub(crate) enum RegistryCommand {
         #[arg(long, value_name = "DIR|etcd://IP:PORT[,IP:PORT...]")]
         store: String,
     },
-    /// After restoring the store by other means: freeze each disk until its hosts have reported
-    NewGeneration,
 }
 
 impl RegistryCommand {
@@ -50,7 +48,6 @@ impl RegistryCommand {
                 let text = format!("Restored. Start the controllers with --store {store}.");
                 output.answer(&json!({ "store": store }), text)
             }
-            Self::NewGeneration => output.show(&access.client()?.new_generation().await?),
         }
     }
 }

@@ -1,10 +1,10 @@
 //! Disks, their copies and their standbys.
 
 use tidewater_api::units::{show_seconds, show_size};
-use tidewater_api::{Disk, OwnerWait, Standby, StandbyState, Verification};
+use tidewater_api::{Disk, Standby, StandbyState, Verification, Waiting};
 use tidewater_ownership::Mode;
 
-use super::layout::{Row, cells, fields, moment, or_dash, table};
+use super::layout::{Row, cells, fields, joined, moment, or_dash, table};
 use crate::output::ForPeople;
 
 impl Row for Disk {
@@ -60,10 +60,7 @@ impl ForPeople for Disk {
                 "Owner",
                 Some(format!("{}, at epoch {}", self.owner, self.epoch)),
             ),
-            (
-                "Waiting",
-                self.waiting.as_ref().map(|wait| waiting(self, wait)),
-            ),
+            ("Waiting", self.waiting.as_ref().map(waiting)),
             ("Attach", Some(self.attach_uri.clone())),
             (
                 "Attached to",
@@ -103,11 +100,20 @@ fn disk_state(disk: &Disk) -> &'static str {
     }
 }
 
-fn waiting(disk: &Disk, wait: &OwnerWait) -> String {
-    format!(
-        "{wait}. `tidewater disk force-start {}` overrules this",
-        disk.name
-    )
+fn waiting(wait: &Waiting) -> String {
+    let subject = match &wait.hosts[..] {
+        [] => "an operator".to_owned(),
+        hosts => joined(hosts),
+    };
+    let mut text = format!(
+        "for {subject}, because {}. `{}` ends the wait",
+        wait.reason, wait.command
+    );
+    for copy in &wait.candidates {
+        let (host, epoch, sequence) = (&copy.host, copy.epoch, copy.sequence);
+        text += &format!(". {host} could serve from epoch {epoch}, sequence {sequence}");
+    }
+    text
 }
 
 fn standby(standby: &Standby) -> String {

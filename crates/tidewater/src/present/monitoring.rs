@@ -2,7 +2,7 @@
 
 use tidewater_api::{Alert, Event, Events, Status};
 
-use super::layout::{Row, cells, fields, joined, moment, or_dash};
+use super::layout::{Row, cells, fields, moment, or_dash};
 use crate::output::ForPeople;
 
 impl Row for Alert {
@@ -42,14 +42,11 @@ impl ForPeople for Events {
 impl ForPeople for Status {
     fn for_people(&self) -> String {
         let registry = format!("generation {}, revision {}", self.generation, self.revision);
-        let awaited = format!("until these hosts report: {}", joined(&self.awaited_hosts));
+        let unsettled = format!("{} disks wait for a roll call", self.unsettled_disks);
         fields([
             ("Leader", Some(self.leader.clone())),
             ("Registry", Some(registry)),
-            (
-                "Frozen",
-                (!self.awaited_hosts.is_empty()).then_some(awaited),
-            ),
+            ("Unsettled", (self.unsettled_disks > 0).then_some(unsettled)),
             (
                 "Hosts",
                 Some(format!("{} of {} are up", self.hosts_up, self.hosts)),

@@ -65,6 +65,10 @@ pub(crate) async fn until_ended<J: Job>(
                 Err(ClientError::Unknown(_)) if answered_at.elapsed() < silence_timeout => {
                     progress.remark("No controller answers. Still waiting.");
                 }
+                Err(error) if error.is_not_found() => {
+                    let why = "a registry that was restored has forgotten it, and how it ended";
+                    return Err(ClientError::Unknown(why.to_owned()));
+                }
                 Err(error) => return Err(error),
             }
         }

@@ -34,7 +34,7 @@ pub(crate) use slot::LazySlot;
 pub use slot::Slot;
 
 /// Files that this version wrote carry this number, and no others are read.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 /// An open file that several threads may use at once. Every method may block. The methods that have
 /// defaults are optimizations, or protections that not all storage can offer.

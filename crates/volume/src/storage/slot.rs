@@ -145,10 +145,6 @@ impl<T> From<Option<Slot<T>>> for LazySlot<T> {
 }
 
 impl<T: Serialize + DeserializeOwned> LazySlot<T> {
-    pub(crate) fn is_open(&self) -> bool {
-        matches!(self, Self::Open(_))
-    }
-
     /// Makes `value` durable in the file `name`. An existing file is overwritten in place.
     pub(crate) fn store(
         &mut self,

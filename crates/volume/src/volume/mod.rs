@@ -9,16 +9,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_ownership::{
-    Attachments, CopyId, DurableEpochs, Epoch, FileEvidence, Position, ReplicaAhead,
-    RestartHistory, StartGrounds,
-};
+use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position};
 
 use crate::attachments::AttachmentsFile;
-use crate::confirmed::ConfirmedFile;
+use crate::doubt::DoubtFile;
 use crate::error::VolumeError;
 use crate::gate::Gate;
-use crate::history::HistoryFile;
 use crate::image::Image;
 use crate::io_wait::IoWaitTime;
 use crate::notes::NotesFile;
@@ -49,15 +45,14 @@ const SEED_FILE: &str = "seed";
 /// - The stored epochs, sequence number and size never fall.
 /// - If an acknowledged write may have been lost, [`Volume::lost_writes`] says so, even after a
 ///   restart.
-/// - After [`Volume::close`], the state, history, notes and attachments no longer change.
+/// - After [`Volume::close`], the copy's small files no longer change.
 #[derive(Debug)]
 pub struct Volume {
     identity: Identity,
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
-    history: HistoryFile,
+    doubt: DoubtFile,
     notes: NotesFile,
-    confirmed: ConfirmedFile,
     image: Arc<Image>,
     replica: Replica,
     gate: Gate,
@@ -147,7 +142,7 @@ impl Volume {
         };
         // A process that died while making this copy may have left its names only in the cache.
         directory.sync()?;
-        let history = HistoryFile::open(&directory, &identity)?;
+        let doubt = DoubtFile::open(&directory, &identity)?;
         let state = Arc::new(StateFile::open(&directory)?);
         let State {
             size_bytes, cache, ..
@@ -183,24 +178,18 @@ impl Volume {
         }
         let backpressure = Arc::new(Backpressure::default());
         let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
-        let tracker = Tracker::recover(
-            &directory,
-            &state,
-            &image,
-            &backpressure,
-            history.evidence(),
-        )?;
+        let tracker =
+            Tracker::recover(&directory, &state, &image, &backpressure, doubt.evidence())?;
         Ok(Some(Self {
             open_id: directory.salt()?,
             notes: NotesFile::open(&directory)?,
-            confirmed: ConfirmedFile::open(&*directory)?,
             lost_writes: (state.get().cache == Cache::Lost).into(),
             tracker: RwLock::new(tracker),
             write_barrier: RwLock::new(()),
             identity,
             directory,
             state,
-            history,
+            doubt,
             image,
             replica,
             backpressure,
@@ -322,34 +311,31 @@ impl Volume {
         self.open_id
     }
 
-    /// Returns what has happened to this copy's files since it last won an epoch or accepted a
-    /// stream.
-    pub fn file_evidence(&self) -> FileEvidence {
-        self.history.evidence()
+    /// Returns whether this copy may have been rolled back. An owner's doubt ends when it wins an
+    /// epoch, and a replica's as [`Volume::admit_owner`] says. This never waits for a sync.
+    pub fn is_in_doubt(&self) -> bool {
+        let point = self.replica.point().map(|point| point.position);
+        let position = self.durable_position().max(point.unwrap_or_default());
+        self.doubt.is_in_doubt(position)
     }
 
-    /// Returns the history that an owner presents to a replica's [`Volume::admit_owner`].
-    pub fn restart_history(&self) -> RestartHistory {
-        self.history.restarts()
-    }
-
-    /// Call when an owner that has just been opened is about to claim an epoch. Once it has won
-    /// one, its history says that it went on from the position at which it is now.
-    pub fn begin_restart(&self, grounds: StartGrounds) {
-        self.history.begin_restart(self.durable_position(), grounds);
-    }
-
-    /// Decides whether an owner with this `history` may write to this replica, and if so stores the
-    /// history. Call between streams.
-    pub fn admit_owner(&self, history: RestartHistory) -> io::Result<Result<(), ReplicaAhead>> {
-        if let Err(ahead) = history.check_replica(self.highest_known_position()) {
-            return Ok(Err(ahead));
+    /// Returns a position that covers every write which this owner has sent to any replica.
+    pub fn sent_position(&self) -> Position {
+        let mut position = self.durable_position();
+        if let Some(tracker) = self.tracker() {
+            position.sequence = position.sequence.max(tracker.applied_sequence());
         }
-        self.history.confirm(history).map(Ok)
+        position
     }
 
-    /// Makes `epochs` durable. If they include a newly won epoch, this also records the restart in
-    /// the history, and clears any loss of writes that belongs to earlier epochs.
+    /// Call before this replica takes a stream from an owner whose [`Volume::sent_position`] is
+    /// `sent`. If the replica is in doubt, it stays so until it has reached that position.
+    pub fn admit_owner(&self, sent: Position) -> io::Result<()> {
+        self.doubt.end_at(sent)
+    }
+
+    /// Makes `epochs` durable. If they include a newly won epoch, this also ends the copy's
+    /// doubt, and clears any loss of writes that belongs to earlier epochs.
     ///
     /// # Panics
     ///
@@ -358,7 +344,10 @@ impl Volume {
     pub fn persist_epochs(&self, epochs: DurableEpochs) -> io::Result<()> {
         epochs.assert_follows(&self.epochs());
         if epochs.won > self.epochs().won {
-            self.history.record_win(epochs.won)?;
+            self.doubt.end_at(Position {
+                epoch: epochs.won,
+                ..Position::default()
+            })?;
         }
         self.state.update(|state| {
             if epochs.won > state.epochs.won {
@@ -468,8 +457,7 @@ impl Volume {
         let _switching = self.switching.lock();
         self.attachments.close();
         self.notes.close();
-        self.confirmed.close();
-        self.history.close();
+        self.doubt.close();
         let result = self.flush_and_record_losses();
         self.state.close();
         result

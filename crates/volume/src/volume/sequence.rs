@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
-use tidewater_ownership::{Position, Sequence};
+use tidewater_ownership::Sequence;
 
 use super::Volume;
 use crate::tracking::Tracker;
@@ -37,36 +37,6 @@ impl Volume {
                 .fetch_or(has_written, Ordering::Relaxed);
             self.flushed_since_bump
                 .fetch_or(has_flushed, Ordering::Relaxed);
-        })
-    }
-
-    /// Returns a position that a sync standby of this copy is known to have held durably. It is zero
-    /// if the copy has never had one. This never waits for a sync.
-    pub fn confirmed_position(&self) -> Position {
-        self.confirmed.get()
-    }
-
-    /// Whether [`Volume::store_confirmed_position`] has anything to do.
-    pub fn has_unstored_confirmation(&self) -> bool {
-        self.latest_confirmation() > Some(self.confirmed.get())
-    }
-
-    /// Raises [`Volume::confirmed_position`] to what the sync standby has confirmed by now. The
-    /// agent calls this before each report.
-    pub fn store_confirmed_position(&self) -> io::Result<()> {
-        match self.latest_confirmation() {
-            Some(position) => self.confirmed.raise(&*self.directory, position),
-            None => Ok(()),
-        }
-    }
-
-    /// A confirmation may date from just before this copy won its present epoch. That is harmless,
-    /// because a standby must get at least as far again before it can take over in that epoch.
-    fn latest_confirmation(&self) -> Option<Position> {
-        let sequence = self.sync_acks.confirmed_durable();
-        (sequence > Sequence::ZERO).then(|| Position {
-            epoch: self.epochs().won,
-            sequence,
         })
     }
 

@@ -155,11 +155,13 @@ pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<Reg
             )));
         }
     }
-    decide::expect_unfrozen(cluster, record)?;
     Ok(cluster
         .new_update()
         .expect(host, Some(cluster.host_entry(host)?))
-        .create(record))
+        .create(&DiskRecord {
+            generation: cluster.catalog.mark().generation,
+            ..record.clone()
+        }))
 }
 
 /// Waits until the owner has claimed the disk, or the leader has given up on creating it.

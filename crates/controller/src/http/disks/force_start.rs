@@ -1,91 +1,87 @@
-//! Overrules an owner that waits for another host before it serves.
+//! Ends a disk's wait with a copy that an operator has chosen.
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
-use tidewater_api::Disk;
-use tidewater_api::agent::HostTask;
-use tidewater_ownership::DiskName;
+use bytes::Bytes;
+use tidewater_api::{Disk, ForceStart};
+use tidewater_ownership::{DiskName, DiskRecord, HostName};
 use utoipa_axum::routes;
 
-use super::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::cluster::Cluster;
 use crate::controller::Caller;
-use crate::decide;
-use crate::failure::ApiError;
+use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::render;
-use crate::restore;
-use crate::restore::overrule_wait;
+use crate::roll_call::{self, Absentees};
+use crate::store::{RegistryUpdate, Versioned};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(force_start_disk))
 }
 
-/// Has an owner that waits for another host serve without it. The disk may then lack flushed writes
-/// which only that host holds. If so, that host's copy is kept when it returns.
+/// Has a waiting disk served from its owner's copy, or from another of its candidates. The disk may
+/// then lack flushed writes. Every copy that may hold those is kept, also if it turns up later.
 #[utoipa::path(post, path = "/v1/disks/{disk}/force-start", tag = "disks", params(("disk" = String, Path)),
-    responses((status = OK, body = Disk)))]
+    request_body = ForceStart, responses((status = OK, body = Disk)))]
 async fn force_start_disk(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path(disk): Path<DiskName>,
+    body: Bytes,
 ) -> Reply<Disk> {
+    let request = match &body[..] {
+        [] => ForceStart::default(),
+        json => serde_json::from_slice(json).map_err(ApiError::invalid)?,
+    };
     controller.await_hosts().await;
-    let refuse = |why: &str| ApiError::conflict(format!("cannot force {disk} to start: {why}"));
+    controller.await_roll_call(&disk).await;
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
-        if decide::owner_wait(cluster, record).is_none() {
-            return Err(refuse(
-                "its owner is not waiting for another host. `tidewater alerts` says what else may \
-                 be wrong",
-            ));
-        }
-        // The operator accepts the loss of writes that are out of reach. These are not.
-        if let Some((claimant, epoch)) = restore::later_claim(cluster, record) {
-            return Err(refuse(&format!(
-                "{claimant} has reported a copy that won epoch {epoch}, and the owner {} has only \
-                 epoch {}, so flushed writes would be lost. To confirm that claim, run `tidewater \
-                 registry new-generation`. To reject it, stop or revoke {claimant}, and run \
-                 `tidewater host remove {claimant}`",
-                record.owner.host, record.epoch
-            )));
-        }
-        // The registry itself holds an owner back after a restore. Any other wait is the agent's.
-        let edit = match restore::wait_after_restore(cluster, record) {
-            Some(_) => overrule_wait(cluster, record),
-            None => cluster.new_update(),
-        };
-        Ok((
-            edit,
-            (
-                record.owner.clone(),
-                cluster.reported_wait(record).is_some(),
-            ),
-        ))
+        let host = request.host.as_ref().unwrap_or(&record.owner.host);
+        Ok((forced_start(cluster, record, host)?, ()))
     });
-    let (owner, is_agent_waiting) = decision.await?;
-    if is_agent_waiting {
-        let host_task =
-            HostTaskHandle::new(&controller, &owner.host, HostTask::ForceStart(owner.copy))
-                .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
-        let outcome = controller.until(|cluster| match host_task.state(cluster) {
-            HostTaskState::Done(outcome) => Some(outcome.map_err(|why| refuse(&why))),
-            HostTaskState::Running if cluster.is_up(&owner.host) => None,
-            HostTaskState::Running | HostTaskState::Forgotten => Some(Err(ApiError::unavailable(
-                format!("{} did not answer", owner.host),
-            ))),
-        });
-        outcome.await?;
-    }
-    tracing::warn!(%disk, owner = %owner.host, "an operator has overruled an owner's wait");
+    decision.await?;
     let is_serving = |cluster: &Cluster| {
-        cluster
-            .record(&disk)
-            .is_ok_and(|record| cluster.is_serving(record))
+        let record = cluster.record(&disk);
+        record.is_ok_and(|record| cluster.is_serving(record) && record.approved.is_none())
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_serving).await;
     controller
         .read_current(|cluster| Ok(render::disk(cluster, cluster.record(&disk)?)))
         .await
         .map(Json)
+}
+
+/// Decides the update that makes the copy on `host` the owner of a waiting disk.
+fn forced_start(
+    cluster: &Cluster,
+    record: &Versioned<DiskRecord>,
+    host: &HostName,
+) -> ApiResult<RegistryUpdate> {
+    let disk = &record.name;
+    let refuse = |why: &str| ApiError::conflict(format!("cannot force {disk} to start: {why}"));
+    let open = cluster.fleet.roll_calls.open.get(&record.id);
+    let Some(open) = open.filter(|open| open.waiting.is_some()) else {
+        return Err(refuse(
+            "it is not waiting. `tidewater alerts` says what else may be wrong",
+        ));
+    };
+    if open.question.record != record.version {
+        return Err(ApiError::unavailable(format!("{disk} has just changed")));
+    }
+    let absentees = Absentees::of(cluster);
+    let next = roll_call::hold(cluster, record, &absentees, open.since, |call| {
+        let mut candidates = record.candidates(call).into_iter();
+        let chosen = candidates.find(|answer| answer.location.host == *host && cluster.is_up(host));
+        chosen.map(|chosen| record.force_start(chosen, call))
+    });
+    let next = next.ok_or_else(|| {
+        refuse(&format!(
+            "{host} has offered no copy that can serve. `tidewater disk show {disk}` lists the \
+             candidates for --use"
+        ))
+    })?;
+    let note = format!("an operator has started {disk} from the copy on {host}");
+    let update = cluster.new_update().note(note);
+    Ok(roll_call::store_settlement(cluster, update, record, next))
 }

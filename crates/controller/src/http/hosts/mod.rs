@@ -2,6 +2,7 @@
 
 pub(super) mod racks;
 pub(super) mod removal;
+pub(super) mod waivers;
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};

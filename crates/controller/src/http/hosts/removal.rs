@@ -10,14 +10,14 @@ use tidewater_api::Host;
 use tidewater_ownership::HostName;
 use utoipa_axum::routes;
 
+use super::waivers::waive;
 use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Caller};
 use crate::decide;
 use crate::failure::{ApiError, ApiResult};
-use crate::http::reply::{Reply, Routes, Shared};
+use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::render;
-use crate::restore::invalidate_restored;
-use crate::store::{Heard, HighWaterMarksEntry, HostEntry, RegistryUpdate};
+use crate::store::{HighWaterMarksEntry, HostEntry, RegistryUpdate, Waiver};
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(remove_host))
@@ -25,7 +25,7 @@ pub(in crate::http) fn routes() -> Routes {
 
 /// Forgets a host that is down. A disk that it owns must be promoted first if its standby is in sync.
 /// Any other is written off: the disk is unavailable, and its copy is kept in case the host returns.
-/// After a restore this also ends the wait for the host.
+/// No disk waits for a host that was removed.
 #[utoipa::path(delete, path = "/v1/hosts/{host}", tag = "hosts", params(("host" = String, Path)),
     responses((status = OK, body = Host)))]
 async fn remove_host(
@@ -34,6 +34,14 @@ async fn remove_host(
     Path(host): Path<HostName>,
 ) -> Reply<Host> {
     controller.await_hosts().await;
+    let is_settled = |cluster: &Cluster| {
+        let mut records = cluster.catalog.on_host(&host);
+        records.all(|record| cluster.catalog.is_settled(record))
+    };
+    if controller.read(|cluster| !cluster.is_up(&host) && !is_settled(cluster)) {
+        waive(&controller, std::slice::from_ref(&host), &caller).await?;
+        controller.wait_at_most(REPORT_TIMEOUT, is_settled).await;
+    }
     for _ in 0..CONFLICTS_MAX {
         let edits = controller
             .read_current(|cluster| remaining_steps(cluster, &host))
@@ -50,18 +58,10 @@ async fn remove_host(
                 "copies keep being placed on {host}"
             )));
         }
-        let mut edit = cluster.new_update().expect(&host, Some(entry));
-        if !cluster.catalog.is_removed(&host) {
-            let generation = cluster.catalog.mark().generation;
-            edit = edit.put(
-                &host,
-                &Heard::RemovedIn {
-                    generation,
-                    was_heard: true,
-                },
-            );
-        }
-        let edit = edit
+        let edit = cluster
+            .new_update()
+            .expect(&host, Some(entry))
+            .put(&host, &Waiver::Removed)
             .delete::<HostEntry>(&host)
             .delete::<HighWaterMarksEntry>(&host);
         Ok((
@@ -80,16 +80,8 @@ fn remaining_steps(cluster: &Cluster, host: &HostName) -> ApiResult<Vec<Registry
             "{host} is up. Evacuate it and stop its agent first"
         )));
     }
-    if cluster.catalog.awaits(host) {
-        let generation = cluster.catalog.mark().generation;
-        return Ok(invalidate_restored(
-            cluster,
-            host,
-            Heard::RemovedIn {
-                generation,
-                was_heard: false,
-            },
-        ));
+    for record in cluster.catalog.on_host(host) {
+        decide::expect_settled(cluster, record)?;
     }
     let mut owned = cluster
         .catalog

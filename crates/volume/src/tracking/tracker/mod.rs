@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
-use tidewater_ownership::{CopyId, FileEvidence, Position, Sequence};
+use tidewater_ownership::{CopyId, Position, Sequence};
 
 use self::admission::Admission;
 use super::backlog::{AppliedBatch, Backlog, ResumeState};
@@ -20,6 +20,7 @@ use super::recovery::{Recovered, recover};
 use super::staging_log::{Batch, STAGING_FILES, StagingFiles, StagingLog};
 use crate::crash;
 use crate::error::VolumeError;
+use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::state::{Cache, StateFile};
 use crate::storage::{Directory, is_corrupt, is_out_of_space};

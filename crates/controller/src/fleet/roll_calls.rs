@@ -1,0 +1,87 @@
+//! What the leader remembers in order to hold roll calls: where each disk's copies are, and which
+//! roll calls are open.
+
+use std::collections::{BTreeSet, HashMap};
+
+use tidewater_api::Waiting;
+use tidewater_api::agent::{CopyReport, CopyState, RegistryMark};
+use tidewater_ownership::{CopyLocation, DiskId, HostName};
+use tidewater_registry::Revision;
+
+use super::{HostStatus, Seconds};
+use crate::store::Catalog;
+
+/// The soft state of all roll calls.
+#[derive(Debug, Default)]
+pub(crate) struct RollCalls {
+    /// Every reported copy, by disk, whether or not a record names it.
+    copies: HashMap<DiskId, Vec<CopyLocation>>,
+    /// The disks with a reported copy that their records do not account for. Each gets a roll call.
+    pub unaccounted: BTreeSet<DiskId>,
+    /// The latest state of the registry that any host has seen, since this was last checked.
+    pub latest_seen: RegistryMark,
+    pub open: HashMap<DiskId, OpenRollCall>,
+}
+
+/// A roll call that has not settled its disk yet, or whose disk still has no owner that can serve.
+#[derive(Debug)]
+pub(crate) struct OpenRollCall {
+    pub question: Question,
+    /// Only the reports that were made after this time answer the question.
+    pub since: Seconds,
+    /// Whether every host that is concerned has answered, or is known to be down.
+    pub is_complete: bool,
+    /// What the operator is told that the disk waits for.
+    pub waiting: Option<Waiting>,
+}
+
+/// What a roll call is about. When any of it changes, the roll call begins again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Question {
+    pub generation: u64,
+    /// The revision that last wrote the disk's record.
+    pub record: Revision,
+    /// The `open_id` of the recorded owner, if that copy is in doubt.
+    pub doubt: Option<u64>,
+}
+
+impl RollCalls {
+    /// Returns where copies of `disk` have been reported.
+    pub(crate) fn copies_of(&self, disk: DiskId) -> impl Iterator<Item = &CopyLocation> {
+        self.copies.get(&disk).into_iter().flatten()
+    }
+
+    /// Takes in the copies that one report of `host` lists.
+    pub(super) fn add(&mut self, catalog: &Catalog, host: &HostName, copies: &[CopyReport]) {
+        for copy in copies {
+            let location = CopyLocation {
+                host: host.clone(),
+                copy: copy.copy,
+            };
+            let known = self.copies.entry(copy.disk).or_default();
+            if !known.contains(&location) {
+                known.push(location);
+            }
+            let is_accounted_for = catalog.disks.get(&copy.disk).is_some_and(|record| {
+                record.role(copy.copy).is_some()
+                    && copy.furthest.epoch <= record.epoch
+                    && !record.overlooks(copy.copy, copy.epochs.won, copy.furthest)
+            });
+            if !is_accounted_for && copy.state != CopyState::Missing {
+                self.unaccounted.insert(copy.disk);
+            }
+        }
+    }
+
+    /// Forgets the copies in an earlier report of `host`.
+    pub(crate) fn remove(&mut self, host: &HostName, earlier: &HostStatus) {
+        for copy in earlier.copies.values() {
+            if let Some(known) = self.copies.get_mut(&copy.disk) {
+                known.retain(|location| location.host != *host);
+                if known.is_empty() {
+                    self.copies.remove(&copy.disk);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Tells the operator what a disk waits for, and which command ends the wait.
+
+use std::collections::BTreeSet;
+
+use tidewater_api::{Candidate, Waiting};
+use tidewater_ownership::{Attendance, DiskRecord, HostName, RollCall, Settlement, Wait};
+
+use crate::cluster::Cluster;
+use crate::roll_call::{self, Absentees};
+
+/// The most hosts that a wait lists. It bounds what 40,000 waiting disks take to show.
+const HOSTS_SHOWN_MAX: usize = 32;
+/// The most hosts that a command names. For more, it waives all that are silent.
+const HOSTS_NAMED_MAX: usize = 4;
+
+/// Describes the wait in `settlement`, unless it is only for hosts that are about to answer.
+pub(crate) fn waiting(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    absentees: &Absentees,
+    call: &RollCall,
+    settlement: &Settlement,
+) -> Option<Waiting> {
+    let wait = settlement.wait.as_ref()?;
+    let is_down = |host: &&HostName| {
+        (call.attendance)(host) == Attendance::Silent && cluster.is_known_down(host)
+    };
+    let (hosts, reason): (Vec<_>, _) = match wait {
+        Wait::EveryHost => (
+            Vec::from_iter(
+                roll_call::hosts_concerned(cluster, record)
+                    .into_iter()
+                    .chain(absentees.silent.iter().take(HOSTS_SHOWN_MAX)),
+            ),
+            "the registry has restarted, and cannot rule out that a silent host has the disk"
+                .into(),
+        ),
+        Wait::Replicas(hosts) => (
+            Vec::from_iter(hosts),
+            "the owner's copy may be older than a replica there".into(),
+        ),
+        Wait::Operator(obstacle) => (vec![&record.owner.host], obstacle.to_string()),
+    };
+    let hosts: BTreeSet<_> = hosts.into_iter().filter(is_down).collect();
+    let hosts: Vec<_> = hosts.into_iter().take(HOSTS_SHOWN_MAX).cloned().collect();
+
+    let candidates = settlement
+        .record
+        .as_ref()
+        .unwrap_or(record)
+        .candidates(call);
+    let command = match (wait, candidates.first()) {
+        (Wait::Operator(_), newest) => {
+            let host = &newest?.location.host;
+            format!("tidewater disk force-start {} --use {host}", record.name)
+        }
+        _ if hosts.is_empty() => return None,
+        _ if hosts.len() > HOSTS_NAMED_MAX => "tidewater host waive --silent".to_owned(),
+        _ => format!("tidewater host waive {}", names(&hosts, " ")),
+    };
+    let candidates = candidates.into_iter().map(|answer| Candidate {
+        host: answer.location.host.clone(),
+        epoch: answer.position.epoch,
+        sequence: answer.position.sequence.0,
+    });
+    Some(Waiting {
+        hosts,
+        reason,
+        candidates: candidates.collect(),
+        command,
+    })
+}
+
+/// Says what `subject` waits for and how to end the wait, in sentences for an alert or a refusal.
+pub(crate) fn explain_wait(subject: &str, waiting: &Waiting) -> String {
+    let Waiting {
+        reason, command, ..
+    } = waiting;
+    let risk = "Any copy that may hold writes which the disk then lacks is kept";
+    if waiting.hosts.is_empty() {
+        return format!(
+            "{subject} waits for an operator, because {reason}. `{command}` serves the newest \
+             copy that is known. {risk}"
+        );
+    }
+    let hosts = names(&waiting.hosts, ", ");
+    format!(
+        "{subject} waits for {hosts}, because {reason}. Bring back what it waits for, or run \
+         `{command}` to go on without that. {risk}"
+    )
+}
+
+fn names(hosts: &[HostName], separator: &str) -> String {
+    Vec::from_iter(hosts.iter().map(HostName::as_str)).join(separator)
+}

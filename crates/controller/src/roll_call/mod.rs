@@ -1,0 +1,158 @@
+//! Holds the roll calls that settle disks after their owners or the registry have rebooted.
+//!
+//! [`DiskRecord::settle`] makes every decision, and its module explains the rules. This module only
+//! connects it to the cluster. No host is asked anything: its ordinary report is its answer, if that
+//! report was made after the roll call began. `updates` turns the result into a registry update, and
+//! `tasks::roll_calls` commits that.
+//!
+//! Nothing in this module does I/O.
+
+mod updates;
+
+use std::collections::BTreeSet;
+
+use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_ownership::{
+    Answer, Attendance, CopyLocation, DiskId, DiskRecord, Epoch, HostName, RollCall,
+};
+pub(crate) use updates::{record_unknown_disk, store_settlement};
+
+use crate::cluster::Cluster;
+use crate::fleet::{Seconds, UP_SECONDS};
+use crate::{changes, clock};
+
+/// No copy has really won an epoch above this. A host that says so could use up the numbers.
+const EPOCH_MAX: Epoch = Epoch(1 << 52);
+
+/// The registered hosts that have not reported in the registry's present generation.
+#[derive(Debug)]
+pub(crate) struct Absentees {
+    /// Those that no operator has waived.
+    pub silent: Vec<HostName>,
+    /// The attendance of all hosts together.
+    pub everyone: Attendance,
+}
+
+impl Absentees {
+    /// Finds the absentees. This looks at every host, so one result serves many disks.
+    pub(crate) fn of(cluster: &Cluster) -> Self {
+        let hosts = cluster.catalog.hosts.keys();
+        let (waived, silent): (Vec<_>, Vec<_>) = hosts
+            .filter(|host| !cluster.has_reported_since(host, cluster.fleet.generation_since))
+            .cloned()
+            .partition(|host| cluster.is_waived(host));
+        // A registry that was rolled back has forgotten the hosts that joined later. They cannot be
+        // waited for by name, but those that are up get time to report.
+        let everyone = if !silent.is_empty() || cluster.seconds_in_generation() < UP_SECONDS {
+            Attendance::Silent
+        } else if !waived.is_empty() {
+            Attendance::Waived
+        } else {
+            Attendance::Answered
+        };
+        Self { silent, everyone }
+    }
+}
+
+/// Returns every reported copy of `disk`, with its host.
+pub(crate) fn reported_copies<'a>(
+    cluster: &'a Cluster,
+    disk: DiskId,
+) -> impl Iterator<Item = (&'a CopyLocation, &'a CopyReport)> {
+    let locations = cluster.fleet.roll_calls.copies_of(disk);
+    locations.filter_map(|location| Some((location, cluster.copy_report(location)?)))
+}
+
+/// Returns the hosts that `record` names, that have a copy of the disk, or that some copy has noted.
+pub(crate) fn hosts_concerned<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+) -> BTreeSet<&'a HostName> {
+    let named = std::iter::once(&record.owner).chain(record.replicas());
+    let reported = reported_copies(cluster, record.id)
+        .flat_map(|(location, copy)| std::iter::once(location).chain(&copy.notes.replicas));
+    named.chain(reported).map(|copy| &copy.host).collect()
+}
+
+/// Returns whether `host` has answered the roll call of `disk` that began at `since`.
+pub(crate) fn attendance(
+    cluster: &Cluster,
+    disk: DiskId,
+    since: Seconds,
+    host: &HostName,
+) -> Attendance {
+    // A copy that is being opened anew will have something to say in a moment.
+    let is_reopening = reported_copies(cluster, disk).any(|(location, copy)| {
+        location.host == *host && copy.is_unreadable && copy.state != CopyState::Missing
+    });
+    if cluster.is_up(host) && cluster.has_reported_since(host, since) && !is_reopening {
+        Attendance::Answered
+    } else if cluster.is_waived(host) {
+        Attendance::Waived
+    } else {
+        Attendance::Silent
+    }
+}
+
+/// Calls `decide` with all that the hosts have said about `record` since `since`.
+pub(crate) fn hold<T>(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    absentees: &Absentees,
+    since: Seconds,
+    decide: impl FnOnce(&RollCall) -> T,
+) -> T {
+    let attendance = |host: &HostName| attendance(cluster, record.id, since, host);
+    // No epoch is won under an unsettled record, so any report of this generation still holds then.
+    let is_evidence = |host: &HostName| {
+        attendance(host) == Attendance::Answered
+            || (!cluster.catalog.is_settled(record)
+                && cluster.has_reported_since(host, cluster.fleet.generation_since))
+    };
+    let mut everyone = absentees.everyone;
+    let mut answers = Vec::new();
+    let mut unreadable = Vec::new();
+    for (location, copy) in reported_copies(cluster, record.id) {
+        everyone = everyone.max(attendance(&location.host));
+        if !is_evidence(&location.host) {
+            continue;
+        }
+        if copy.is_unreadable {
+            unreadable.push(location.clone());
+        } else if copy.state != CopyState::Missing && copy.epochs.won <= EPOCH_MAX {
+            answers.push(answer(cluster, location, copy));
+        }
+    }
+    let watched = record.standby_locations().chain([&record.owner]);
+    let high_water_marks = watched.filter_map(|copy| cluster.high_water_mark(copy));
+    decide(&RollCall {
+        generation: cluster.catalog.mark().generation,
+        answers: &answers,
+        unreadable: &unreadable,
+        attendance: &attendance,
+        everyone,
+        high_water_mark: high_water_marks.max().unwrap_or_default(),
+        new_copy_id: &changes::new_copy_id,
+        now: clock::unix_seconds(),
+    })
+}
+
+fn answer(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> Answer {
+    let generation = cluster.catalog.generation.as_ref();
+    let proof = generation.map(|generation| generation.proof(copy.disk, location, copy.epochs.won));
+    Answer {
+        location: location.clone(),
+        epochs: copy.epochs,
+        position: copy.durable,
+        furthest: copy.furthest,
+        doubt: copy.is_in_doubt.then_some(copy.open_id),
+        is_serving: copy.state == CopyState::Serving,
+        has_point: copy.point_taken_at.is_some(),
+        has_proof: proof.is_some() && proof == copy.proof,
+        notes: copy.notes.clone(),
+        kept: copy.kept,
+        no_loss_since: copy.no_loss_since,
+        size_bytes: copy.size_bytes,
+        attachments: copy.attachments.clone(),
+    }
+}

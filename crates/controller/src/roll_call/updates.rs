@@ -1,0 +1,140 @@
+//! Builds the registry updates that store what roll calls have decided.
+
+use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_ownership::{
+    CopyLocation, DiskId, DiskName, DiskRecord, Epoch, KeepReason, Origin, Outcome, Position,
+    Retired,
+};
+
+use super::reported_copies;
+use crate::changes::{new_copy_on, reported_figures};
+use crate::clock;
+use crate::cluster::Cluster;
+use crate::store::{LostStandby, MoveEntry, NameEntry, RegistryUpdate, Tombstone, Versioned};
+
+/// Adds to `update` that the record `read` is replaced by `next`, which a roll call has made of it.
+pub(crate) fn store_settlement(
+    cluster: &Cluster,
+    mut update: RegistryUpdate,
+    read: &Versioned<DiskRecord>,
+    mut next: DiskRecord,
+) -> RegistryUpdate {
+    if let Some(job) = read.moving.as_ref().filter(|_| next.moving.is_none()) {
+        update = if cluster.catalog.is_settled(read) && read.provisional.is_none() {
+            let cause = "an operator started the disk from another copy".to_owned();
+            let ended = (job.clone(), Outcome::Aborted(Some(cause)));
+            update.end_move(
+                cluster.catalog,
+                read,
+                ended,
+                None,
+                reported_figures(cluster, job.id),
+            )
+        } else {
+            // The move may have ended in any way, so it is forgotten.
+            update.delete::<MoveEntry>(&job.id)
+        };
+    }
+    let is_found_standby = |(location, copy): &(&CopyLocation, &CopyReport)| {
+        copy.point_taken_at.is_some()
+            && read.role(location.copy).is_none()
+            && next.role(location.copy).is_some()
+    };
+    let found = reported_copies(cluster, read.id).find(is_found_standby);
+    let former_standby = read
+        .standby_locations()
+        .chain(found.map(|(at, _)| at))
+        .next();
+    if let Some(standby) = former_standby.filter(|_| next.standby.is_none() && !next.deleted) {
+        let host = standby.host.clone();
+        update = update.put(&read.id, &LostStandby { host });
+    }
+    let owner = cluster.copy_report(&next.owner);
+    if let Some(owner) = owner.filter(|_| read.is_written_off() && !next.is_written_off()) {
+        next.origin = origin_of(owner);
+    }
+    // Nearly every disk is settled with no other change after a cold start. Those are not logged.
+    if next.epoch != read.epoch || next.copies().ne(read.copies()) {
+        let (owner, epoch) = (&next.owner.host, next.epoch);
+        let note = format!(
+            "a roll call leaves {} on {owner} at epoch {epoch}",
+            next.name
+        );
+        update = update.note(note);
+    }
+    update.replace(&read.id, Some(read), &next)
+}
+
+/// The update that makes a record for a disk which hosts have reported and the registry lacks.
+///
+/// The new record's owner is a copy that does not exist, so nothing is served until a roll call has
+/// found the true one.
+pub(crate) fn record_unknown_disk(cluster: &Cluster, disk: DiskId) -> Option<RegistryUpdate> {
+    let tombstone = cluster.catalog.tombstones.get(&disk);
+    let (location, copy) = reported_copies(cluster, disk).find(|(_, copy)| {
+        copy.state != CopyState::Missing
+            && copy.furthest > Position::default()
+            && tombstone.is_none_or(|tombstone| !tombstone.covers(copy))
+    })?;
+    let owner = new_copy_on(&location.host);
+    let mut record = DiskRecord::new(disk, copy.name.clone(), 0, Origin::Zeroes, owner);
+    record.epoch = Epoch::UNINITIALIZED.next();
+    record.owner_since = record.epoch.next();
+    let mut update = cluster.new_update().expect(&disk, tombstone);
+    if let Some(tombstone) = tombstone {
+        // The deletion was not meant for this copy, so the deleted record comes back to keep it.
+        record.deleted = true;
+        record.size_bytes = copy.size_bytes;
+        record.origin = origin_of(copy);
+        record.epoch = copy.epochs.won;
+        (record.owner.copy, record.owner_since) = tombstone.last_owner;
+        record.retired.push(Retired {
+            location: location.clone(),
+            owned: Some(copy.epochs.won),
+            since: clock::unix_seconds(),
+            discard: false,
+            kept: Some(KeepReason::DeletedWhileAway),
+            was_found: true,
+        });
+        let update = update.delete::<Tombstone>(&disk);
+        return Some(update.replace(&disk, None, &record));
+    }
+    match cluster.catalog.named(&copy.name) {
+        None => {}
+        Some(namesake) if !cluster.catalog.is_settled(namesake) => return None,
+        // An older disk of this name has no owner, so it must have been deleted. Disk ids sort by
+        // their time of creation.
+        Some(namesake) if namesake.provisional.is_some() && namesake.id < disk => {
+            let mut renamed = namesake.value.clone();
+            renamed.name = spare_name(namesake);
+            renamed.version += 1;
+            update = update
+                .replace(&renamed.id, Some(namesake), &renamed)
+                .replace(&renamed.name, None, &NameEntry(renamed.id))
+                .put(&record.name, &NameEntry(disk));
+            return Some(update.replace(&disk, None, &record));
+        }
+        Some(_) => record.name = spare_name(&record),
+    }
+    Some(update.create(&record))
+}
+
+/// Returns the name under which a disk is listed when another disk has its own.
+fn spare_name(record: &DiskRecord) -> DiskName {
+    let name: String = record.name.as_str().chars().take(80).collect();
+    let spare = format!("{name}.{}", record.id.simple());
+    spare.parse().expect("a name with hex digits added")
+}
+
+/// Returns the origin for a record that is made again. Only an import matters, because its image is
+/// outside the data directory.
+fn origin_of(copy: &CopyReport) -> Origin {
+    match copy.imported_path.clone() {
+        Some(path) => Origin::Import {
+            copy: copy.copy,
+            path,
+            is_declared_raw: false,
+        },
+        None => Origin::Zeroes,
+    }
+}

@@ -1,0 +1,167 @@
+//! The leader's loop that opens roll calls, commits their results, and closes them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewater_ownership::{Attendance, DiskId, DiskRecord};
+use tidewater_registry::Transaction;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, State};
+use crate::controller::Controller;
+use crate::failure::ApiResult;
+use crate::fleet::{OpenRollCall, Question};
+use crate::render;
+use crate::roll_call::{self, Absentees};
+use crate::store::{RegistryUpdate, Versioned};
+
+/// The shortest pause between two rounds. It is a judgement: a guest may be waiting for the next
+/// one.
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+/// How many disks are settled in one hold of the lock, and in one transaction. A disk takes up to
+/// three of the transaction's writes, and the head key takes one.
+const DISKS_AT_ONCE: usize = (Transaction::OPERATIONS_MAX - 1) / 3;
+
+/// Runs for as long as this controller leads.
+pub(super) async fn run(controller: &Controller) {
+    loop {
+        let started = Instant::now();
+        if let Err(error) = run_round(controller).await {
+            tracing::warn!(%error, "cannot hold the roll calls");
+        }
+        // A round over a whole fleet is long, and must leave the lock free for the hosts' reports.
+        sleep(started.elapsed().clamp(ROUND_INTERVAL, 10 * ROUND_INTERVAL)).await;
+    }
+}
+
+async fn run_round(controller: &Controller) -> ApiResult<()> {
+    let (seen, unaccounted) = {
+        let calls = &mut controller.state.write().fleet.roll_calls;
+        (
+            std::mem::take(&mut calls.latest_seen),
+            std::mem::take(&mut calls.unaccounted),
+        )
+    };
+    let (mark, due) =
+        controller.read(|cluster| (cluster.catalog.mark(), due(cluster, unaccounted)));
+    if due.is_empty() && seen <= mark {
+        return Ok(());
+    }
+    // After this, a report that is ahead of the catalog is ahead of the registry itself.
+    let mark = controller
+        .read_current(|cluster| Ok(cluster.catalog.mark()))
+        .await?;
+    if seen > mark {
+        let why = "a host has seen a later state of it";
+        return controller
+            .store
+            .begin_generation(seen.generation, why)
+            .await;
+    }
+    let absentees = controller.read(Absentees::of);
+    let mut updates = Vec::new();
+    for disks in due.chunks(DISKS_AT_ONCE) {
+        {
+            let state = &mut controller.state.write();
+            if state.catalog.mark().generation != mark.generation {
+                return Ok(());
+            }
+            updates.extend(settle_disks(state, &absentees, disks));
+        }
+        tokio::task::yield_now().await;
+    }
+    controller.commit_all(updates, "controller").await
+}
+
+/// Returns the disks that may need a roll call, beside those that are `unaccounted` for.
+fn due(cluster: &Cluster, mut unaccounted: BTreeSet<DiskId>) -> Vec<DiskId> {
+    let Cluster { catalog, fleet, .. } = cluster;
+    let troubled = fleet.hosts.values().flat_map(|host| {
+        let copies = host.troubled.iter();
+        copies.filter_map(|copy| Some(host.copies.get(copy)?.disk))
+    });
+    unaccounted.extend(troubled);
+    unaccounted.extend(catalog.unsettled());
+    unaccounted.extend(&catalog.index.ownerless);
+    unaccounted.extend(fleet.roll_calls.open.keys());
+    Vec::from_iter(unaccounted)
+}
+
+/// Holds the roll call of each of `disks` once, and returns the updates that follow.
+fn settle_disks(state: &mut State, absentees: &Absentees, disks: &[DiskId]) -> Vec<RegistryUpdate> {
+    let mut updates = Vec::new();
+    let mut settled = None;
+    for &disk in disks {
+        let earlier = state.fleet.roll_calls.open.remove(&disk);
+        let cluster = &state.current();
+        let Some(record) = cluster.catalog.disks.get(&disk) else {
+            updates.extend(roll_call::record_unknown_disk(cluster, disk));
+            // That may have to wait for another disk of the same name, so it is tried again.
+            let is_reported = roll_call::reported_copies(cluster, disk).next().is_some();
+            if is_reported && cluster.catalog.unsettled().next().is_some() {
+                state.fleet.roll_calls.unaccounted.insert(disk);
+            }
+            continue;
+        };
+        let mut call = continue_or_open(cluster, record, earlier);
+        let since = call.since;
+        let (settlement, waiting) = roll_call::hold(cluster, record, absentees, since, |call| {
+            let settlement = record.settle(call);
+            let waiting = render::waiting(cluster, record, absentees, call, &settlement);
+            (settlement, waiting)
+        });
+        // A host that is up will answer within a second, so it is not worth telling the operator.
+        let is_answer_due = roll_call::hosts_concerned(cluster, record)
+            .into_iter()
+            .any(|host| {
+                roll_call::attendance(cluster, disk, since, host) == Attendance::Silent
+                    && !cluster.is_known_down(host)
+            });
+        call.is_complete = !is_answer_due;
+        let after = settlement.record.as_ref().unwrap_or(record);
+        let is_approved = cluster.catalog.is_settled(after)
+            && after.provisional.is_none()
+            && (after.approved.is_some() || cluster.is_serving(after));
+        if call.is_complete || (is_approved && waiting.is_none()) {
+            call.waiting = waiting;
+        }
+        let stays_open = is_answer_due || settlement != Default::default();
+        if let Some(next) = settlement.record {
+            let update = settled.take().unwrap_or_else(|| cluster.new_update());
+            settled = Some(roll_call::store_settlement(cluster, update, record, next));
+        }
+        if stays_open {
+            state.fleet.roll_calls.open.insert(disk, call);
+        }
+    }
+    updates.extend(settled);
+    updates
+}
+
+/// Returns the `earlier` roll call if it is still about the same question, and otherwise a new one.
+fn continue_or_open(
+    cluster: &Cluster,
+    record: &Versioned<DiskRecord>,
+    earlier: Option<OpenRollCall>,
+) -> OpenRollCall {
+    let owner = cluster.copy_report(&record.owner);
+    let question = Question {
+        generation: cluster.catalog.mark().generation,
+        record: record.version,
+        doubt: owner.and_then(|owner| owner.is_in_doubt.then_some(owner.open_id)),
+    };
+    match earlier {
+        Some(call) if call.question == question => call,
+        _ => OpenRollCall {
+            question,
+            // An unsettled record has not changed since the generation began.
+            since: if question.doubt.is_none() && !cluster.catalog.is_settled(record) {
+                cluster.fleet.generation_since
+            } else {
+                cluster.now
+            },
+            is_complete: false,
+            waiting: earlier.and_then(|call| call.waiting),
+        },
+    }
+}

@@ -1,0 +1,270 @@
+//! Decides who owns a disk after its owner or the registry has rebooted.
+//!
+//! # The problem
+//!
+//! Any one machine may come back with older storage, or with none. From the inside that looks
+//! exactly like a reboot, and evidence of it can always arrive too late. So nothing here looks for
+//! evidence. Whatever has rebooted is *in doubt*, until those who could contradict it have answered.
+//! Asking them is a *roll call*.
+//!
+//! # The rules
+//!
+//! 1. **A copy whose file system was mounted anew, or whose files were replaced, is in doubt.** An
+//!    owner in doubt claims no epoch until a roll call of its replicas has approved it. A standby in
+//!    doubt takes over from nobody, until its owner has brought it up to date.
+//! 2. **A registry that has started cold is in doubt.** It begins a new *generation*, and neither
+//!    changes a record nor shows it to an agent until a roll call has settled it in that generation.
+//!    The roll call is the owner and its possible successors if none of them is in doubt, and
+//!    otherwise every host.
+//! 3. **[`DiskRecord::settle`] decides from the whole roll call.** The live owner with the highest
+//!    epoch has the disk, unless another copy or the record is ahead of it. If there is no such
+//!    owner, a sync standby that is not in doubt refills it. Otherwise an operator must choose.
+//! 4. **Only an operator ends a wait,** by waiving silent hosts or with
+//!    [`DiskRecord::force_start`]. Every copy that may then hold writes which the owner lacks is
+//!    kept, also if it turns up later.
+//!
+//! # A roll call that confirms no owner
+//!
+//! If the recorded owner is lost, and no other copy says that it owns the disk, the record becomes
+//! *provisional*. Operators can then promote its standby or delete the disk, but its owner gets no
+//! epoch. The roll call stays open, in case the true owner turns up.
+//!
+//! [`verdict`] decides who may serve, and [`outcome`] changes the record to say so.
+//! `journal/rollback.md` has the alternatives, and the faults that these rules do not cover.
+
+mod outcome;
+mod verdict;
+
+use serde::{Deserialize, Serialize};
+
+use crate::attachments::Attachments;
+use crate::ids::{CopyId, Epoch, HostName, Position};
+use crate::machine::ownership::{DurableEpochs, Validity};
+use crate::record::{CopyLocation, DiskRecord, KeepReason, UnixSeconds};
+
+/// One version of a disk's record. Later versions compare as greater.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct RecordMark {
+    /// The registry's generation in which the record was last settled.
+    pub generation: u64,
+    /// The record's own version number.
+    pub version: u64,
+}
+
+/// What an owner stores about its replicas, because the registry may forget it.
+///
+/// A replica can take the disk only by a handoff or by a failover. So the owner notes each replica
+/// before it sends that replica anything, and notes a sync standby before it has it marked as in
+/// sync.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaNotes {
+    /// The replicas that the owner has streamed to, and that no record has dropped since.
+    pub replicas: Vec<CopyLocation>,
+    /// The last standby that the owner asked to have marked as in sync, and the epoch in which it
+    /// did. The mark ends with that epoch.
+    pub in_sync: Option<(CopyId, Epoch)>,
+    /// A version of the record that the copy has seen, and that is no older than these notes.
+    pub seen: RecordMark,
+}
+
+/// What one copy says about itself in a roll call.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Answer {
+    /// The copy, and the host that has answered for it.
+    pub location: CopyLocation,
+    /// The epochs that the copy has won and asked for.
+    pub epochs: DurableEpochs,
+    /// The position from which the copy would serve.
+    pub position: Position,
+    /// The highest position of which the copy holds any data. A replica that is catching up is
+    /// further on than its `position`.
+    pub furthest: Position,
+    /// Set while the copy is in doubt, to a random number that changes each time it is opened.
+    pub doubt: Option<u64>,
+    /// Whether the copy's gate is open.
+    pub is_serving: bool,
+    /// Whether the copy holds a standby's recovery point.
+    pub has_point: bool,
+    /// Whether the copy can prove that the registry granted it the epoch that it says it has won.
+    pub has_proof: bool,
+    /// What the copy has noted about its replicas.
+    pub notes: ReplicaNotes,
+    /// Why a record has kept this copy, if one has.
+    pub kept: Option<KeepReason>,
+    /// The epoch since which no write was lost, if the copy has served since it was opened.
+    pub no_loss_since: Option<Epoch>,
+    /// The size of the copy.
+    pub size_bytes: u64,
+    /// The attachments that the copy has stored.
+    pub attachments: Attachments,
+}
+
+/// Whether a host has taken part in a roll call. Of several hosts, the greatest value counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Attendance {
+    /// The host has listed all its copies, after the roll call began.
+    Answered,
+    /// The host has not answered, and an operator has said not to wait for it.
+    Waived,
+    /// The host has not answered.
+    Silent,
+}
+
+/// All that the hosts have said about one disk.
+pub struct RollCall<'a> {
+    /// The registry's present generation.
+    pub generation: u64,
+    /// The disk's copies, on whichever hosts they are.
+    pub answers: &'a [Answer],
+    /// The copies that exist, but that their hosts cannot open.
+    pub unreadable: &'a [CopyLocation],
+    /// Says whether one host has answered.
+    pub attendance: &'a dyn Fn(&HostName) -> Attendance,
+    /// The attendance of all known hosts together.
+    pub everyone: Attendance,
+    /// The highest position at which a controller has seen the recorded owner or its standbys.
+    pub high_water_mark: Position,
+    /// Returns an id that no copy has had.
+    pub new_copy_id: &'a dyn Fn() -> CopyId,
+    /// The time at which any copies are retired.
+    pub now: UnixSeconds,
+}
+
+/// What a roll call has found.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Settlement {
+    /// The record to store with a compare-and-swap, if it must change.
+    pub record: Option<DiskRecord>,
+    /// What the disk must wait for, if anything.
+    pub wait: Option<Wait>,
+}
+
+/// Why a disk is not safe to serve yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Wait {
+    /// The registry has started cold, and any host may have the disk.
+    EveryHost,
+    /// The replicas on these hosts may hold writes that the owner lacks.
+    Replicas(Vec<HostName>),
+    /// No further answer is likely to help, so an operator must choose a copy.
+    Operator(Obstacle),
+}
+
+/// Why a roll call cannot choose an owner by itself.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+pub enum Obstacle {
+    /// The owner has been rolled back, or is not the last owner.
+    #[error("the copy on {0} is older than the disk is known to have been")]
+    Behind(HostName),
+    /// Nothing confirms a host's word that it owns the disk.
+    #[error("{0} says that it owns the disk, and cannot prove it")]
+    Unproven(HostName),
+    /// A possible successor of the owner has been deleted or lost.
+    #[error("the replica on {0} is gone, and may have taken the disk over first")]
+    SuccessorGone(HostName),
+    /// A copy that could contradict the owner cannot be opened.
+    #[error("the copy on {0} cannot be opened, and may be the newest")]
+    Unreadable(HostName),
+    /// The recorded owner cannot serve, and no other copy is known to have all its writes.
+    #[error("the owner's copy is lost, and any other may lack flushed writes")]
+    OwnerLost,
+    /// The record lists the standby as in sync, but the standby may have been rolled back.
+    #[error("the standby on {0} has rebooted since it last heard from the owner")]
+    StandbyInDoubt(HostName),
+}
+
+impl std::fmt::Debug for RollCall<'_> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let mut call = formatter.debug_struct("RollCall");
+        call.field("answers", &self.answers).finish_non_exhaustive()
+    }
+}
+
+impl RollCall<'_> {
+    fn answer(&self, location: &CopyLocation) -> Option<&Answer> {
+        let mut answers = self.answers.iter();
+        answers.find(|answer| answer.location == *location)
+    }
+
+    fn has_answered(&self, host: &HostName) -> bool {
+        (self.attendance)(host) == Attendance::Answered
+    }
+}
+
+impl Answer {
+    fn is_live(&self) -> bool {
+        self.epochs.validity == Validity::Live
+    }
+
+    fn is_stale(&self) -> bool {
+        self.epochs.validity == Validity::Stale
+    }
+
+    fn has_owned(&self) -> bool {
+        self.epochs.won > Epoch::UNINITIALIZED
+    }
+}
+
+impl DiskRecord {
+    /// Returns the last version of this record that a roll call has confirmed, or that followed from
+    /// such a version.
+    pub fn mark(&self) -> RecordMark {
+        self.provisional.unwrap_or(RecordMark {
+            generation: self.generation,
+            version: self.version,
+        })
+    }
+
+    /// Returns whether the owner's copy may act on this record, and so claim an epoch. `doubt` is
+    /// as in [`Answer::doubt`].
+    pub fn approves_owner(&self, doubt: Option<u64>) -> bool {
+        self.provisional.is_none() && !self.doubts(doubt)
+    }
+
+    /// Returns whether `copy` may hold flushed writes that the owner lacks, although this record
+    /// does not keep it. Its host must then neither delete it nor overwrite it. `won` and `furthest`
+    /// are as in the copy's [`Answer`].
+    pub fn overlooks(&self, copy: CopyId, won: Epoch, furthest: Position) -> bool {
+        let retired = self.retired_copy(copy);
+        copy != self.owner.copy
+            && retired.is_none_or(|retired| retired.kept.is_none())
+            && (won > self.last_epoch_of(copy) || self.gaps.contain(furthest))
+    }
+
+    /// Returns the copies that an operator may choose as the owner, the newest first. A stale copy
+    /// never serves again, and a move's destination is incomplete until its handoff has begun.
+    pub fn candidates<'a>(&self, call: &RollCall<'a>) -> Vec<&'a Answer> {
+        let is_whole = |answer: &Answer| {
+            answer.has_owned() || answer.has_point || answer.epochs.asked > answer.position.epoch
+        };
+        let mut candidates: Vec<_> = self
+            .copies_in_use(call)
+            .filter(|answer| answer.is_live() && is_whole(answer))
+            .filter(|answer| self.retired_copy(answer.location.copy).is_none())
+            .collect();
+        candidates.sort_by_key(|answer| (answer.position, answer.location == self.owner));
+        candidates.reverse();
+        candidates
+    }
+
+    /// Returns whether an owner with this `doubt` has yet to be approved. A disk's first copy has no
+    /// earlier state to which it could have gone back.
+    fn doubts(&self, doubt: Option<u64>) -> bool {
+        doubt.is_some() && doubt != self.approved && self.epoch > Epoch::UNINITIALIZED
+    }
+
+    /// Returns whether this record may have been rolled back.
+    fn is_in_doubt(&self, call: &RollCall) -> bool {
+        self.generation != call.generation || self.provisional.is_some()
+    }
+
+    /// Returns the answers of the copies that have not been set aside for an operator.
+    fn copies_in_use<'a>(&self, call: &RollCall<'a>) -> impl Iterator<Item = &'a Answer> {
+        call.answers.iter().filter(|answer| {
+            let retired = self.retired_copy(answer.location.copy);
+            answer.kept.is_none() && retired.is_none_or(|retired| retired.kept.is_none())
+        })
+    }
+}

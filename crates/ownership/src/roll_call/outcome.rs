@@ -1,0 +1,330 @@
+//! Changes a disk's record to say what a roll call has decided.
+
+use super::{Answer, Attendance, Obstacle, RollCall, Settlement, Wait};
+use crate::gaps::Gap;
+use crate::ids::{Epoch, Position, Sequence};
+use crate::record::{CopyLocation, DiskRecord, KeepReason, Outcome, Role};
+
+/// How far the epoch rises when an operator overrules the roll call of a registry in doubt. A silent
+/// host may have won epochs that the registry has forgotten, and these should not be given out
+/// again. Safety does not depend on the value, because the copy of a second winner is kept.
+const EPOCHS_SKIPPED: u64 = 1000;
+
+/// A roll call lists no further copies in a record that has this many retired ones. An honest disk
+/// has far fewer. The bound stops a dishonest host from inflating another host's record.
+const RETIRED_MAX: usize = 32;
+
+impl DiskRecord {
+    /// Decides what follows from `call`. It may be called at any time, and changes nothing if
+    /// nothing is in doubt.
+    pub fn settle(&self, call: &RollCall) -> Settlement {
+        let mut next = self.clone();
+        let wait = if self.deleted {
+            next.confirm(call);
+            next.list_other_copies(call, None);
+            None
+        } else if self.epoch == Epoch::UNINITIALIZED && !self.is_in_doubt(call) {
+            None
+        } else {
+            self.apply_verdict(&mut next, call)
+        };
+        Settlement {
+            record: (next != *self).then(|| self.succeeded_by(next, call)),
+            wait,
+        }
+    }
+
+    /// Returns the record in which `chosen`, one of the [`DiskRecord::candidates`], owns the disk
+    /// because an operator says so.
+    pub fn force_start(&self, chosen: &Answer, call: &RollCall) -> Self {
+        let mut next = self.clone();
+        self.start(&mut next, chosen, true, call);
+        if chosen.location != self.owner {
+            // These were the replicas of another owner, so `chosen` does not know what they lack.
+            let replicas: Vec<_> = next.replicas().cloned().collect();
+            for replica in replicas {
+                next.keep_copy(&replica, self.epoch, KeepReason::AheadOfOwner, call);
+            }
+        }
+        if chosen.doubt.is_some() || !chosen.has_owned() || chosen.location != self.owner {
+            next.no_loss_since = next.epoch;
+        }
+        self.succeeded_by(next, call)
+    }
+
+    fn succeeded_by(&self, mut next: Self, call: &RollCall) -> Self {
+        assert!(next.epoch >= self.epoch, "a disk's epoch never falls");
+        next.version += 1;
+        next.discard_pointless_rebuild(call.now);
+        next
+    }
+
+    fn apply_verdict(&self, next: &mut Self, call: &RollCall) -> Option<Wait> {
+        let verdict = match self.verdict(call) {
+            Ok(verdict) => verdict,
+            Err(wait) => return Some(wait),
+        };
+        let is_unborn = self.epoch == Epoch::UNINITIALIZED
+            && call.answers.iter().all(|answer| !answer.has_owned());
+        if is_unborn {
+            let has_no_data = |answer: &Answer| answer.furthest == Position::default();
+            if !verdict.is_overruled && call.answers.iter().all(has_no_data) {
+                next.confirm(call);
+            } else {
+                // The disk may have been created and moved since, so it must not be created again.
+                next.write_off(call);
+            }
+            return None;
+        }
+        match verdict.owner {
+            Ok(owner) => {
+                self.start(next, owner, verdict.is_overruled, call);
+                None
+            }
+            Err(obstacle) if self.other_claimants(call).next().is_some() => {
+                Some(Wait::Operator(obstacle))
+            }
+            Err(obstacle) => self.go_without_owner(next, obstacle, verdict.is_overruled, call),
+        }
+    }
+
+    /// Makes `next` the record under which `owner` may claim an epoch.
+    fn start(&self, next: &mut Self, owner: &Answer, is_overruled: bool, call: &RollCall) {
+        let epoch = self.epoch_of(owner).max(self.epoch);
+        let is_new_owner = owner.location != self.owner;
+        if is_new_owner || epoch > self.epoch || self.is_outdated(call) {
+            next.forget_move(call);
+        }
+        if is_new_owner {
+            next.replace_owner(&owner.location, call);
+        }
+        if epoch > self.epoch || is_new_owner {
+            next.jump_to(epoch);
+            next.no_loss_since = owner.no_loss_since.map_or(epoch, |since| since.min(epoch));
+        }
+        if is_overruled {
+            let skipped = if self.is_in_doubt(call) {
+                EPOCHS_SKIPPED
+            } else {
+                1
+            };
+            next.jump_to(Epoch(epoch.0.saturating_add(skipped)));
+        }
+        if is_new_owner {
+            next.owner_since = next.epoch;
+        }
+        if is_overruled || self.doubts(owner.doubt) {
+            next.approve(owner, is_overruled);
+        }
+        if self.is_in_doubt(call) {
+            next.learn_from(owner);
+            next.learn_from_replicas(call);
+        }
+        next.confirm(call);
+        next.list_other_copies(call, None);
+    }
+
+    /// Lets `owner` claim an epoch from its present position, whatever it was before.
+    fn approve(&mut self, owner: &Answer, is_overruled: bool) {
+        self.approved = Some(owner.doubt.unwrap_or_default());
+        self.reached = owner.position;
+        let may_be_ahead = is_overruled || (owner.has_owned() && self.replicas().next().is_some());
+        if may_be_ahead {
+            let mut after = owner.position;
+            if owner.has_owned() && owner.doubt.is_none() {
+                // This copy has skipped nothing of its own epoch, and may still be writing in it.
+                after.sequence = Sequence(u64::MAX);
+            }
+            self.gaps.add(Gap {
+                after,
+                until: self.epoch.next(),
+                is_overruled,
+            });
+        }
+    }
+
+    /// Makes `next` the record of a disk whose recorded owner must not serve, and that no other
+    /// copy claims. Returns what the disk waits for, unless it can be rebuilt or has nothing left.
+    fn go_without_owner(
+        &self,
+        next: &mut Self,
+        obstacle: Obstacle,
+        is_overruled: bool,
+        call: &RollCall,
+    ) -> Option<Wait> {
+        let owner = call.answer(&self.owner);
+        let is_silent = !call.has_answered(&self.owner.host) && !self.is_written_off();
+        if self.is_in_doubt(call) {
+            next.provisional = Some(self.mark());
+            next.generation = call.generation;
+            if self.is_outdated(call) || call.unreadable.contains(&self.owner) {
+                next.forget_move(call);
+                next.clear_in_sync();
+            }
+            next.learn_from_replicas(call);
+        }
+        if let Some(owner) = owner.filter(|owner| self.doubts(owner.doubt)) {
+            // The copies that show this owner to be behind may be gone by the next roll call.
+            next.reached = self.known_position(owner, call);
+        }
+        let is_lost = !is_silent && matches!(obstacle, Obstacle::Behind(_) | Obstacle::OwnerLost);
+        let standby = next.in_sync().cloned();
+        let is_beyond_repair =
+            is_lost && standby.is_none() && !call.unreadable.contains(&self.owner);
+        let left = owner.map(|owner| owner.position).unwrap_or_default();
+        next.list_other_copies(call, is_beyond_repair.then_some(left));
+
+        let obstacle = match standby.map(|standby| (call.answer(&standby), standby.host)) {
+            Some((Some(answer), host)) if answer.doubt.is_some() && (is_silent || is_lost) => {
+                Obstacle::StandbyInDoubt(host)
+            }
+            _ if is_silent => return None,
+            Some((_, host)) if is_lost && (call.attendance)(&host) == Attendance::Silent => {
+                return Some(Wait::Replicas(vec![host]));
+            }
+            Some((Some(answer), _)) if is_lost && answer.has_point && !is_overruled => {
+                // This is refused if a rebuild is under way already.
+                next.rebuild((call.new_copy_id)()).ok();
+                return None;
+            }
+            _ => obstacle,
+        };
+        (!next.candidates(call).is_empty()).then_some(Wait::Operator(obstacle))
+    }
+
+    /// Returns whether some copy has seen this record get further than it is now.
+    fn is_outdated(&self, call: &RollCall) -> bool {
+        self.is_in_doubt(call)
+            && self.copies_in_use(call).any(|answer| {
+                let has_role = matches!(
+                    self.role(answer.location.copy),
+                    Some(Role::Owner | Role::Standby | Role::Incoming)
+                );
+                answer.notes.seen > self.mark()
+                    || answer.furthest.epoch > self.epoch
+                    || (has_role && answer.is_stale())
+            })
+    }
+
+    /// Lists every copy that the record does not know, and keeps those that may hold flushed writes
+    /// which the owner lacks. If the owner has lost writes, `left` is the position that it has now.
+    fn list_other_copies(&mut self, call: &RollCall, left: Option<Position>) {
+        let candidates = self.candidates(call);
+        for answer in call.answers {
+            let Answer { location, .. } = answer;
+            let listed = self
+                .copies()
+                .find(|(listed, _)| listed.copy == location.copy)
+                .map(|(listed, role)| (listed == location, role));
+            let role = match listed {
+                Some((true, Role::Owner) | (false, _)) => continue,
+                Some((true, role)) => Some(role),
+                // Retiring a copy would make it stale, and an operator could then not choose it.
+                None if self.provisional.is_some() && candidates.contains(&answer) => continue,
+                None if self.retired.len() >= RETIRED_MAX => continue,
+                None => None,
+            };
+            if self
+                .retired_copy(location.copy)
+                .is_some_and(|old| old.kept.is_some())
+            {
+                continue;
+            }
+            let won = answer.epochs.won;
+            let is_replica = matches!(role, Some(Role::Standby | Role::Incoming));
+            let is_newest = matches!(role, None | Some(Role::Retired))
+                && answer.furthest.epoch >= self.epoch
+                && left.is_some_and(|left| answer.furthest > left);
+            let reason = self.why_keep(answer);
+            if let Some(reason) = reason.or(is_newest.then_some(KeepReason::AheadOfOwner)) {
+                self.keep_copy(location, won.max(answer.furthest.epoch), reason, call);
+            } else if role.is_none() {
+                self.retire(location.clone(), None, call.now).discard = self.deleted;
+            } else if is_replica && (answer.has_owned() || !answer.is_live()) {
+                // The copy will never take a stream again, so a new one gets its role.
+                self.reseed(location, (call.new_copy_id)(), call.now).ok();
+            }
+            if let Ok(retired) = self.retired_mut(location.copy) {
+                retired.owned = retired.owned.max(answer.has_owned().then_some(won));
+                retired.was_found |= role.is_none();
+            }
+        }
+    }
+
+    /// Returns why the copy must be kept, if its own history says so.
+    fn why_keep(&self, answer: &Answer) -> Option<KeepReason> {
+        let won = answer.epochs.won;
+        // A stale copy from before the owner's time has handed its writes on.
+        let has_diverged = won > self.last_epoch_of(answer.location.copy)
+            && (answer.is_live() || won >= self.owner_since);
+        let is_ahead = self.gaps.contain(answer.furthest)
+            || (answer.furthest.epoch > self.epoch && self.provisional.is_none());
+        answer
+            .kept
+            .or(has_diverged.then_some(KeepReason::Diverged))
+            .or(is_ahead.then_some(KeepReason::AheadOfOwner))
+    }
+
+    fn keep_copy(&mut self, location: &CopyLocation, at: Epoch, why: KeepReason, call: &RollCall) {
+        let kept = self.keep(location, at, why, (call.new_copy_id)(), call.now);
+        kept.expect("the copy is on that host, and the id of its replacement is new");
+    }
+
+    /// Gives the disk to `new`. The displaced owner is kept, unless it has handed the disk on.
+    fn replace_owner(&mut self, new: &CopyLocation, call: &RollCall) {
+        if self.standby_locations().any(|old| old.host == new.host) {
+            for location in self.standby_locations().cloned().collect::<Vec<_>>() {
+                self.retire(location, None, call.now);
+            }
+            self.standby = None;
+        }
+        self.retired.retain(|retired| retired.location != *new);
+        self.rebuilding.take_if(|location| location == new);
+        let never_existed = self.is_written_off();
+        let old = std::mem::replace(&mut self.owner, new.clone());
+        let may_have_last_writes = match call.answer(&old) {
+            Some(answer) => !answer.is_stale(),
+            None => !call.has_answered(&old.host) || call.unreadable.contains(&old),
+        };
+        if !never_existed {
+            let retired = self.retire(old, Some(self.epoch), call.now);
+            retired.kept = may_have_last_writes.then_some(KeepReason::Diverged);
+        }
+    }
+
+    /// Replaces the owner with a copy that does not exist, so that the disk is never created anew.
+    fn write_off(&mut self, call: &RollCall) {
+        self.owner.copy = (call.new_copy_id)();
+        self.jump_to(Epoch::UNINITIALIZED.next());
+        self.owner_since = self.epoch.next();
+    }
+
+    fn jump_to(&mut self, epoch: Epoch) {
+        self.epoch = epoch;
+        self.approved = None;
+        self.clear_in_sync();
+    }
+
+    /// Drops the move, whose ending may have been lost with the registry.
+    fn forget_move(&mut self, call: &RollCall) {
+        self.end_any_move(Outcome::Aborted(None), call.now);
+    }
+
+    fn learn_from_replicas(&mut self, call: &RollCall) {
+        let replicas: Vec<_> = self.replicas().filter_map(|at| call.answer(at)).collect();
+        for replica in replicas {
+            self.learn_from(replica);
+        }
+    }
+
+    /// Takes over what the copy knows and a rolled-back record may lack.
+    fn learn_from(&mut self, answer: &Answer) {
+        self.size_bytes = self.size_bytes.max(answer.size_bytes);
+        self.adopt_attachments(&answer.attachments);
+    }
+
+    fn confirm(&mut self, call: &RollCall) {
+        self.generation = call.generation;
+        self.provisional = None;
+    }
+}

@@ -1,0 +1,217 @@
+//! Decides from a roll call which copy may serve, or what the disk must wait for.
+
+use super::{Answer, Attendance, Obstacle, RollCall, Wait};
+use crate::ids::{Epoch, Position};
+use crate::record::{CopyLocation, DiskRecord};
+
+/// The result of a roll call that needs no further answer.
+#[derive(Debug)]
+pub(super) struct Verdict<'a> {
+    /// The copy that has every write, or else why there is none.
+    pub owner: Result<&'a Answer, Obstacle>,
+    /// Whether the roll call has done without a host, because an operator waived it.
+    pub is_overruled: bool,
+}
+
+impl DiskRecord {
+    /// Returns the verdict of `call`, or the hosts that it still needs.
+    pub(super) fn verdict<'a>(&self, call: &RollCall<'a>) -> Result<Verdict<'a>, Wait> {
+        let owner = self.likeliest_owner(call);
+        if let Some(owner) = owner.filter(|owner| self.is_certainly_latest(owner, call)) {
+            return Ok(Verdict {
+                owner: Ok(owner),
+                is_overruled: false,
+            });
+        }
+        let is_overruled = self.check_attendance(owner, call)? == Attendance::Waived;
+        let owner = match (owner, self.other_claimants(call).next()) {
+            (Some(owner), _) => self.obstacle_to(owner, call).map_or(Ok(owner), Err),
+            (None, Some(claimant)) => Err(Obstacle::Unproven(claimant.location.host.clone())),
+            (None, None) => Err(Obstacle::OwnerLost),
+        };
+        Ok(Verdict {
+            owner,
+            is_overruled,
+        })
+    }
+
+    /// Returns the live copies that say that they own the disk, although the record names another.
+    /// They count only while the record is in doubt. Otherwise they are kept.
+    pub(super) fn other_claimants<'a>(
+        &self,
+        call: &RollCall<'a>,
+    ) -> impl Iterator<Item = &'a Answer> {
+        let is_in_doubt = self.is_in_doubt(call);
+        self.copies_in_use(call).filter(move |answer| {
+            is_in_doubt
+                && answer.is_live()
+                && answer.location != self.owner
+                && answer.epochs.won > self.last_epoch_of(answer.location.copy)
+        })
+    }
+
+    /// Returns the live owner with the highest epoch. One host's word cannot take another host's
+    /// disk, so a claimant needs the registry's proof, unless the recorded owner has given up.
+    fn likeliest_owner<'a>(&self, call: &RollCall<'a>) -> Option<&'a Answer> {
+        let has_answered = call.has_answered(&self.owner.host);
+        let recorded = self
+            .copies_in_use(call)
+            .find(|answer| has_answered && answer.location == self.owner && answer.is_live());
+        let has_given_up = self.is_written_off()
+            || (has_answered && recorded.is_none() && !call.unreadable.contains(&self.owner));
+        self.other_claimants(call)
+            .filter(|claimant| claimant.has_proof || has_given_up)
+            .chain(recorded)
+            .max_by_key(|owner| self.epoch_of(owner))
+    }
+
+    /// Returns the last epoch that `owner` has won. The recorded owner may have won the record's
+    /// epoch and never got the response, or may have been given that epoch by a roll call.
+    pub(super) fn epoch_of(&self, owner: &Answer) -> Epoch {
+        let holds_recorded_epoch = owner.location == self.owner
+            && (owner.epochs.asked >= self.epoch || self.approved.is_some());
+        if holds_recorded_epoch {
+            owner.epochs.won.max(self.epoch)
+        } else {
+            owner.epochs.won
+        }
+    }
+
+    /// Returns whether `owner` has every write, whatever any other host could say. That is so if it
+    /// is not in doubt, and either the record or each of its possible successors confirms it.
+    fn is_certainly_latest(&self, owner: &Answer, call: &RollCall) -> bool {
+        let never_won = |successor: &CopyLocation| {
+            call.has_answered(&successor.host)
+                && call
+                    .answer(successor)
+                    .is_some_and(|answer| answer.doubt.is_none() && !answer.has_owned())
+        };
+        call.has_answered(&owner.location.host)
+            && !self.doubts(owner.doubt)
+            && self.epoch_of(owner) >= self.epoch.max(Epoch::UNINITIALIZED.next())
+            && (!self.is_in_doubt(call) || self.possible_successors(owner).all(never_won))
+    }
+
+    /// Returns the replicas that could have taken the disk from `owner` without its knowledge.
+    fn possible_successors<'a>(
+        &'a self,
+        owner: &'a Answer,
+    ) -> impl Iterator<Item = &'a CopyLocation> {
+        let Answer { epochs, notes, .. } = owner;
+        // A source stores that it may ask for the next epoch before it closes its gate for a
+        // handoff, and it opens the gate again only once that handoff cannot succeed.
+        let may_have_handed_over = epochs.asked > epochs.won && !owner.is_serving;
+        // A record that is newer than the notes has dropped the replicas that it does not list.
+        let is_record_newer = owner.location == self.owner && self.mark() >= notes.seen;
+        let is_dropped = move |noted: &CopyLocation| {
+            is_record_newer
+                && self.provisional.is_none()
+                && self.replicas().all(|replica| replica != noted)
+        };
+        notes.replicas.iter().filter(move |noted| {
+            !is_dropped(noted)
+                && (may_have_handed_over || notes.in_sync == Some((noted.copy, epochs.won)))
+        })
+    }
+
+    /// Fails unless every host that could contradict `owner` has answered or has been waived.
+    fn check_attendance(
+        &self,
+        owner: Option<&Answer>,
+        call: &RollCall,
+    ) -> Result<Attendance, Wait> {
+        let noted = owner.into_iter().flat_map(|owner| &owner.notes.replicas);
+        let attendance = |location: &CopyLocation| (call.attendance)(&location.host);
+        if self.is_in_doubt(call) {
+            // A provisional record has had its roll call. It needs another only once there is news.
+            let has_news = self.generation != call.generation
+                || owner.is_some()
+                || call.has_answered(&self.owner.host);
+            let hosts = noted.chain([&self.owner]).map(attendance);
+            return match hosts.fold(call.everyone, Attendance::max) {
+                Attendance::Silent if has_news => Err(Wait::EveryHost),
+                Attendance::Silent | Attendance::Waived => Ok(Attendance::Waived),
+                Attendance::Answered => Ok(Attendance::Answered),
+            };
+        }
+        if owner.is_none() {
+            return Ok(Attendance::Answered);
+        }
+        // A replica that the record has dropped is worth waiting for until it is discarded.
+        let dropped = noted.filter(|noted| {
+            self.retired_copy(noted.copy)
+                .is_some_and(|retired| retired.is_expendable())
+        });
+        let asked: Vec<_> = self.replicas().chain(dropped).collect();
+        let silent: Vec<_> = asked
+            .iter()
+            .filter(|location| attendance(location) == Attendance::Silent)
+            .map(|location| location.host.clone())
+            .collect();
+        if !silent.is_empty() {
+            return Err(Wait::Replicas(silent));
+        }
+        let hosts = asked.into_iter().map(attendance);
+        Ok(hosts.fold(Attendance::Answered, Attendance::max))
+    }
+
+    /// Returns what a complete roll call has against `owner`.
+    fn obstacle_to(&self, owner: &Answer, call: &RollCall) -> Option<Obstacle> {
+        let epoch = self.epoch_of(owner);
+        if let Some(claimant) = self
+            .other_claimants(call)
+            .find(|claimant| claimant.epochs.won > epoch)
+        {
+            return Some(Obstacle::Unproven(claimant.location.host.clone()));
+        }
+        let has_later_epoch = |other: &Answer| {
+            other.furthest.epoch > epoch || (other.has_owned() && other.epochs.won >= epoch)
+        };
+        let is_behind = epoch < self.epoch
+            || self.witnesses(owner, call).any(has_later_epoch)
+            || (self.doubts(owner.doubt) && owner.position < self.known_position(owner, call));
+        if is_behind {
+            return Some(Obstacle::Behind(owner.location.host.clone()));
+        }
+        if let Some(unreadable) = call
+            .unreadable
+            .iter()
+            .find(|location| self.retired_copy(location.copy).is_none())
+        {
+            return Some(Obstacle::Unreadable(unreadable.host.clone()));
+        }
+        // The successor may have passed the disk on to the very machine that was lost together with
+        // the registry. An operator who has started this owner has accepted that already.
+        let may_have_succeeded = self.is_in_doubt(call) && !self.was_approved(owner);
+        self.possible_successors(owner)
+            .filter(|_| may_have_succeeded)
+            .find(|noted| call.has_answered(&noted.host) && call.answer(noted).is_none())
+            .map(|gone| Obstacle::SuccessorGone(gone.host.clone()))
+    }
+
+    /// Returns whether a roll call has approved `owner`, and it has won no epoch since.
+    fn was_approved(&self, owner: &Answer) -> bool {
+        owner.location == self.owner && self.approved.is_some() && !self.doubts(owner.doubt)
+    }
+
+    /// Returns the highest position that `owner` is known to have reached.
+    pub(super) fn known_position(&self, owner: &Answer, call: &RollCall) -> Position {
+        // A copy that won the disk and never served is compared with the position at which it won.
+        // Its predecessor may be further on, by writes that were never acknowledged.
+        let others = self
+            .witnesses(owner, call)
+            .filter(|_| owner.has_owned())
+            .map(|other| other.furthest);
+        others.fold(self.reached.max(call.high_water_mark), Position::max)
+    }
+
+    /// Returns the other copies whose data must be part of the history of `owner`.
+    fn witnesses<'a>(
+        &self,
+        owner: &Answer,
+        call: &RollCall<'a>,
+    ) -> impl Iterator<Item = &'a Answer> {
+        self.copies_in_use(call)
+            .filter(|other| other.location != owner.location && !self.gaps.contain(other.furthest))
+    }
+}

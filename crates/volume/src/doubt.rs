@@ -1,0 +1,105 @@
+//! A copy's `doubt` file, which says whether the copy may have been rolled back.
+//!
+//! A copy cannot tell a rollback from a reboot. So it is *in doubt* whenever its files are not
+//! provably the ones that it last knew to be current. The file holds a fingerprint of those files.
+//! Merely restarting never renews that fingerprint. An owner renews it when it wins an epoch. A
+//! replica renews it when it accepts a stream, but stays in doubt until that stream has brought it
+//! as far as its owner was then.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::Position;
+
+use crate::fingerprint::{FileEvidence, Fingerprint, was_state_restored_in_place};
+use crate::state::Identity;
+use crate::storage::{Directory, LazySlot, Slot, is_corrupt};
+
+const DOUBT_FILE: &str = "doubt";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Contents {
+    fingerprint: Fingerprint,
+    /// The position that the copy must reach before its doubt ends.
+    ends_at: Position,
+}
+
+/// The doubt file, and its last durable contents.
+#[derive(Debug)]
+pub(crate) struct DoubtFile {
+    directory: Arc<dyn Directory>,
+    /// The fingerprint of the files that are open. It does not change while they are.
+    fingerprint: Fingerprint,
+    /// Held while the file is written.
+    slot: Mutex<LazySlot<Contents>>,
+    /// What had happened to the files when the copy was opened.
+    evidence: FileEvidence,
+    /// [`Contents::ends_at`], once the stored fingerprint is known to be that of the open files.
+    /// Reading this never waits for a sync.
+    ends_at: Mutex<Option<Position>>,
+}
+
+impl DoubtFile {
+    /// Call before the state file is opened, since that erases a trace which this looks for.
+    pub(crate) fn open(directory: &Arc<dyn Directory>, identity: &Identity) -> io::Result<Self> {
+        let (slot, mut stored) = match Slot::open(&**directory, Path::new(DOUBT_FILE)) {
+            Ok(found) => found.unzip(),
+            Err(error) if is_corrupt(&error) => (None, Some(Contents::default())),
+            Err(error) => return Err(error),
+        };
+        let mut slot = LazySlot::from(slot);
+        let fingerprint = Fingerprint::take(&**directory, identity);
+        // A new copy has no fingerprint yet.
+        let compare = |stored: Option<Contents>| {
+            stored.map_or(FileEvidence::Remounted, |stored| {
+                stored.fingerprint.compare(&fingerprint)
+            })
+        };
+        if compare(stored) == FileEvidence::Untouched && was_state_restored_in_place(&**directory) {
+            let erased = stored.insert(Contents::default());
+            slot.store(&**directory, Path::new(DOUBT_FILE), erased)?;
+        }
+        let evidence = compare(stored);
+        let trusted = stored.filter(|_| evidence == FileEvidence::Untouched);
+        Ok(Self {
+            directory: Arc::clone(directory),
+            fingerprint,
+            slot: Mutex::new(slot),
+            evidence,
+            ends_at: Mutex::new(trusted.map(|stored| stored.ends_at)),
+        })
+    }
+
+    /// Returns what had happened to the copy's files when it was opened.
+    pub(crate) fn evidence(&self) -> FileEvidence {
+        self.evidence
+    }
+
+    /// Returns whether a copy at `position` is in doubt.
+    pub(crate) fn is_in_doubt(&self, position: Position) -> bool {
+        self.ends_at.lock().is_none_or(|ends_at| position < ends_at)
+    }
+
+    /// Stores that the open files are current once the copy has reached `position`. Nothing is
+    /// written if an earlier position will do.
+    pub(crate) fn end_at(&self, position: Position) -> io::Result<()> {
+        let mut slot = self.slot.lock();
+        if self.is_in_doubt(position) {
+            let contents = Contents {
+                fingerprint: self.fingerprint,
+                ends_at: position,
+            };
+            slot.store(&*self.directory, Path::new(DOUBT_FILE), &contents)?;
+            *self.ends_at.lock() = Some(position);
+        }
+        Ok(())
+    }
+
+    /// Waits for a store that is under way, and refuses later ones.
+    pub(crate) fn close(&self) {
+        *self.slot.lock() = LazySlot::Closed;
+    }
+}
