@@ -29,6 +29,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [hang-ups](hang-ups.md) | keeping a dead client's writes from landing over its successor's |
 | [migration](migration.md) | a guest's unanswered requests are kept in its own memory |
 | [registry](registry.md) | the embedded store, and etcd |
+| [registry-runs](registry-runs.md) | a store is trusted only while some controller stays connected to it |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |
 | [restores](restores.md) | one owner after the registry is restored |
 | [kept-copies](kept-copies.md) | copies that only an operator may delete |

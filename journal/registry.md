@@ -64,11 +64,10 @@ is a linearizable read through every member, since a member can exit, or lose it
   them to one in 5 s, and a member that is cut off still answers them.
 - A watch starts one revision early and drops the repeat, so that a compaction at exactly its first revision cannot hide a delete.
 - A candidate that finds its own address in office takes over at once, so a restarted controller does not wait out its old lease.
-- A backup is a listing written as a new embedded store, so it works from either store, and has an identity of its own.
+- A backup is a listing written as a new embedded store, so it works from either store.
 
 ## Limits
 
-The identity does not show every restore. It misses a file system snapshot, a plain copy written back over the same file, and
-an etcd snapshot restored with the same peer URLs and cluster token: give a restored cluster a new token. Nothing here compacts
+[registry-runs](registry-runs.md) says how a client learns that the store may have lost commits. Nothing here compacts
 etcd's history: run it with `--auto-compaction-retention`. A cut-off member is tested as one that has lost its quorum, not by
 dropping packets.

@@ -7,6 +7,8 @@ reproduced by a test in `restored_owners.rs`, `rollbacks.rs` or `reverted_device
 
 ## The store is copied back in place
 
+The marker that this section chose has been removed. [registry-runs](registry-runs.md) replaces it.
+
 `cp -a old/. store` keeps the database's inode and birth time, which were all that its identity rested on. If the copy already listed
 the standby, and no host that was up had seen anything later, the former owner won epoch 2 a second time.
 

@@ -1,6 +1,9 @@
 //! The [`Registry`] trait, which both stores implement, and the types that it returns.
 
-use std::fmt;
+use std::{
+    fmt,
+    hash::{BuildHasher, RandomState},
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -43,7 +46,11 @@ pub trait Registry: fmt::Debug + Send + Sync {
     /// Returns the value that the current leader advertised, or `None` if there is no leader.
     async fn leader(&self) -> Result<Option<String>, Error>;
 
-    /// Returns the store's revision and identity, from which a caller can detect a restore.
+    /// Names the store's current run, so that a caller can tell whether commits may have been lost.
+    ///
+    /// The answer covers every read and commit that this client completed before the call, but not
+    /// what a watch has delivered. The call needs no round trip unless something has failed. It can
+    /// take a few seconds when the client has just started, or has been cut off.
     async fn status(&self) -> Result<Status, Error>;
 
     /// Describes, for an operator, each part of the store that does not work now. The store as a
@@ -71,19 +78,24 @@ pub struct Listing {
     pub revision: Revision,
 }
 
-/// Which store this is, and how far its history has reached.
+/// Which run of the store this is. A run is a period in which the store cannot have lost a commit.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
-    /// The store's current revision.
-    pub revision: Revision,
-    /// A name for this instance of the store, which stays the same across restarts. It differs in a
-    /// [`backup`](crate::backup), in a copy of the embedded store's file, even one that is put back
-    /// over the original, and in an etcd cluster with another id.
+    /// The run's random name. Two calls, by any clients, return the same name only if no commit can
+    /// have been lost between them.
     ///
-    /// Not every restore changes it. A file system snapshot does not, and neither does an etcd
-    /// snapshot that is restored under the same peer URLs and cluster token. Those show only as a
-    /// lower revision.
+    /// A new name does not mean that anything was lost, because a store that has restarted cannot
+    /// tell whether it was restored meanwhile. The embedded store begins a new run whenever it is
+    /// opened. In etcd, a run lasts while some client stays connected to a majority of the members.
     pub identity: String,
+}
+
+/// Returns a name that no other call returns, on any machine.
+pub(crate) fn random_name() -> String {
+    // This hasher's keys come from the operating system. A generator that is seeded from the clock
+    // could repeat itself on a machine that was restored from a snapshot.
+    let random = || RandomState::new().hash_one(());
+    format!("{:016x}{:016x}", random(), random())
 }
 
 /// One key's change, as a [`Watch`] reports it.

@@ -40,8 +40,9 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    /// The most conditions, and the most writes, in one transaction: etcd's default limit.
-    pub const OPERATIONS_MAX: usize = 128;
+    /// The most conditions, and the most writes, in one transaction. etcd's default limit is 128,
+    /// and the client adds one operation of its own.
+    pub const OPERATIONS_MAX: usize = 127;
     /// The most key and value bytes in one transaction: safely under etcd's default limit.
     pub const BYTES_MAX: usize = 1 << 20;
 

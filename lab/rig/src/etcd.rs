@@ -3,8 +3,7 @@
 use std::{
     env, fs,
     net::{IpAddr, SocketAddr},
-    path::PathBuf,
-    process::Command,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -13,6 +12,7 @@ use anyhow::{Context, Result};
 use crate::{
     http::http,
     network::Network,
+    place::Place,
     process::Process,
     sandbox::Sandbox,
     wait::{TIMEOUT, wait_for, wait_until},
@@ -62,7 +62,7 @@ impl MemberConfig {
     }
 }
 
-/// A throwaway etcd cluster on loopback, for tests that link the registry or the controller.
+/// A throwaway etcd cluster, usually on loopback, for tests that link the registry or the controller.
 ///
 /// Every call blocks, and panics if it cannot do its job. The members skip `fsync`, so that a busy
 /// disk causes no elections. They survive being killed, but cannot be used to test a loss of power.
@@ -72,7 +72,9 @@ pub struct Etcd {
     states: Vec<State>,
     tls: Option<[PathBuf; 3]>,
     sandbox: Sandbox,
-    _network: Network,
+    places: Vec<Place>,
+    network: Network,
+    layout: Layout,
 }
 
 /// The PEM files with which the members demand mutual TLS of their clients.
@@ -86,6 +88,12 @@ pub struct EtcdTls {
     pub key: String,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Layout {
+    Loopback,
+    Apart,
+}
+
 #[derive(Debug, Default)]
 struct State {
     process: Option<Process>,
@@ -95,13 +103,20 @@ struct State {
 impl Etcd {
     /// Starts a cluster of this many members, and returns once every one of them serves.
     pub fn start(members: u16) -> Self {
-        Self::launch(members, |_| None).expect("start etcd")
+        Self::launch(members, Layout::Loopback, |_| None).expect("start etcd")
+    }
+
+    /// Starts each member in a network namespace of its own, so that members can be cut off. This
+    /// needs root. Pre-vote is off, as it is by default, so a member that returns from a partition
+    /// forces an election.
+    pub fn start_apart(members: u16) -> Self {
+        Self::launch(members, Layout::Apart, |_| None).expect("start etcd")
     }
 
     /// Starts a cluster with mutual TLS. `issue` makes the members' certificate for the address
     /// that they all listen on.
     pub fn start_with_tls(members: u16, issue: impl FnOnce(IpAddr) -> EtcdTls) -> Self {
-        Self::launch(members, |address| Some(issue(address))).expect("start etcd")
+        Self::launch(members, Layout::Loopback, |address| Some(issue(address))).expect("start etcd")
     }
 
     /// Returns `etcd://IP:PORT,...`, with the members in order.
@@ -117,6 +132,21 @@ impl Etcd {
     /// The address at which a member serves clients. Members are counted from 0.
     pub fn address(&self, member: usize) -> SocketAddr {
         self.configs[member].client
+    }
+
+    /// The place where a member runs.
+    pub fn place(&self, member: usize) -> &Place {
+        &self.places[member]
+    }
+
+    /// The network that joins the members' places.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// A member's data directory, which a test may replace while the member is down.
+    pub fn data(&self, member: usize) -> &Path {
+        &self.configs[member].data
     }
 
     /// Waits until a running member is the leader, and returns its number.
@@ -136,9 +166,44 @@ impl Etcd {
         }
     }
 
+    /// Waits until a member that was started either serves or has given up.
+    pub fn wait_until_serving_or_ended(&mut self, member: usize) {
+        let has_settled = || {
+            let has_ended = self.process(member).exit_status()?.is_some();
+            Ok(has_ended || self.reports(member, "/health", r#""health":"true""#))
+        };
+        wait_until("etcd to serve or end", TIMEOUT, has_settled).expect("watch etcd start");
+    }
+
     /// Kills a member, and keeps its data.
     pub fn kill(&mut self, member: usize) {
         self.states[member] = State::default();
+    }
+
+    /// Stops a member with SIGTERM, as a service manager does, and waits until it has ended.
+    pub fn stop(&mut self, member: usize) {
+        self.process(member).terminate().expect("stop etcd");
+        self.process(member).wait().expect("wait for etcd to end");
+        self.kill(member);
+    }
+
+    /// Stops every member, and gives each the data that `etcdctl snapshot restore` makes of `file`.
+    /// The members' names and addresses, and so their ids, stay the same.
+    pub fn restore(&mut self, file: &Path) {
+        for member in 0..self.configs.len() {
+            self.kill(member);
+            fs::remove_dir_all(self.data(member)).expect("remove etcd's data");
+            let mut args = self.configs[member].args(&self.configs, None);
+            args.retain(|arg| !arg.starts_with("--listen") && !arg.starts_with("--advertise"));
+            let mut command = self.places[member].command("etcdctl");
+            let output = command
+                .args(["snapshot", "restore"])
+                .arg(file)
+                .args(args)
+                .output();
+            let output = output.expect("run etcdctl");
+            assert!(output.status.success(), "{output:?}");
+        }
     }
 
     /// Starts a member again with its data, without waiting for it to serve.
@@ -171,12 +236,25 @@ impl Etcd {
         .expect("compact etcd's history");
     }
 
-    fn launch(members: u16, issue: impl FnOnce(IpAddr) -> Option<EtcdTls>) -> Result<Self> {
+    fn launch(
+        members: u16,
+        layout: Layout,
+        issue: impl FnOnce(IpAddr) -> Option<EtcdTls>,
+    ) -> Result<Self> {
         let sandbox = Sandbox::new(&env::temp_dir())?;
-        let network = Network::loopback()?;
-        let address = IpAddr::from(network.add(0)?.address());
+        let network = match layout {
+            Layout::Loopback => Network::loopback()?,
+            Layout::Apart => Network::bridged()?,
+        };
+        let places = match layout {
+            Layout::Loopback => vec![network.add(0)?; members.into()],
+            Layout::Apart => (0..members)
+                .map(|_| network.add(0))
+                .collect::<Result<_>>()?,
+        };
         let member_config = |member| {
             let name = format!("etcd-{member}");
+            let address = places[usize::from(member)].address();
             let port = FIRST_PORT + 3 * member;
             let client = (address, port).into();
             let peer = (address, port + 1).into();
@@ -193,7 +271,7 @@ impl Etcd {
             authority,
             certificate,
             key,
-        }) = issue(address)
+        }) = issue(places[0].address().into())
         {
             let paths = tls.insert(["ca", "cert", "key"].map(|name| sandbox.path(name)));
             for (path, pem) in paths.iter().zip([authority, certificate, key]) {
@@ -206,7 +284,9 @@ impl Etcd {
             states,
             tls,
             sandbox,
-            _network: network,
+            places,
+            network,
+            layout,
         };
         (0..members.into()).try_for_each(|member| etcd.spawn(member))?;
         etcd.wait_until_healthy();
@@ -214,7 +294,7 @@ impl Etcd {
     }
 
     fn spawn(&mut self, member: usize) -> Result<()> {
-        let mut command = Command::new("etcd");
+        let mut command = self.places[member].command("etcd");
         command
             .args(self.configs[member].args(&self.configs, self.tls.as_ref()))
             .args(self.tls.is_some().then_some("--client-cert-auth"))
@@ -222,12 +302,8 @@ impl Etcd {
                 "--listen-metrics-urls=http://{}",
                 self.metrics_address(member)
             ))
-            .args([
-                "--pre-vote",
-                "--unsafe-no-fsync",
-                "--logger=zap",
-                "--log-level=warn",
-            ]);
+            .args((self.layout == Layout::Loopback).then_some("--pre-vote"))
+            .args(["--unsafe-no-fsync", "--logger=zap", "--log-level=warn"]);
         let process = self
             .sandbox
             .spawn(&self.configs[member].name, &mut command)?;
@@ -256,12 +332,9 @@ impl Etcd {
 
     /// Whether the page at `path` on a member's metrics port contains `text`.
     fn reports(&self, member: usize, path: &str, text: &str) -> bool {
-        http(
-            self.metrics_address(member),
-            &format!("GET {path}"),
-            "",
-            Duration::from_secs(5),
-        )
-        .is_ok_and(|page| page.contains(text))
+        let (address, request) = (self.metrics_address(member), format!("GET {path}"));
+        self.places[member]
+            .within(|| http(address, &request, "", Duration::from_secs(5)))
+            .is_ok_and(|page| page.contains(text))
     }
 }

@@ -2,19 +2,15 @@
 
 use std::{
     fs::{self, File},
-    os::unix::fs::MetadataExt,
     path::Path,
-    time::UNIX_EPOCH,
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition};
 
-use super::marker::Marker;
 use crate::{
     error::OpenError,
-    registry::{Change, Changes, Entry, Listing, Status},
+    registry::{Change, Changes, Entry, Listing, Status, random_name},
     transaction::{Outcome, Revision, Transaction},
 };
 
@@ -27,19 +23,14 @@ const ENTRIES: TableDefinition<&str, Record> = TableDefinition::new("entries");
 const META: TableDefinition<&str, u64> = TableDefinition::new("meta");
 const FORMAT: &str = "format";
 const REVISION: &str = "revision";
-/// The key of a random number that is part of the store's identity. Every backup gets a new one, so
-/// that a backup which is copied over the original file is recognized. The store also draws a new
-/// one when it finds that its file has been put back from a copy.
-const NONCE: &str = "nonce";
-/// The key of the [`Marker`]'s identity. Stores that older versions wrote do not have it.
-const MARKER: &str = "marker";
 
 /// The open redb database. It holds a lock that keeps other processes out.
 #[derive(Debug)]
 pub(super) struct StoreFile {
     database: Database,
+    /// The name of this run. Anything may have happened to the file while it was closed, so each
+    /// opening has a new one.
     identity: String,
-    marker: Mutex<Marker>,
 }
 
 impl StoreFile {
@@ -72,14 +63,10 @@ impl StoreFile {
                 initialise(&database, &empty).map_err(failed)?;
             }
         }
-        let mut marker = Marker::open(directory).map_err(|error| failed(error.into()))?;
         sync_names(directory).map_err(failed)?;
-        reconcile(&database, &mut marker).map_err(failed)?;
-        let identity = identity(&database, &path).map_err(failed)?;
         Ok(Self {
             database,
-            identity,
-            marker: Mutex::new(marker),
+            identity: random_name(),
         })
     }
 
@@ -101,12 +88,15 @@ impl StoreFile {
         write().map_err(|error| open_error(directory, error))
     }
 
-    pub(super) fn status(&self) -> Result<Status, redb::Error> {
-        let meta = self.database.begin_read()?.open_table(META)?;
-        Ok(Status {
-            revision: Revision(number(&meta, REVISION)?),
+    pub(super) fn status(&self) -> Status {
+        Status {
             identity: self.identity.clone(),
-        })
+        }
+    }
+
+    pub(super) fn revision(&self) -> Result<Revision, redb::Error> {
+        let meta = self.database.begin_read()?.open_table(META)?;
+        number(&meta, REVISION).map(Revision)
     }
 
     pub(super) fn get(&self, key: &str) -> Result<Option<Entry>, redb::Error> {
@@ -152,13 +142,10 @@ impl StoreFile {
             }
             meta.insert(REVISION, revision.0)?;
         }
-        let Some(last) = changes.last() else {
+        if changes.is_empty() {
             write.abort()?;
-            return Ok((outcomes, changes));
-        };
-        write.commit()?;
-        if let Err(error) = self.marker.lock().set(last.revision) {
-            tracing::warn!(%error, "cannot rename the marker, so a rollback may go unnoticed");
+        } else {
+            write.commit()?;
         }
         Ok((outcomes, changes))
     }
@@ -230,55 +217,12 @@ fn initialise(database: &Database, listing: &Listing) -> Result<(), redb::Error>
         let mut meta = write.open_table(META)?;
         meta.insert(FORMAT, FORMAT_SUPPORTED)?;
         meta.insert(REVISION, listing.revision.0)?;
-        meta.insert(NONCE, fastrand::u64(..))?;
         let mut entries = write.open_table(ENTRIES)?;
         for entry in &listing.entries {
             entries.insert(entry.key.as_str(), (entry.version.0, entry.value.as_ref()))?;
         }
     }
     Ok(write.commit()?)
-}
-
-/// Gives the store a new identity if its marker shows that it was put back from a copy. Afterwards
-/// the database and the marker agree.
-fn reconcile(database: &Database, marker: &mut Marker) -> Result<(), redb::Error> {
-    let meta = database.begin_read()?.open_table(META)?;
-    let revision = Revision(number(&meta, REVISION)?);
-    let stored = meta.get(MARKER)?.map(|identity| identity.value());
-    drop(meta);
-    let found = marker.identity()?;
-    let was_put_back =
-        marker.revision() > revision || stored.is_some_and(|identity| identity != found);
-    if was_put_back || stored.is_none() {
-        let write = database.begin_write()?;
-        {
-            let mut meta = write.open_table(META)?;
-            meta.insert(MARKER, found)?;
-            if was_put_back {
-                tracing::warn!("the store's files have been copied, or put back from a copy");
-                meta.insert(NONCE, fastrand::u64(..))?;
-            }
-        }
-        write.commit()?;
-    }
-    Ok(marker.set(revision)?)
-}
-
-/// Builds the store's identity from its nonce, and from the file's inode and creation time. The
-/// device number is left out, because it can change at a reboot.
-fn identity(database: &Database, path: &Path) -> Result<String, redb::Error> {
-    let nonce = number(&database.begin_read()?.open_table(META)?, NONCE)?;
-    let metadata = fs::metadata(path)?;
-    // Some file systems keep no birth time.
-    let created_at = metadata
-        .created()
-        .ok()
-        .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(format!(
-        "embedded-{nonce:x}-{:x}-{:x}",
-        metadata.ino(),
-        created_at.unwrap_or_default().as_nanos()
-    ))
 }
 
 /// Makes the next reads of the file, if it exists, come from the device. After a failed sync, the

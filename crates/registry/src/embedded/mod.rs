@@ -5,7 +5,6 @@
 
 mod file;
 mod history;
-mod marker;
 mod reopening;
 
 use std::{
@@ -33,8 +32,8 @@ const GROUP_MAX: usize = 1024;
 type Request = (Transaction, oneshot::Sender<Result<Outcome, Error>>);
 
 /// Writes `listing` as a new embedded store in `directory`. The listing must be of the empty
-/// prefix, and may come from either kind of store. The new store keeps the keys' versions, and has
-/// an identity of its own. To restore the backup, open it.
+/// prefix, and may come from either kind of store. The new store keeps the keys' versions. To
+/// restore the backup, open it.
 pub async fn backup(listing: Listing, directory: &Path) -> Result<(), OpenError> {
     let directory = directory.to_owned();
     blocking(move || StoreFile::create(&directory, &listing)).await
@@ -112,13 +111,13 @@ impl Registry for Embedded {
                 // `file` is present only for the first item. If the store has not reached the
                 // caller's revision, that revision is from before a restore, and the watch ends.
                 if let Some(file) = file {
-                    let status = blocking(move || {
+                    let revision = blocking(move || {
                         file.upgrade()
-                            .map(|file| file.run(StoreFile::status, Error::Unavailable))
+                            .map(|file| file.run(StoreFile::revision, Error::Unavailable))
                     })
                     .await?;
-                    match status {
-                        Ok(status) if status.revision >= seen => {}
+                    match revision {
+                        Ok(revision) if revision >= seen => {}
                         Ok(_) => return None,
                         Err(error) => {
                             tracing::warn!(%error, "cannot read the registry to start a watch");
@@ -159,7 +158,7 @@ impl Registry for Embedded {
     }
 
     async fn status(&self) -> Result<Status, Error> {
-        self.read(StoreFile::status).await
+        self.read(|file| Ok(file.status())).await
     }
 
     async fn troubles(&self) -> Vec<String> {

@@ -107,8 +107,8 @@ impl Closed {
 
 fn open_file(directory: &Path) -> Result<(StoreFile, Revision), OpenError> {
     let file = StoreFile::open(directory)?;
-    let status = file
-        .status()
+    let revision = file
+        .revision()
         .map_err(|error| open_error(directory, error))?;
-    Ok((file, status.revision))
+    Ok((file, revision))
 }

@@ -24,9 +24,11 @@ use rustls::ClientConfig;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{
+    connection::Connector,
     keys,
     member::{Failure, FailureKind, Member},
-    messages::{Method, Range, RangeResponse, Txn, TxnResponse},
+    messages::{Method, Operation, Range, RangeResponse, Txn, TxnResponse},
+    run::RunMonitor,
 };
 use crate::{
     error::Error,
@@ -52,21 +54,29 @@ pub(super) struct Cluster {
     members: Vec<Arc<Member>>,
     /// The member that answered last, which is asked first.
     preferred: AtomicUsize,
+    pub run: RunMonitor,
 }
 
 impl Cluster {
     pub(super) fn new(addresses: &[SocketAddr], tls: Option<ClientConfig>) -> Self {
-        let tls = tls.map(|mut tls| {
-            tls.alpn_protocols = vec![b"h2".to_vec()];
-            Arc::new(tls)
-        });
-        let members = addresses
+        let connector = Connector::new(tls);
+        let members: Vec<_> = addresses
             .iter()
-            .map(|&address| Arc::new(Member::new(address, tls.clone())));
+            .map(|&address| Arc::new(Member::new(address, &connector)))
+            .collect();
         Self {
-            members: members.collect(),
+            run: RunMonitor::new(members.clone(), connector),
+            members,
             preferred: AtomicUsize::new(0),
         }
+    }
+
+    /// Reads a range inside a transaction, so that the response names its run.
+    pub(super) async fn read(&self, range: Range) -> Result<RangeResponse, Error> {
+        let request = Txn::new(Vec::new(), vec![Operation::read(range)]);
+        let result = self.ask(request).await?.results.into_iter().next();
+        let result = result.ok_or_else(|| Error::Unavailable("etcd left out a result".into()))?;
+        Ok(result.range)
     }
 
     /// Sends a request that is harmless to repeat, and returns the first response.
@@ -120,7 +130,8 @@ impl Cluster {
         loop {
             let (member, _) = self.probe().await?;
             let deadline = Instant::now() + REQUEST_TIMEOUT;
-            let failure = match timeout_at(deadline, member.call(transaction.clone())).await {
+            let failure = match timeout_at(deadline, self.call(&member, transaction.clone())).await
+            {
                 Ok(Ok(response)) => return Ok(outcome(&response)),
                 Ok(Err(failure)) => failure,
                 Err(_) => return Err(Error::OutcomeUnknown(SILENCE.into())),
@@ -139,6 +150,15 @@ impl Cluster {
         }
     }
 
+    /// Sends a request to one member, and shows the response to the monitor of the run.
+    async fn call<M: Method>(&self, member: &Member, request: M) -> Result<M::Response, Failure> {
+        let (connection, response) = member.on_one_connection(member.call(request)).await?;
+        if let Some(response) = M::as_transaction(&response) {
+            self.run.observe(connection, response);
+        }
+        Ok(response)
+    }
+
     async fn first_response<M: Method>(
         &self,
         request: M,
@@ -152,10 +172,7 @@ impl Cluster {
 /// Returns a read of the leader key. The read is small and linearizable, so it also serves to test
 /// that a member is in touch with a quorum.
 pub(super) fn leader_request() -> Range {
-    Range {
-        key: keys::LEADER.into(),
-        ..Range::default()
-    }
+    Range::of(keys::LEADER)
 }
 
 fn outcome(response: &TxnResponse) -> Outcome {
@@ -237,9 +254,9 @@ impl<'a, M: Method> Race<'a, M> {
     fn attempt(&mut self) {
         let index = self.next_member;
         let request = self.request.clone();
-        let member = &self.cluster.members[index];
+        let call = self.cluster.call(&self.cluster.members[index], request);
         self.attempts
-            .push(Box::pin(async move { (index, member.call(request).await) }));
+            .push(Box::pin(async move { (index, call.await) }));
         self.next_member = (index + 1) % self.cluster.members.len();
         self.next_attempt = Some(Instant::now() + PAUSE_AFTER_SILENCE);
     }

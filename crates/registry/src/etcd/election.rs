@@ -13,7 +13,7 @@ use tokio::{
 use super::{
     cluster::{Cluster, leader_request},
     keys,
-    messages::{Compare, LeaseGrant, LeaseKeepAlive, LeaseRevoke, Operation, Put, Txn},
+    messages::{Compare, LeaseGrant, LeaseKeepAlive, LeaseRevoke, Operation, Txn},
 };
 use crate::{error::Error, registry::Campaign, transaction::Outcome};
 
@@ -129,18 +129,9 @@ impl Candidate {
             .await?
             .lease;
         self.lease = Some(lease);
-        let put = Put {
-            key: keys::LEADER.into(),
-            value: self.advertised.clone().into(),
-            lease,
-        };
-        let acquire = Txn {
-            compare: vec![Compare::version(keys::LEADER.into(), version)],
-            success: vec![Operation {
-                put: Some(put),
-                delete: None,
-            }],
-        };
+        let put = Operation::put(keys::LEADER.into(), self.advertised.clone().into(), lease);
+        let unchanged = Compare::version(keys::LEADER.into(), version);
+        let acquire = Txn::new(vec![unchanged], vec![put]);
         // A duplicate of this transaction that arrives late is harmless. The key is free again only
         // once this lease has expired or been displaced, and a key under a lease that nobody renews
         // soon expires.

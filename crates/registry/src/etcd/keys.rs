@@ -2,6 +2,10 @@
 
 const ENTRIES: &str = "tidewater/entries/";
 pub(super) const LEADER: &[u8] = b"tidewater/leader";
+/// The name of the store's current run.
+pub(super) const RUN: &[u8] = b"tidewater/run";
+/// This key exists while a client is waiting for another to vouch for the run.
+pub(super) const QUESTION: &[u8] = b"tidewater/run-question";
 
 pub(super) fn encode(key: &str) -> Vec<u8> {
     [ENTRIES, key].concat().into_bytes()

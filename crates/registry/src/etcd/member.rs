@@ -1,16 +1,19 @@
 //! The connection to one member of the cluster, and what its failures mean.
 
-use std::{error::Error as _, io, iter, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    error::Error as _,
+    iter,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
-use rustls::ClientConfig;
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
-    time::timeout,
-};
-use tokio_rustls::TlsConnector;
+use tokio::time::timeout;
 use tonic::{
     Code, Request, Status, Streaming,
     client::Grpc,
@@ -20,7 +23,10 @@ use tonic::{
 };
 use tonic_prost::ProstCodec;
 
-use super::messages::{Method, WATCH_PATH, WatchRequest, WatchResponse};
+use super::{
+    connection::Connector,
+    messages::{Method, WATCH_PATH, WatchRequest, WatchResponse},
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// etcd hangs up on a client that pings more often than every 5 s. Pings only clear away dead
@@ -35,6 +41,8 @@ const RESPONSE_BYTES_MAX: usize = 256 << 20;
 pub(super) struct Member {
     pub address: SocketAddr,
     channel: Channel,
+    /// The number of the channel's latest connection.
+    connection: Arc<AtomicU64>,
 }
 
 #[derive(Debug)]
@@ -58,17 +66,39 @@ pub(super) enum FailureKind {
 }
 
 impl Member {
-    pub(super) fn new(address: SocketAddr, tls: Option<Arc<ClientConfig>>) -> Self {
+    pub(super) fn new(address: SocketAddr, connector: &Arc<Connector>) -> Self {
+        let connection = Arc::new(AtomicU64::new(0));
+        let (connector, latest) = (connector.clone(), connection.clone());
         let connector = tower::service_fn(move |_| {
-            let connecting = timeout(CONNECT_TIMEOUT, connect(address, tls.clone()));
-            async { connecting.await?.map(TokioIo::new) }
+            let (connector, latest) = (connector.clone(), latest.clone());
+            async move {
+                let connection = timeout(CONNECT_TIMEOUT, connector.connect(address)).await??;
+                latest.store(connection.number, SeqCst);
+                Ok::<_, std::io::Error>(TokioIo::new(connection))
+            }
         });
         // The connector has the address and does the TLS; this URI only fills in the headers.
         let channel = Endpoint::from_static("http://etcd")
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
             .connect_with_connector_lazy(connector);
-        Self { address, channel }
+        Self {
+            address,
+            channel,
+            connection,
+        }
+    }
+
+    /// Awaits `calls` to this member. Also returns the number of the connection that served them,
+    /// unless the channel connected meanwhile, which leaves that unknown.
+    pub(super) async fn on_one_connection<T>(
+        &self,
+        calls: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<(Option<u64>, T), Failure> {
+        let before = self.connection.load(SeqCst);
+        let result = calls.await?;
+        let after = self.connection.load(SeqCst);
+        Ok(((before == after).then_some(after), result))
     }
 
     /// Sends one request and waits for its response. The caller must apply a timeout.
@@ -143,23 +173,4 @@ fn request<T>(message: T) -> Request<T> {
         .metadata_mut()
         .insert("hasleader", MetadataValue::from_static("true"));
     request
-}
-
-trait Connection: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Connection for T {}
-
-async fn connect(
-    address: SocketAddr,
-    tls: Option<Arc<ClientConfig>>,
-) -> io::Result<Box<dyn Connection>> {
-    let socket = TcpStream::connect(address).await?;
-    socket.set_nodelay(true)?;
-    Ok(match tls {
-        Some(tls) => Box::new(
-            TlsConnector::from(tls)
-                .connect(address.ip().into(), socket)
-                .await?,
-        ),
-        None => Box::new(socket),
-    })
 }

@@ -6,18 +6,30 @@
 use bytes::Bytes;
 use prost::Message;
 
+use super::keys;
+
 /// A request that gets one response.
 pub(super) trait Method: Message + Clone + 'static {
     const PATH: &str;
     type Response: Message + Default + 'static;
+
+    /// Returns the response if it is a transaction's.
+    fn as_transaction(_response: &Self::Response) -> Option<&TxnResponse> {
+        None
+    }
 }
 
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct Header {
     #[prost(uint64, tag = "1")]
     pub cluster_id: u64,
+    #[prost(uint64, tag = "2")]
+    pub member_id: u64,
     #[prost(uint64, tag = "3")]
     pub revision: u64,
+    /// The Raft term of the last entry that the member has applied.
+    #[prost(uint64, tag = "4")]
+    pub term: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -45,6 +57,15 @@ pub(super) struct Range {
     pub revision: u64,
 }
 
+impl Range {
+    pub(super) fn of(key: impl Into<Vec<u8>>) -> Self {
+        Self {
+            key: key.into(),
+            ..Self::default()
+        }
+    }
+}
+
 impl Method for Range {
     const PATH: &str = "/etcdserverpb.KV/Range";
     type Response = RangeResponse;
@@ -66,11 +87,31 @@ pub(super) struct Txn {
     pub compare: Vec<Compare>,
     #[prost(message, repeated, tag = "2")]
     pub success: Vec<Operation>,
+    #[prost(message, repeated, tag = "3")]
+    pub failure: Vec<Operation>,
+}
+
+impl Txn {
+    /// Builds a transaction that ends by reading the name of the run, whether or not its conditions
+    /// hold. Every response then says which run it belongs to, at no extra round trip.
+    pub(super) fn new(compare: Vec<Compare>, mut success: Vec<Operation>) -> Self {
+        let read_run = Operation::read(Range::of(keys::RUN));
+        success.push(read_run.clone());
+        Self {
+            compare,
+            success,
+            failure: vec![read_run],
+        }
+    }
 }
 
 impl Method for Txn {
     const PATH: &str = "/etcdserverpb.KV/Txn";
     type Response = TxnResponse;
+
+    fn as_transaction(response: &TxnResponse) -> Option<&TxnResponse> {
+        Some(response)
+    }
 }
 
 /// A transaction's condition. The operator is left out, because the default is equality.
@@ -83,6 +124,8 @@ pub(super) struct Compare {
     /// Zero for an absent key.
     #[prost(uint64, optional, tag = "6")]
     pub mod_revision: Option<u64>,
+    #[prost(bytes = "vec", optional, tag = "7")]
+    pub value: Option<Vec<u8>>,
 }
 
 impl Compare {
@@ -92,16 +135,57 @@ impl Compare {
             target: MOD_REVISION,
             key,
             mod_revision: Some(mod_revision),
+            value: None,
+        }
+    }
+
+    /// Requires that the key has this value, or that it is absent if `value` is `None`.
+    pub(super) fn has_value(key: &[u8], value: Option<String>) -> Self {
+        const VALUE: i32 = 3;
+        match value {
+            None => Self::version(key.into(), 0),
+            Some(value) => Self {
+                target: VALUE,
+                key: key.into(),
+                mod_revision: None,
+                value: Some(value.into()),
+            },
         }
     }
 }
 
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct Operation {
+    #[prost(message, optional, tag = "1")]
+    pub range: Option<Range>,
     #[prost(message, optional, tag = "2")]
     pub put: Option<Put>,
     #[prost(message, optional, tag = "3")]
     pub delete: Option<Delete>,
+}
+
+impl Operation {
+    pub(super) fn read(range: Range) -> Self {
+        Self {
+            range: Some(range),
+            ..Self::default()
+        }
+    }
+
+    /// Writes a key. A `lease` of zero means none.
+    pub(super) fn put(key: Vec<u8>, value: Bytes, lease: u64) -> Self {
+        Self {
+            put: Some(Put { key, value, lease }),
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn delete(key: Vec<u8>) -> Self {
+        Self {
+            delete: Some(Delete { key }),
+            ..Self::default()
+        }
+    }
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -126,6 +210,61 @@ pub(super) struct TxnResponse {
     pub header: Header,
     #[prost(bool, tag = "2")]
     pub succeeded: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub results: Vec<OperationResult>,
+}
+
+impl TxnResponse {
+    /// Returns the value of `key`, if the transaction read that key and found it.
+    pub(super) fn value_of(&self, key: &[u8]) -> Option<String> {
+        let mut entries = self.results.iter().flat_map(|result| &result.range.entries);
+        let entry = entries.find(|entry| entry.key == key)?;
+        Some(String::from_utf8_lossy(&entry.value).into_owned())
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct OperationResult {
+    /// Empty unless the operation was a read.
+    #[prost(message, required, tag = "1")]
+    pub range: RangeResponse,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct MemberList {}
+
+impl Method for MemberList {
+    const PATH: &str = "/etcdserverpb.Cluster/MemberList";
+    type Response = MemberListResponse;
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct MemberListResponse {
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<ListedMember>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct ListedMember {
+    #[prost(string, repeated, tag = "4")]
+    pub client_urls: Vec<String>,
+    #[prost(bool, tag = "5")]
+    pub is_learner: bool,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct MemberStatus {}
+
+impl Method for MemberStatus {
+    const PATH: &str = "/etcdserverpb.Maintenance/Status";
+    type Response = MemberStatusResponse;
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct MemberStatusResponse {
+    /// The id of the member that this one takes for Raft's leader.
+    #[prost(uint64, tag = "4")]
+    pub leader: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

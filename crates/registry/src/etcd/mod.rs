@@ -3,10 +3,12 @@
 //! This code never compacts etcd's history, so etcd must run with `--auto-compaction-retention`.
 
 mod cluster;
+mod connection;
 mod election;
 mod keys;
 mod member;
 mod messages;
+mod run;
 mod watch;
 
 use std::{net::SocketAddr, sync::Arc};
@@ -16,7 +18,7 @@ use rustls::ClientConfig;
 
 use self::{
     cluster::{Cluster, leader_request},
-    messages::{Compare, Delete, KeyValue, Operation, Put, Range, Txn},
+    messages::{Compare, KeyValue, Operation, Range, Txn},
 };
 use crate::{
     error::Error,
@@ -41,11 +43,8 @@ impl Etcd {
 #[async_trait]
 impl Registry for Etcd {
     async fn get(&self, key: &str) -> Result<Option<Entry>, Error> {
-        let request = Range {
-            key: keys::encode(key),
-            ..Range::default()
-        };
-        Ok(self.0.ask(request).await?.entries.pop().map(entry))
+        let request = Range::of(keys::encode(key));
+        Ok(self.0.read(request).await?.entries.pop().map(entry))
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing, Error> {
@@ -59,7 +58,7 @@ impl Registry for Etcd {
         };
         let mut entries = Vec::new();
         loop {
-            let page = self.0.ask(request.clone()).await?;
+            let page = self.0.read(request.clone()).await?;
             // Later pages are read at the first page's revision, so that the listing is a snapshot.
             if request.revision == 0 {
                 request.revision = page.header.revision;
@@ -100,13 +99,8 @@ impl Registry for Etcd {
     }
 
     async fn status(&self) -> Result<Status, Error> {
-        let (_member, response) = self.0.probe().await?;
-        let header = response.header;
-        let identity = format!("etcd-{:x}", header.cluster_id);
-        Ok(Status {
-            revision: Revision(header.revision),
-            identity,
-        })
+        let identity = self.0.run.name().await?;
+        Ok(Status { identity })
     }
 
     async fn troubles(&self) -> Vec<String> {
@@ -130,24 +124,11 @@ fn encode(transaction: Transaction) -> Txn {
     let success = transaction.writes.into_iter().map(|(key, value)| {
         let key = keys::encode(&key);
         match value {
-            Some(value) => Operation {
-                put: Some(Put {
-                    key,
-                    value,
-                    lease: 0,
-                }),
-                delete: None,
-            },
-            None => Operation {
-                put: None,
-                delete: Some(Delete { key }),
-            },
+            Some(value) => Operation::put(key, value, 0),
+            None => Operation::delete(key),
         }
     });
-    Txn {
-        compare: compare.collect(),
-        success: success.collect(),
-    }
+    Txn::new(compare.collect(), success.collect())
 }
 
 fn entry(stored: KeyValue) -> Entry {

@@ -67,7 +67,7 @@ async fn a_transaction_applies_whole_or_not_at_all(store: &Store) {
         Ok(Outcome::Conflict)
     );
     assert_eq!(
-        store.status().await.map(|status| status.revision),
+        store.list("").await.map(|listing| listing.revision),
         Ok(version)
     );
     assert_eq!(value(store, "b").await, Some(Vec::new()));

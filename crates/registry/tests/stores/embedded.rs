@@ -1,7 +1,6 @@
 //! What only the embedded store promises.
 
 use std::fs;
-use std::process::Command;
 
 use tidewater_registry::{OpenError, Relist};
 
@@ -14,11 +13,11 @@ async fn a_reopened_store_keeps_everything_but_its_history() {
     let store = open(location.to_str().unwrap()).await;
     let first = put(&store, "a", "1").await;
     let second = put(&store, "b", "2").await;
-    let before = (store.status().await, store.list("").await);
+    let before = store.list("").await;
     drop(store);
 
     let store = open(location.to_str().unwrap()).await;
-    assert_eq!((store.status().await, store.list("").await), before);
+    assert_eq!(store.list("").await, before);
     assert_eq!(store.watch("", first).next().await, Err(Relist));
     assert!(put(&store, "a", "3").await > second);
 }
@@ -41,34 +40,16 @@ async fn a_copy_of_the_file_has_every_commit_and_another_identity() {
 }
 
 #[tokio::test]
-async fn a_store_that_is_copied_back_in_place_has_another_identity_for_good() {
-    // The last is like `rsync --inplace --delete`.
-    for copy_back in [
-        "cp -a old/. store",
-        "cp old/registry.redb store",
-        "rm store/reached-* && cp -a old/. store",
-    ] {
-        let directory = tempfile::tempdir().unwrap();
-        let shell = |script| {
-            let status = Command::new("sh")
-                .args(["-ec", script])
-                .current_dir(&directory)
-                .status();
-            assert!(status.unwrap().success());
-        };
-        let location = directory.path().join("store");
-        let location = location.to_str().unwrap();
-        let identity = async || open(location).await.status().await.unwrap().identity;
-        let original = identity().await;
-        shell("cp -a store old");
-        put(&open(location).await, "a", "1").await;
-        assert_eq!(identity().await, original);
+async fn each_opening_is_one_run() {
+    let directory = tempfile::tempdir().unwrap();
+    let location = directory.path().to_str().unwrap();
+    let store = open(location).await;
+    let first = store.status().await.unwrap();
+    put(&store, "a", "1").await;
+    assert_eq!(store.status().await.unwrap(), first);
+    drop(store);
 
-        shell(copy_back);
-        let restored = identity().await;
-        assert_ne!(restored, original, "{copy_back}");
-        assert_eq!(identity().await, restored, "{copy_back}");
-    }
+    assert_ne!(open(location).await.status().await.unwrap(), first);
 }
 
 #[tokio::test]

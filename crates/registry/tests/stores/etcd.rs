@@ -28,7 +28,7 @@ async fn open_through(etcd: &Etcd, member: usize) -> Store {
 async fn commits_continue_and_results_stay_true_while_members_are_killed_and_paused() {
     let mut etcd = Etcd::start(3);
     let watcher = open_through(&etcd, etcd.leader()).await;
-    let mut watch = watcher.watch("counter", watcher.status().await.unwrap().revision);
+    let mut watch = watcher.watch("counter", watcher.list("").await.unwrap().revision);
     let history = tokio::spawn(async move {
         let mut history = Vec::new();
         loop {

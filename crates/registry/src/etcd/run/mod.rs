@@ -1,0 +1,258 @@
+//! Names the current run of etcd: the period in which it cannot have lost a commit.
+//!
+//! [`machine`] makes every decision. This module polls the members for it, and carries out its
+//! actions.
+
+mod machine;
+
+use std::{
+    net::SocketAddr,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::{
+    sync::{Notify, watch},
+    task::AbortHandle,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+use self::machine::{Action, Answer, Response, RunMachine};
+use super::{
+    connection::Connector,
+    keys::{QUESTION, RUN},
+    member::{Failure, Member},
+    messages::{Compare, MemberList, MemberStatus, Operation, Range, Txn, TxnResponse},
+};
+use crate::{error::Error, registry::random_name};
+
+/// The pause between rounds while every member answers. The times here are judgements.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The pause while a member is away. In a rolling restart, the client has to see each election
+/// before the member returns, and each return before the next member stops.
+const DEGRADED_POLL_INTERVAL: Duration = Duration::from_millis(30);
+/// How long a round waits for a majority.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a round waits for the other members once it has a majority.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(200);
+/// The time allowed for naming the run, and for a write. It is the same as for any other request.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const UNCONFIRMED: &str = "it cannot be confirmed with a majority of etcd's members that no commit \
+                           was lost. Check that this controller reaches every member, and \
+                           that etcd accepts writes";
+
+/// Follows the run for one client. It polls from the first call of [`name`](Self::name) until it is
+/// dropped.
+#[derive(Debug)]
+pub(super) struct RunMonitor {
+    poller: Poller,
+    task: OnceLock<AbortHandle>,
+}
+
+impl RunMonitor {
+    pub(super) fn new(members: Vec<Arc<Member>>, connector: Arc<Connector>) -> Self {
+        let poller = Poller {
+            members,
+            connector,
+            machine: watch::Sender::default(),
+            round_wanted: Arc::default(),
+        };
+        let task = OnceLock::new();
+        Self { poller, task }
+    }
+
+    /// Notes a response, which later calls of [`name`](Self::name) must cover.
+    pub(super) fn observe(&self, connection: Option<u64>, response: &TxnResponse) {
+        self.poller.machine.send_if_modified(|machine| {
+            machine.observe(&describe(connection, response));
+            // An observation never confirms anything, so no waiting caller needs to be woken.
+            false
+        });
+    }
+
+    /// Returns the name of the run. This waits for a round only if something is in doubt.
+    pub(super) async fn name(&self) -> Result<String, Error> {
+        self.task
+            .get_or_init(|| tokio::spawn(self.poller.clone().run()).abort_handle());
+        let mut machine = self.poller.machine.subscribe();
+        let round = machine.borrow().round_needed();
+        if machine.borrow().name_as_of(round).is_none() {
+            self.poller.round_wanted.notify_one();
+        }
+        let confirmed = machine.wait_for(|machine| machine.name_as_of(round).is_some());
+        let name = match timeout(REQUEST_TIMEOUT, confirmed).await {
+            Ok(Ok(machine)) => machine.name_as_of(round).map(str::to_owned),
+            Ok(Err(_)) | Err(_) => None,
+        };
+        name.ok_or_else(|| Error::Unavailable(UNCONFIRMED.into()))
+    }
+}
+
+impl Drop for RunMonitor {
+    fn drop(&mut self) {
+        if let Some(task) = self.task.get() {
+            task.abort();
+        }
+    }
+}
+
+/// The task that runs the rounds.
+#[derive(Clone, Debug)]
+struct Poller {
+    members: Vec<Arc<Member>>,
+    connector: Arc<Connector>,
+    machine: watch::Sender<RunMachine>,
+    round_wanted: Arc<Notify>,
+}
+
+/// What the members said in one round.
+#[derive(Default)]
+struct Round {
+    answers: Vec<Answer>,
+    /// The member that answered first.
+    fastest: Option<Arc<Member>>,
+    /// The addresses that the voting members advertise.
+    advertised: Vec<SocketAddr>,
+}
+
+impl Poller {
+    async fn run(mut self) {
+        let mut last_round_end = Instant::now();
+        loop {
+            self.machine.send_modify(RunMachine::begin_round);
+            let round = self.poll_members().await;
+            let elapsed = std::mem::replace(&mut last_round_end, Instant::now()).elapsed();
+            let mut action = None;
+            self.machine
+                .send_modify(|machine| action = machine.end_round(&round.answers, elapsed));
+            self.add_missing_members(&round);
+
+            if let (Some(action), Some(member)) = (action, &round.fastest) {
+                match timeout(REQUEST_TIMEOUT, self.perform(action, member)).await {
+                    Ok(Ok(())) => continue,
+                    Ok(Err(error)) => tracing::debug!(?error, "cannot write about etcd's run"),
+                    Err(error) => tracing::debug!(%error, "cannot write about etcd's run"),
+                }
+            }
+            let is_whole = |any: &Answer| round.answers.len() >= any.voters;
+            let pause = match round.answers.first() {
+                Some(any) if is_whole(any) => POLL_INTERVAL,
+                _ => DEGRADED_POLL_INTERVAL,
+            };
+            tokio::select! {
+                () = sleep(pause) => {}
+                () = self.round_wanted.notified() => {}
+                () = self.connector.closed.notified(), if pause == POLL_INTERVAL => {}
+            }
+        }
+    }
+
+    async fn poll_members(&self) -> Round {
+        let started_at = Instant::now();
+        let mut deadline = started_at + ROUND_TIMEOUT;
+        let mut polls: FuturesUnordered<_> = (self.members.iter().cloned())
+            .map(|member| async move { (poll(&member).await, member) })
+            .collect();
+        let mut round = Round::default();
+        while let Ok(Some((result, member))) = timeout_at(deadline, polls.next()).await {
+            let (answer, advertised) = match result {
+                Ok(polled) => polled,
+                Err(error) => {
+                    tracing::trace!(?error, "a member of etcd is absent from a round");
+                    continue;
+                }
+            };
+            // Two addresses may lead to one member, which must count only once.
+            let id = answer.response.member;
+            round.answers.retain(|other| other.response.member != id);
+            round.answers.push(answer);
+            round.fastest.get_or_insert(member);
+            round.advertised = advertised;
+            if self.machine.borrow().has_majority(&round.answers) {
+                // If the majority was slow, the others get that much longer too.
+                deadline = deadline.min(Instant::now() + started_at.elapsed() + STRAGGLER_TIMEOUT);
+            }
+        }
+        round
+    }
+
+    /// Connects to the advertised addresses too, if the client was given too few of its own.
+    fn add_missing_members(&mut self, round: &Round) {
+        if self.members.len() >= round.advertised.len() {
+            return;
+        }
+        for &address in &round.advertised {
+            if self.members.iter().all(|member| member.address != address) {
+                let member = Member::new(address, &self.connector);
+                self.members.push(Arc::new(member));
+            }
+        }
+    }
+
+    /// Carries out an action. The next round shows whether a conditional write took effect.
+    async fn perform(&self, action: Action, member: &Member) -> Result<(), Failure> {
+        let put_random = |key: &[u8]| Operation::put(key.into(), random_name().into(), 0);
+        let settle_question = |run, question, mut writes: Vec<_>| {
+            writes.push(Operation::delete(QUESTION.into()));
+            let unchanged = vec![
+                Compare::has_value(RUN, run),
+                Compare::has_value(QUESTION, question),
+            ];
+            member.call(Txn::new(unchanged, writes))
+        };
+        match action {
+            Action::Repeat => {}
+            Action::Ask => {
+                let ask = member.call(Txn::new(Vec::new(), vec![put_random(QUESTION)]));
+                let (connection, response) = member.on_one_connection(ask).await?;
+                self.machine
+                    .send_modify(|machine| machine.asked(&describe(connection, &response)));
+            }
+            Action::Vouch { run, question } => {
+                settle_question(Some(run), Some(question), Vec::new()).await?;
+            }
+            Action::Rename { run, question } => {
+                let response = settle_question(run, question, vec![put_random(RUN)]).await?;
+                if response.succeeded {
+                    tracing::info!("no controller can vouch for etcd's past, so a new run begins");
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns a member's answer for one round, and the addresses that the voting members advertise.
+async fn poll(member: &Member) -> Result<(Answer, Vec<SocketAddr>), Failure> {
+    // This call connects if necessary, so that the next two are on a known connection.
+    let mut voters = member.call(MemberList {}).await?.members;
+    voters.retain(|listed| !listed.is_learner);
+    let calls = async {
+        let leader = member.call(MemberStatus {}).await?.leader;
+        let read = Txn::new(Vec::new(), vec![Operation::read(Range::of(QUESTION))]);
+        Ok((leader, member.call(read).await?))
+    };
+    let (connection, (leader, response)) = member.on_one_connection(calls).await?;
+    let answer = Answer {
+        response: describe(connection, &response),
+        leader,
+        voters: voters.len(),
+        question: response.value_of(QUESTION),
+    };
+    let address_in = |url: &String| url.split_once("://")?.1.parse().ok();
+    let advertised = voters
+        .iter()
+        .filter_map(|listed| listed.client_urls.iter().find_map(address_in));
+    Ok((answer, advertised.collect()))
+}
+
+fn describe(connection: Option<u64>, response: &TxnResponse) -> Response {
+    Response {
+        member: response.header.member_id,
+        connection,
+        term: response.header.term,
+        revision: response.header.revision,
+        run: response.value_of(RUN),
+    }
+}
