@@ -443,7 +443,6 @@ fn a_standby_asks_for_the_disk_only_after_a_good_inspection_and_admits_lost_writ
     rig.step(Input::Failover(FailoverEvent::Finished));
     rig.step(Input::Failover(FailoverEvent::Current {
         lost_writes: true,
-        position: None,
     }));
     rig.win_cas();
     assert_eq!(rig.serving(), Some(Epoch(2)));

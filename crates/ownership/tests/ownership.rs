@@ -146,7 +146,6 @@ fn a_standby_admits_the_writes_that_it_finds_lost_while_it_fences_the_owner() {
         from,
         id: MoveId(1),
         lost_writes: true,
-        position: None,
     };
     let mut machine = OwnershipMachine::new(CopyId(2), 512, DurableEpochs::default(), false);
     assert_eq!(machine.step(fenced.clone()), [], "the fence comes first");

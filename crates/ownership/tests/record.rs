@@ -35,7 +35,6 @@ fn fail_over(copy: CopyId, from: u64) -> Change {
         from: Epoch(from),
         id: FIRST,
         lost_writes: false,
-        position: None,
     }
 }
 
@@ -329,26 +328,6 @@ fn a_disk_grows_only_without_a_move_and_never_shrinks() {
 }
 
 #[test]
-fn a_restored_record_catches_up_and_never_goes_back() {
-    let adopt = |copy, epoch| Change::Adopt {
-        owner: location(copy),
-        epoch,
-        no_loss_since: epoch,
-        size_bytes: SIZE_BYTES,
-    };
-    let record = after(&[start_move(FIRST, BIRCH), adopt(BIRCH, Epoch(5))]);
-    assert_eq!(
-        (record.epoch, &record.owner, &record.moving),
-        (Epoch(5), &location(BIRCH), &None)
-    );
-    assert_eq!(record.role(ASH), Some(Role::Retired));
-    assert!(matches!(
-        refusal(&record, &adopt(ASH, Epoch(4))),
-        Refusal::Epoch { .. }
-    ));
-}
-
-#[test]
 fn an_attachment_outlives_moves_and_ends_with_the_disk() {
     let cedar = location(CEDAR).host;
     let attach = Change::Attach(cedar.clone(), AttachMode::Exclusive);
@@ -397,26 +376,12 @@ fn a_kept_copy_outlasts_every_change_but_an_operators_discard() {
 }
 
 #[test]
-fn only_an_epoch_that_was_given_out_twice_marks_a_copy_as_diverged() {
-    const GENERATION: u64 = 7;
-    let mut record = after(&[start_move(FIRST, BIRCH), commit(BIRCH, 1)]);
-    let has_diverged =
-        |record: &DiskRecord, won| record.has_diverged(CEDAR, Epoch(won), GENERATION);
-    assert!(!has_diverged(&record, 1), "a predecessor");
-    assert!(
-        has_diverged(&record, 2),
-        "a second winner of the owner's epoch"
-    );
-    assert!(!has_diverged(&record, 5), "a successor");
-
-    record.resume(GENERATION);
-    assert!(
-        !has_diverged(&record, 5),
-        "nothing has been given out since the restore"
-    );
-    let record = record.apply(&claim(BIRCH, 2, false), 0).unwrap().record;
-    assert!(
-        has_diverged(&record, 5),
-        "epoch 3 has been given out on both branches"
-    );
+fn a_copy_that_has_won_an_epoch_which_the_record_does_not_know_of_is_spared() {
+    let record = after(&[start_move(FIRST, BIRCH), commit(BIRCH, 1)]);
+    let overlooks = |copy, won| record.overlooks(copy, Epoch(won), Position::default());
+    assert!(!overlooks(ASH, 1), "the predecessor that the record lists");
+    assert!(!overlooks(BIRCH, 2), "the owner");
+    assert!(!overlooks(CEDAR, 0), "a replica");
+    assert!(overlooks(ASH, 2), "a second winner of the owner's epoch");
+    assert!(overlooks(CEDAR, 5), "a successor");
 }

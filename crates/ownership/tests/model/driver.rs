@@ -101,10 +101,7 @@ fn finish_local_operations(
                 ));
             }
             Effect::Failover(Some(FailoverOperation::Inspect)) => {
-                let event = FailoverEvent::Current {
-                    lost_writes: false,
-                    position: None,
-                };
+                let event = FailoverEvent::Current { lost_writes: false };
                 all.extend(step(scenario, machine, Input::Failover(event)));
             }
             other => all.push(other),

@@ -199,7 +199,6 @@ impl World {
                         from,
                         id: FIRST,
                         lost_writes: false,
-                        position: None,
                     },
                 )
             }

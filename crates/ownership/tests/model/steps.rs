@@ -384,7 +384,6 @@ impl World {
         if agent.is_inspecting {
             messages.push(Message::Inspected(FailoverEvent::Current {
                 lost_writes: false,
-                position: None,
             }));
             messages.push(Message::Inspected(FailoverEvent::Unfit));
         }
