@@ -5,7 +5,7 @@ mod common;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_ownership::{DurableEpochs, Epoch, RestartHistory, StartGrounds};
+use tidewater_ownership::{DurableEpochs, Epoch, KeepReason, Position};
 use tidewater_volume::storage::LocalDirectory;
 use tidewater_volume::{Volume, WriteOp};
 
@@ -50,26 +50,30 @@ fn a_late_note_does_not_replace_newer_notes() {
     let folder = tempfile::tempdir().unwrap();
     let closed = closed_owner(folder.path());
     let reopened = open(folder.path());
-    let noted = reopened.notes().update(|notes| notes.was_overtaken = true);
+    let noted = reopened
+        .notes()
+        .update(|notes| notes.kept = Some(KeepReason::Diverged));
     noted.unwrap();
 
-    let late = closed.notes().update(|notes| notes.generation = 7);
+    let late = closed.notes().update(|notes| notes.proof = Some(7));
 
-    assert!(open(folder.path()).notes().get().was_overtaken);
+    assert!(open(folder.path()).notes().get().kept.is_some());
     assert!(late.is_err());
 }
 
 #[test]
-fn a_closed_copy_adds_nothing_to_its_restart_history() {
+fn a_closed_copy_does_not_end_its_doubt() {
     let folder = tempfile::tempdir().unwrap();
-    let closed = closed_owner(folder.path());
+    closed_owner(folder.path());
+    std::fs::remove_file(folder.path().join("doubt")).unwrap();
+    let closed = open(folder.path());
+    closed.close().unwrap();
 
-    closed.begin_restart(StartGrounds::Presumed);
-    let late = closed.persist_epochs(won(2));
+    let late_win = closed.persist_epochs(won(2));
+    let late_stream = closed.admit_owner(Position::default());
 
-    let history = open(folder.path()).restart_history();
-    assert_eq!(history, RestartHistory::default());
-    assert!(late.is_err());
+    assert!(open(folder.path()).is_in_doubt());
+    assert!(late_win.is_err() && late_stream.is_err());
 }
 
 #[test]

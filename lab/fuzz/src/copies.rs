@@ -91,7 +91,9 @@ impl Copy {
             .write_blocking(&data(3))
             .and_then(|()| volume.apply_staged())?;
         volume.write_blocking(&data(9))?;
-        volume.notes().update(|notes| notes.record_version = 1)?;
+        volume
+            .notes()
+            .update(|notes| notes.replicas.seen.version = 1)?;
         Ok(copy)
     }
 

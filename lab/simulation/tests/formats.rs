@@ -78,7 +78,11 @@ fn a_slot_mends_any_one_damaged_byte_and_refuses_when_both_halves_are_damaged() 
 fn a_slot_has_its_documented_layout_and_another_version_is_refused() {
     let disk = Disk::default();
     let file = disk.create(name()).unwrap();
-    for (version, expected) in [(1_u32, Ok(Some(42))), (2, Err(ErrorKind::Unsupported))] {
+    for (version, expected) in [
+        (2_u32, Ok(Some(42))),
+        (1, Err(ErrorKind::Unsupported)),
+        (3, Err(ErrorKind::Unsupported)),
+    ] {
         let version = version.to_le_bytes();
         let revision = [1; 8];
         let length = 1_u32.to_le_bytes();

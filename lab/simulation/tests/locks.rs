@@ -18,7 +18,7 @@ fn inspect(volume: &Volume) {
     black_box(volume.epochs());
     black_box(volume.activity());
     black_box(volume.durable_position());
-    black_box(volume.file_evidence());
+    black_box(volume.is_in_doubt());
     black_box(volume.notes().get());
     black_box(volume.highest_known_position());
     black_box(volume.is_sync_overdue());

@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use tidewater_ownership::{
     Action, Change, Effect, EnrollmentEvent, EnrollmentOperation, Event, FailoverEvent,
-    FailoverOperation, Input, Situation, StartGrounds,
+    FailoverOperation, Input, Situation,
 };
 use tidewater_volume::Volume;
 
@@ -99,8 +99,14 @@ impl Cluster {
                 target.record = record.clone();
             }
             let is_asking = target.host.agent.machine.ownership().is_asking_for_epoch();
-            if record.owner.copy == copy && !target.has_opened && !is_asking {
-                volume.begin_restart(StartGrounds::Presumed);
+            let is_starting = record.owner.copy == copy && !target.has_opened && !is_asking;
+            if is_starting && node == FIRST_OWNER {
+                let position = volume.durable_position();
+                let held = self.nodes[STANDBY].host.volume.highest_known_position();
+                assert!(
+                    held <= position || held.epoch > record.epoch,
+                    "a sound owner is not accused"
+                );
             }
         }
         self.step_machine(node, Input::Ownership(event));
@@ -286,10 +292,7 @@ impl Cluster {
         let volume = &self.nodes[node].host.volume;
         if volume.track_only(&[]).is_ok() && self.is_current_standby(node) {
             let lost_writes = volume.lost_writes();
-            FailoverEvent::Current {
-                lost_writes,
-                position: None,
-            }
+            FailoverEvent::Current { lost_writes }
         } else {
             FailoverEvent::Unfit
         }

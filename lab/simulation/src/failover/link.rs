@@ -43,10 +43,13 @@ impl Cluster {
         if !standby.agent.machine.ownership().accepts_stream(epoch) {
             return self.send(FIRST_OWNER, Event::StandbyLost);
         }
-        let Ok(admitted) = standby.volume.admit_owner(owner.volume.restart_history()) else {
+        if standby
+            .volume
+            .admit_owner(owner.volume.sent_position())
+            .is_err()
+        {
             return;
-        };
-        assert_eq!(admitted, Ok(()), "a sound owner is not accused");
+        }
         if let Ok(stream) = Stream::open(&owner.volume, &standby.volume, true, self.now) {
             self.standby_position = stream.reported_position;
             self.link = Some(Link {

@@ -220,10 +220,12 @@ impl World {
             if !self.is_up(peer) || !agent.machine.ownership().accepts_stream(epoch) {
                 return;
             }
-            let Ok(admitted) = replica.admit_owner(self.owner.volume.restart_history()) else {
+            if replica
+                .admit_owner(self.owner.volume.sent_position())
+                .is_err()
+            {
                 return;
-            };
-            assert_eq!(admitted, Ok(()), "a sound owner is not accused");
+            }
             let stream = Stream::open(&self.owner.volume, replica, peer == Peer::Standby, self.now);
             self.streams[peer as usize] = stream.ok();
             self.note_position();

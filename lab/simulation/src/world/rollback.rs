@@ -1,9 +1,8 @@
 //! Devices that are reverted to a snapshot, and who must notice when that device is the owner's.
 
-use tidewater_ownership::{CopyId, DurableEpochs, Position, StartGrounds};
+use tidewater_ownership::{CopyId, Position};
 
 use super::{PEERS, Peer, World};
-use crate::agent::open;
 use crate::disk::{Fault, Files};
 
 /// What a host's device held at one instant, with any of the writes that were in its cache.
@@ -31,7 +30,7 @@ impl World {
 
     /// Flushes the disk, lets both peers and a controller see its position, and reverts the owner's
     /// device to `snapshot`. If the owner then lacks a flushed write, all three must be able to
-    /// tell. The peers must be able to even after the owner has won new epochs and written more.
+    /// tell, since a roll call compares the owner's position with theirs.
     /// The devices must be sound. This ends the history, because flushed writes may now be gone.
     pub fn expect_rollback_to_be_noticed(&mut self, snapshot: &Snapshot) {
         if snapshot.copy != self.owner.copy() {
@@ -58,41 +57,27 @@ impl World {
             "an owner that lost flushed writes is behind its witness"
         );
 
-        // The machine would quarantine an owner that has forgotten an epoch. It is left out here,
-        // to show that the peers notice the rollback even if the owner does serve again.
-        let mut epoch = self.registry.record().epoch;
-        for _ in 0..fastrand::u8(1..4) {
-            epoch = epoch.next();
-            let volume = &self.owner.volume;
-            volume.begin_restart(StartGrounds::Presumed);
-            let epochs = DurableEpochs {
-                won: epoch,
-                asked: epoch,
-                ..volume.epochs()
-            };
-            volume
-                .persist_epochs(epochs)
-                .and_then(|()| open(volume))
-                .expect("the disk is sound");
-            for _ in 0..fastrand::u8(..20) {
-                volume
-                    .write_blocking(&self.guest.random_write())
-                    .expect("the disk is sound");
-                volume.bump_durable_sequence().expect("the disk is sound");
-            }
-            self.owner.disk.crash(Fault::Kill);
-            self.owner.restart(false, |_| Ok(()));
-        }
+        assert!(
+            self.owner.volume.is_in_doubt(),
+            "a reverted owner is in doubt"
+        );
         for replica in &self.peers {
-            let admitted = replica
-                .volume
-                .admit_owner(self.owner.volume.restart_history());
-            let admitted = admitted.expect("the disk is sound");
             let held = replica.volume.highest_known_position();
             assert!(
-                admitted.is_err(),
-                "a replica refuses an owner that lacks its flushed writes: the replica is at {held}, \
-                 and the owner went on from {position}"
+                position < held,
+                "an owner that lost flushed writes is behind its replicas: the replica is at \
+                 {held}, and the owner at {position}"
+            );
+        }
+    }
+
+    /// Asserts that a roll call would approve an owner that has started at `position`.
+    pub(super) fn expect_no_replica_ahead(&self, position: Position) {
+        for replica in &self.peers {
+            let held = replica.volume.highest_known_position();
+            assert!(
+                held <= position,
+                "a sound owner is not accused: a replica is at {held}, and the owner at {position}"
             );
         }
     }

@@ -1,7 +1,7 @@
 //! Which host plays the owner's part: how that changes after a handoff, and the owner's restart.
 
 use tidewater_mirror::StandbySeed;
-use tidewater_ownership::{Event, StartGrounds};
+use tidewater_ownership::{Epoch, Event, Position};
 
 use super::{Peer, World, new_copy};
 use crate::agent::Agent;
@@ -89,7 +89,7 @@ impl World {
             return;
         }
         // The process that asked for the disk has crashed, so its successor must claim the disk.
-        self.owner.volume.begin_restart(StartGrounds::Presumed);
+        self.expect_no_replica_ahead(self.owner.volume.durable_position());
         match Agent::start_owner(&self.owner.volume, &mut self.registry) {
             Ok(agent) => self.install_owner_agent(agent),
             Err(error) => {
@@ -110,11 +110,16 @@ impl World {
         }
         self.streams = [None, None];
         let mut started = None;
+        let mut lowest = Position {
+            epoch: Epoch(u64::MAX),
+            ..Position::default()
+        };
         let losses = self.owner.restart(self.has_faults, |volume| {
-            volume.begin_restart(StartGrounds::Presumed);
+            lowest = lowest.min(volume.durable_position());
             started = Some(Agent::start_owner(volume, &mut self.registry)?);
             Ok(())
         });
+        self.expect_no_replica_ahead(lowest);
         self.owner.agent = started.expect("the owner has started");
         self.known_record = self.registry.record().clone();
         self.guest

@@ -51,13 +51,7 @@ async fn a_result_from_the_lost_registry_is_void_once_the_restored_one_has_taken
         owner,
     );
     let client = Client::new(vec![address.to_string()], &Security::insecure());
-    let context = Context::new(
-        config,
-        Security::insecure(),
-        client,
-        RegistryMark::default(),
-        Reserve::default(),
-    );
+    let context = Context::new(config, Security::insecure(), client, Reserve::default());
 
     *context.reports_to.lock() = 2;
     std::thread::spawn(move || {
@@ -68,10 +62,20 @@ async fn a_result_from_the_lost_registry_is_void_once_the_restored_one_has_taken
             };
             let located = LocatedRecord {
                 mark,
-                record: record.clone(),
+                record: DiskRecord {
+                    generation,
+                    ..record.clone()
+                },
                 peers: BTreeMap::new(),
             };
-            respond(&controller, &CasResponse { won, located });
+            respond(
+                &controller,
+                &CasResponse {
+                    won,
+                    grant: None,
+                    located,
+                },
+            );
         }
     });
     let change = Change::PromoteRebuilt {
@@ -79,9 +83,9 @@ async fn a_result_from_the_lost_registry_is_void_once_the_restored_one_has_taken
         from: Epoch(1),
     };
     let outcome = context
-        .compare_and_swap(DiskId::nil(), change, Vec::new(), Default::default(), true)
+        .compare_and_swap(DiskId::nil(), change, Position::default(), true)
         .await
         .unwrap();
     assert!(!outcome.won);
-    assert_eq!(outcome.cached_record.generation, 2);
+    assert_eq!(outcome.cached_record.record.generation, 2);
 }

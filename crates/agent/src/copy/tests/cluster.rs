@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tidewater_api::Client;
-use tidewater_api::agent::RegistryMark;
 use tidewater_device::{Error, Reply, Request};
 use tidewater_ownership::{
     Change, CopyId, CopyLocation, DiskId, DiskRecord, Mode, Move, MoveId, Origin, Requester,
@@ -164,7 +163,6 @@ impl Node {
             clap::FromArgMatches::from_arg_matches(&matches).unwrap(),
             Security::insecure(),
             Client::new(vec![registry.address.clone()], &Security::insecure()),
-            RegistryMark::default(),
             Reserve::default(),
         ));
         // No reports are sent, and the host counts as in touch for the whole test.

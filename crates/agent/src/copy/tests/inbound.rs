@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_mirror::{CutoverMessage, Message, Reply};
-use tidewater_ownership::{Change, Epoch, Event, MoveStats, Position, RestartHistory, Sequence};
+use tidewater_ownership::{Change, Epoch, Event, MoveStats, Position, Sequence};
 use tidewater_volume::{Checkpoint, WriteOp};
 use tokio::net::UnixStream;
 use tokio::time::timeout;
@@ -29,7 +29,7 @@ impl Stream {
         let (ours, theirs) = UnixStream::pair().unwrap();
         let copy = Arc::clone(&cluster.birch.copy);
         let record = cluster.registry.record();
-        let history = RestartHistory::default();
+        let history = crate::peer::handshake::OwnerHistory::default();
         let offer =
             async move { copy::take_stream(copy, &record, EPOCH, history, theirs.into()).await };
         (Self(ours), offer)

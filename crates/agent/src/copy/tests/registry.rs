@@ -92,7 +92,11 @@ impl Registry {
             let request: CasRequest = serde_json::from_slice(&request)?;
             let won = self.compare_and_swap(&request.change);
             let located = self.locate();
-            serde_json::to_string(&CasResponse { won, located })?
+            serde_json::to_string(&CasResponse {
+                won,
+                grant: None,
+                located,
+            })?
         };
         let head = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length:";
         let response = format!("{head} {}\r\n\r\n{body}", body.len());

@@ -1,0 +1,94 @@
+//! When a copy is in doubt, and what ends that.
+
+mod common;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewater_ownership::{DurableEpochs, Epoch, Position, Sequence};
+use tidewater_volume::storage::LocalDirectory;
+use tidewater_volume::{Checkpoint, Volume};
+
+fn create(folder: &Path) -> Volume {
+    let directory = Arc::new(LocalDirectory(folder.into()));
+    Volume::create(directory, &common::identity(), 1 << 20).unwrap()
+}
+
+fn open(folder: &Path) -> Volume {
+    let directory = Arc::new(LocalDirectory(folder.into()));
+    Volume::open(directory).unwrap().unwrap()
+}
+
+/// Opens a copy of the files in `original`, as if they had been put back from a backup.
+fn open_backup(original: &Path, backup: &Path) -> Volume {
+    for entry in std::fs::read_dir(original).unwrap() {
+        let entry = entry.unwrap();
+        std::fs::copy(entry.path(), backup.join(entry.file_name())).unwrap();
+    }
+    open(backup)
+}
+
+fn at(sequence: u64) -> Position {
+    Position {
+        epoch: Epoch(1),
+        sequence: Sequence(sequence),
+    }
+}
+
+fn advance(replica: &Volume, sequence: u64) {
+    let checkpoint = Checkpoint {
+        lineage: 1,
+        number: sequence,
+        position: at(sequence),
+    };
+    replica.replica().save(checkpoint).unwrap();
+}
+
+fn win(owner: &Volume, epoch: u64) {
+    let epochs = DurableEpochs {
+        won: Epoch(epoch),
+        asked: Epoch(epoch),
+        ..DurableEpochs::default()
+    };
+    owner.persist_epochs(epochs).unwrap();
+}
+
+#[test]
+fn an_owner_whose_files_were_put_back_is_in_doubt_until_it_wins_an_epoch() {
+    let [original, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let owner = create(original.path());
+    win(&owner, 1);
+    assert!(!owner.is_in_doubt());
+    owner.close().unwrap();
+
+    let restored = open_backup(original.path(), backup.path());
+    assert!(restored.is_in_doubt());
+    restored.close().unwrap();
+    let restarted = open(backup.path());
+    assert!(restarted.is_in_doubt(), "a second start ends no doubt");
+
+    win(&restarted, 2);
+    assert!(!restarted.is_in_doubt());
+}
+
+#[test]
+fn a_replica_stays_in_doubt_until_it_has_got_as_far_as_its_owner_was() {
+    let [original, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let replica = create(original.path());
+    replica.admit_owner(at(0)).unwrap();
+    advance(&replica, 5);
+    assert!(!replica.is_in_doubt());
+    replica.close().unwrap();
+
+    let restored = open_backup(original.path(), backup.path());
+    restored.admit_owner(at(9)).unwrap();
+    advance(&restored, 8);
+    assert!(restored.is_in_doubt());
+    restored.close().unwrap();
+    let restarted = open(backup.path());
+    assert!(restarted.is_in_doubt(), "a second start ends no doubt");
+
+    restarted.admit_owner(at(9)).unwrap();
+    advance(&restarted, 9);
+    assert!(!restarted.is_in_doubt());
+}
