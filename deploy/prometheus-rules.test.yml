@@ -13,7 +13,24 @@ tests:
         values: 0 1 0 0
       - series: tidewater_alerts{kind="host_full"}
         values: 0 0 1 0
+      - series: tidewater_alerts{kind="guest_failing"}
+        values: 0 1 0 0
+      - series: tidewater_alerts{kind="attachment_left_behind"}
+        values: 0 0 1 0
     alert_rule_test:
+      - eval_time: 1s
+        alertname: TidewaterGuestFailing
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: A guest gets only errors from its disk. Run `tidewater alerts` to see which, and stop or restart its VM.
+      - { eval_time: 1s, alertname: TidewaterAttachmentLeftBehind }
+      - eval_time: 2s
+        alertname: TidewaterAttachmentLeftBehind
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: A disk is still attached to a host that has no guest for it. Run `tidewater alerts` to see which, and detach it.
       - eval_time: 1s
         alertname: TidewaterHostSpaceLow
         exp_alerts:

@@ -22,6 +22,18 @@ groups:
           severity: warning
         annotations:
           summary: Run `tidewater alerts` to see what to do about {{ $labels.kind }}.
+      - alert: TidewaterGuestFailing
+        expr: max(tidewater_alerts{kind="guest_failing"}) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: A guest gets only errors from its disk. Run `tidewater alerts` to see which, and stop or restart its VM.
+      - alert: TidewaterAttachmentLeftBehind
+        expr: max(tidewater_alerts{kind="attachment_left_behind"}) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: A disk is still attached to a host that has no guest for it. Run `tidewater alerts` to see which, and detach it.
       - alert: TidewaterHostSpaceLow
         expr: max(tidewater_alerts{kind="host_space_low"}) > 0
         labels:

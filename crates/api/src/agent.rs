@@ -75,6 +75,9 @@ pub struct Report {
     pub free_bytes: u64,
     /// Guest connections to this host, by disk.
     pub guests: BTreeMap<DiskName, u32>,
+    /// The disks that have a guest on this host which gets only errors.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub failing_guests: BTreeSet<DiskName>,
     /// For each disk that this host owns, the other hosts that are forwarding a guest's requests.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub forwarders: BTreeMap<DiskName, Vec<HostName>>,

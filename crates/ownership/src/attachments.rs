@@ -5,6 +5,10 @@
 //! whose number has been issued, and which is no longer listed, is fenced for good. Because of this,
 //! two versions of the list can be merged in any order without reviving a fenced attachment, even
 //! if one of them comes from a registry that was restored from a backup.
+//!
+//! A live migration adds a *newcomer*, which is an attachment that may not write yet. The list also
+//! holds what is known of each newcomer's guest, because a VM that was booted a second time must
+//! not take the disk from the one that runs. That knowledge only grows, so it merges too.
 
 use std::fmt;
 use std::num::ParseIntError;
@@ -51,8 +55,34 @@ pub struct Attachment {
     pub number: AttachmentNumber,
     /// The only host through which the attachment may be used.
     pub host: HostName,
-    /// The attachment was made before attachments had numbers, so its guest may present none.
-    pub predates_numbers: bool,
+    /// What was learned of the guest while the attachment was a newcomer.
+    pub stage: NewcomerStage,
+}
+
+/// What is known of a newcomer's guest. A stage never goes back to an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum NewcomerStage {
+    /// The guest has read nothing beyond the disk's first 4 KiB.
+    Unread,
+    /// The guest has read further, and no other guest has written since.
+    Reading,
+    /// Another guest went on running after this one had begun to use the disk. This guest therefore
+    /// did not migrate here, and what it has read may be out of date. It will never write.
+    SecondBoot,
+}
+
+/// What a disk's owner asks the registry to record about a newcomer. If several steps are due at
+/// once, the owner takes them in this order, which favours the guest that writes now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum NewcomerStep {
+    /// The writer is about to write after the newcomer has read, or an older guest is still running.
+    MarkSecondBoot,
+    /// The newcomer is a second boot and has tried to write, so it is fenced.
+    Fence,
+    /// The newcomer is about to read beyond the disk's first 4 KiB for the first time.
+    MarkReading,
+    /// The newcomer is about to write for the first time, so every older attachment is fenced.
+    TakeOver,
 }
 
 /// What a request to attach a disk does about the disk's attachments to other hosts.
@@ -62,7 +92,8 @@ pub enum AttachMode {
     /// The request is refused if there are any.
     #[default]
     Exclusive,
-    /// They stay until the new attachment's first write, which fences them.
+    /// They stay until the new attachment's first write, which fences them unless it comes from a
+    /// second boot.
     Migrating,
     /// They are fenced at once.
     Force,
@@ -79,24 +110,6 @@ pub struct Attachments {
 }
 
 impl Attachments {
-    /// Numbers the hosts in a record that was stored before attachments had numbers.
-    pub(crate) fn from_unnumbered(hosts: &[HostName]) -> Self {
-        let live: Vec<_> = (1..)
-            .zip(hosts)
-            .map(|(number, host)| Attachment {
-                number: AttachmentNumber(number),
-                host: host.clone(),
-                predates_numbers: true,
-            })
-            .collect();
-        Self {
-            issued: live
-                .last()
-                .map_or(AttachmentNumber::NONE, |last| last.number),
-            live,
-        }
-    }
-
     /// Whether the disk has never been attached.
     pub fn is_unused(&self) -> bool {
         self.issued == AttachmentNumber::NONE
@@ -112,9 +125,25 @@ impl Attachments {
         self.live.first().map(|attachment| attachment.number)
     }
 
-    /// The attachment to `host`, unless there is none or it has been fenced.
+    /// The attachments that may not write yet, oldest first.
+    pub fn newcomers(&self) -> &[Attachment] {
+        self.live.get(1..).unwrap_or_default()
+    }
+
+    /// A newcomer that must be marked as a second boot before the writer may write again.
+    pub fn reading_newcomer(&self) -> Option<AttachmentNumber> {
+        self.newcomers()
+            .iter()
+            .find(|newcomer| newcomer.stage == NewcomerStage::Reading)
+            .map(|newcomer| newcomer.number)
+    }
+
+    /// The attachment that a guest gets if it starts on `host` now, which is the host's newest. A
+    /// host has several if a VM is migrating back to it and its earlier attachment was never ended.
     pub fn on(&self, host: &HostName) -> Option<&Attachment> {
-        self.live.iter().find(|attachment| attachment.host == *host)
+        self.live
+            .iter()
+            .rfind(|attachment| attachment.host == *host)
     }
 
     /// The attachment with this number, unless there is none or it has been fenced.
@@ -142,13 +171,22 @@ impl Attachments {
         } else {
             (other, self)
         };
-        let survives = |attachment: &&Attachment| {
-            !older.has_issued(attachment.number) || older.live.contains(attachment)
+        let combine = |attachment: &Attachment| {
+            let mut combined = attachment.clone();
+            if older.has_issued(attachment.number) {
+                let same = older
+                    .get(attachment.number)
+                    .filter(|same| same.host == attachment.host)?;
+                combined.stage = combined.stage.max(same.stage);
+            }
+            Some(combined)
         };
-        Self {
+        let mut merged = Self {
             issued: newer.issued,
-            live: newer.live.iter().filter(survives).cloned().collect(),
-        }
+            live: newer.live.iter().filter_map(combine).collect(),
+        };
+        merged.fence_leading_second_boots();
+        merged
     }
 
     /// Whether this list already reflects every attachment and every fence in `other`.
@@ -156,18 +194,28 @@ impl Attachments {
         self.merge(other) == *self
     }
 
-    /// Attaches the disk to `host`. A live attachment to that host is kept, so a retry is harmless.
+    /// Attaches the disk to `host`. An attachment that the host already has is used again only if
+    /// it is as good as a new one in this mode.
     pub(crate) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
-        if mode == AttachMode::Force {
-            self.live.retain(|attachment| attachment.host == *host);
-        }
-        if self.on(host).is_some() {
-            return Ok(());
-        }
+        self.keep_only(|attachment| {
+            if attachment.host == *host {
+                attachment.stage != NewcomerStage::SecondBoot
+            } else {
+                mode != AttachMode::Force
+            }
+        });
         if mode == AttachMode::Exclusive
-            && let Some(other) = self.live.first()
+            && let Some(other) = self.live.iter().find(|other| other.host != *host)
         {
             return Err(Refusal::AttachedElsewhere(other.host.clone()));
+        }
+        // Only the newest attachment can fence all the others, and a newcomer that has read would
+        // be taken for a second boot as soon as the migration's source writes.
+        let is_reusable = |newest: &Attachment| {
+            newest.host == *host && (self.live.len() == 1 || newest.stage == NewcomerStage::Unread)
+        };
+        if self.live.last().is_some_and(is_reusable) {
+            return Ok(());
         }
         require(self.live.len() < ATTACHED_MAX, Refusal::Attachments)?;
         let number = AttachmentNumber(self.issued.0.checked_add(1).ok_or(Refusal::Attachments)?);
@@ -175,21 +223,50 @@ impl Attachments {
         self.live.push(Attachment {
             number,
             host: host.clone(),
-            predates_numbers: false,
+            stage: NewcomerStage::Unread,
         });
         Ok(())
     }
 
-    /// Ends the attachment to `host`, if there is one. That fences it.
+    /// Ends the attachments to `host`, if there are any. That fences them.
     pub(crate) fn detach(&mut self, host: &HostName) {
-        self.live.retain(|attachment| attachment.host != *host);
+        self.keep_only(|attachment| attachment.host != *host);
     }
 
-    /// Makes a newcomer the writer by fencing every older attachment. Newer attachments stay, so
-    /// a request that is repeated or delayed cannot fence a later migration.
-    pub(crate) fn take_over(&mut self, number: AttachmentNumber) -> Result<(), Refusal> {
+    /// Takes one step for a newcomer. A step that is repeated or delayed does no harm: it changes
+    /// nothing once the attachment is the writer, and a takeover never fences a later migration.
+    pub(crate) fn advance(
+        &mut self,
+        number: AttachmentNumber,
+        step: NewcomerStep,
+    ) -> Result<(), Refusal> {
         require(self.get(number).is_some(), Refusal::Fenced(number))?;
-        self.live.retain(|attachment| attachment.number >= number);
+        let mut newcomers = self.live.iter_mut().skip(1);
+        let Some(Attachment { stage, .. }) = newcomers.find(|found| found.number == number) else {
+            return Ok(());
+        };
+        match (step, *stage) {
+            (NewcomerStep::MarkReading, _) => *stage = NewcomerStage::Reading.max(*stage),
+            (NewcomerStep::MarkSecondBoot, _) => *stage = NewcomerStage::SecondBoot,
+            (NewcomerStep::Fence, _) | (NewcomerStep::TakeOver, NewcomerStage::SecondBoot) => {
+                self.keep_only(|attachment| attachment.number != number);
+            }
+            (NewcomerStep::TakeOver, _) => self.keep_only(|attachment| attachment.number >= number),
+        }
         Ok(())
+    }
+
+    /// Fences every attachment that `stays` rejects.
+    fn keep_only(&mut self, stays: impl FnMut(&Attachment) -> bool) {
+        self.live.retain(stays);
+        self.fence_leading_second_boots();
+    }
+
+    /// Keeps a second boot from becoming the writer when the attachments before it end.
+    fn fence_leading_second_boots(&mut self) {
+        let is_second_boot =
+            |attachment: &&Attachment| attachment.stage == NewcomerStage::SecondBoot;
+        let leading = self.live.iter().take_while(is_second_boot).count();
+        self.live.drain(..leading);
     }
 }

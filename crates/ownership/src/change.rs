@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::attachments::{AttachMode, AttachmentNumber, Attachments};
+use crate::attachments::{AttachMode, AttachmentNumber, Attachments, NewcomerStep};
 use crate::ids::{CopyId, Epoch, HostName, MoveId, Position};
 use crate::record::{CopyLocation, KeepReason, Mode, Move, MoveStats};
 
@@ -81,13 +81,14 @@ pub enum Change {
         /// The deleted copy.
         copy: CopyId,
     },
-    /// A migrating guest is about to write for the first time, so the owner has every older
-    /// attachment fenced.
-    TakeOver {
+    /// The owner records a step of a migrating guest, before it serves the request that caused it.
+    Newcomer {
         /// The owner's copy.
         copy: CopyId,
         /// The migrating guest's attachment.
         attachment: AttachmentNumber,
+        /// What is recorded about it.
+        step: NewcomerStep,
     },
 
     // The changes that a controller decides on.
@@ -215,7 +216,7 @@ impl Change {
             | Self::Failover { copy, .. }
             | Self::PromoteRebuilt { copy, .. }
             | Self::MarkInSync { copy, .. }
-            | Self::TakeOver { copy, .. }
+            | Self::Newcomer { copy, .. }
             | Self::Release { copy } => Some(*copy),
             _ => None,
         }

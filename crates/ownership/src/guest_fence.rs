@@ -4,10 +4,23 @@
 //! a fence, but lets a new writer in only when two more things are true: the list of attachments is
 //! stored with the copy, and every write of the former writer has left the gate. So no write of a
 //! fenced guest can land after a write of its successor, and no restart can undo the change.
+//!
+//! A newcomer's first write normally fences the older guests. But the newcomer may be a second boot
+//! of a VM that still runs elsewhere. The source of a migration stops before the destination reads,
+//! so a newcomer is a second boot if the writer writes after the newcomer has read, or if an older
+//! guest is found to be running. Its first write then fences only itself. The registry records the
+//! first such read and the first such write before either is served, so every later owner knows
+//! of them.
 
 use serde::{Deserialize, Serialize};
 
-use crate::attachments::{AttachmentNumber, Attachments};
+use crate::attachments::{Attachment, AttachmentNumber, Attachments, NewcomerStage, NewcomerStep};
+use crate::change::Change;
+use crate::ids::CopyId;
+
+/// A hypervisor reads this much of a disk when it starts, to guess the disk's geometry. On the
+/// destination of a migration that happens while the guest still runs on the source.
+const PROBED_BYTES: u64 = 4096;
 
 /// The guest or client on whose behalf a request is made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,6 +32,54 @@ pub enum Requester {
     Attached(AttachmentNumber),
 }
 
+/// What a request does, as far as the fence is concerned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Access {
+    /// A request that a hypervisor may make while its guest is not running: a flush, a query for
+    /// holes, or a read within the disk's first 4 KiB.
+    Probe,
+    /// Any other read.
+    Read,
+    /// A write, a trim or a write of zeroes.
+    Write,
+}
+
+impl Access {
+    /// Classifies a read whose last byte lies just before the offset `end`.
+    pub fn of_read(end: u64) -> Self {
+        if end <= PROBED_BYTES {
+            Self::Probe
+        } else {
+            Self::Read
+        }
+    }
+}
+
+/// A step that the registry must record before a waiting request can be decided.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct NewcomerRequest {
+    attachment: AttachmentNumber,
+    step: NewcomerStep,
+    /// The attachments whose hosts must first be asked whether their guests are running.
+    pub rivals: Vec<Attachment>,
+}
+
+impl NewcomerRequest {
+    /// The change that the owner `copy` asks for, once it has asked the rivals' hosts. A guest whose
+    /// host gave no answer is not known to be running.
+    pub fn change(&self, copy: CopyId, is_rival_running: bool) -> Change {
+        Change::Newcomer {
+            copy,
+            attachment: self.attachment,
+            step: if is_rival_running {
+                NewcomerStep::MarkSecondBoot
+            } else {
+                self.step
+            },
+        }
+    }
+}
+
 /// What to do with a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Admission {
@@ -26,9 +87,9 @@ pub enum Admission {
     Admit,
     /// Ask again after the fence has changed.
     Wait,
-    /// Ask again after the fence has changed. This is a migrating guest's first write, so
-    /// [`GuestFence::wanted_takeover`] has changed and the caller must act on it.
-    WaitAndTakeOver,
+    /// Ask again after the fence has changed. [`GuestFence::newcomer_request`] has changed too, and
+    /// the caller must act on it.
+    WaitAndAsk,
     /// Refuse this write, because it came through a plain export and the disk is attached.
     ReadOnly,
     /// Refuse this request, and every later one from the same attachment.
@@ -39,8 +100,8 @@ pub enum Admission {
 ///
 /// The caller passes every list of attachments that it hears of to [`GuestFence::learn`]. Whenever
 /// [`GuestFence::unenforced`] returns a list, the caller stores that list durably and then calls
-/// [`GuestFence::enforce`] until it succeeds. Whenever [`GuestFence::wanted_takeover`] returns an
-/// attachment, the caller asks the registry for [`crate::Change::TakeOver`] and learns the result.
+/// [`GuestFence::enforce`] until it succeeds. Whenever [`GuestFence::newcomer_request`] returns a
+/// request, the caller asks the registry for its change and learns the result.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct GuestFence {
     /// The merge of every list that this copy has received. Refusals are based on it.
@@ -49,8 +110,8 @@ pub struct GuestFence {
     enforced: Attachments,
     /// The number of writes that have been admitted and have not finished.
     writes_in_progress: usize,
-    /// The newest attachment of a migrating guest that has tried to write.
-    takeover: Option<AttachmentNumber>,
+    /// The most urgent step that a request waits for.
+    due: Option<(NewcomerStep, AttachmentNumber)>,
 }
 
 impl GuestFence {
@@ -60,7 +121,7 @@ impl GuestFence {
             known: stored.clone(),
             enforced: stored,
             writes_in_progress: 0,
-            takeover: None,
+            due: None,
         }
     }
 
@@ -70,33 +131,80 @@ impl GuestFence {
         let merged = self.known.merge(received);
         let is_new = merged != self.known;
         self.known = merged;
+        self.due = self.due.filter(|&(step, number)| self.is_due(step, number));
         is_new
     }
 
-    /// Decides one request. Trims and writes of zeroes count as writes; reads and flushes do not.
-    pub fn admit(&mut self, requester: Requester, is_write: bool) -> Admission {
-        let number = match requester {
-            Requester::Plain => None,
-            Requester::Attached(number) => Some(number),
+    /// Decides one request.
+    pub fn admit(&mut self, requester: Requester, access: Access) -> Admission {
+        let Requester::Attached(number) = requester else {
+            return match access {
+                Access::Probe | Access::Read => Admission::Admit,
+                Access::Write if self.known.writer().is_some() => Admission::ReadOnly,
+                Access::Write => self.admit_write(),
+            };
         };
-        if number == self.known.writer() {
-            if is_write && number != self.enforced.writer() {
-                return Admission::Wait;
-            }
-            self.writes_in_progress += usize::from(is_write);
-            return Admission::Admit;
+        if self.known.is_fenced(number) {
+            return Admission::Fenced;
         }
-        match number {
-            Some(number) if self.known.is_fenced(number) => Admission::Fenced,
-            Some(number) if !self.known.has_issued(number) => Admission::Wait,
-            _ if !is_write => Admission::Admit,
-            None => Admission::ReadOnly,
-            Some(_) if self.wanted_takeover() >= number => Admission::Wait,
-            Some(_) => {
-                self.takeover = number;
-                Admission::WaitAndTakeOver
+        let Some(&Attachment { stage, .. }) = self.known.get(number) else {
+            return Admission::Wait;
+        };
+        let is_writer = self.known.writer() == Some(number);
+        match (access, stage) {
+            (Access::Probe, _) => Admission::Admit,
+            (Access::Read, _) if self.may_read(number) => Admission::Admit,
+            (Access::Read, NewcomerStage::Unread) if !is_writer => {
+                self.ask(NewcomerStep::MarkReading, number)
             }
+            (Access::Read, _) => Admission::Wait,
+            (Access::Write, _) if is_writer => self.admit_write(),
+            (Access::Write, NewcomerStage::SecondBoot) => self.ask(NewcomerStep::Fence, number),
+            (Access::Write, _) => self.ask(NewcomerStep::TakeOver, number),
         }
+    }
+
+    /// Whether no other guest's write can land after this guest's read without being recorded.
+    fn may_read(&self, number: AttachmentNumber) -> bool {
+        let is_marked = |attachment: &Attachment| attachment.stage != NewcomerStage::Unread;
+        self.enforced.writer() == Some(number) || self.enforced.get(number).is_some_and(is_marked)
+    }
+
+    /// Decides a write from the guest that may write according to the known list.
+    fn admit_write(&mut self) -> Admission {
+        if let Some(newcomer) = self.known.reading_newcomer() {
+            return self.ask(NewcomerStep::MarkSecondBoot, newcomer);
+        }
+        if self.known.writer() != self.enforced.writer()
+            || self.enforced.reading_newcomer().is_some()
+        {
+            return Admission::Wait;
+        }
+        self.writes_in_progress += 1;
+        Admission::Admit
+    }
+
+    /// Makes a request wait for a step. A request whose step is less urgent than the one that is
+    /// due asks for it again after the fence has changed.
+    fn ask(&mut self, step: NewcomerStep, number: AttachmentNumber) -> Admission {
+        if self.due.is_some_and(|due| due <= (step, number)) {
+            return Admission::Wait;
+        }
+        self.due = Some((step, number));
+        Admission::WaitAndAsk
+    }
+
+    /// Whether the step still has to be taken, according to the known list.
+    fn is_due(&self, step: NewcomerStep, number: AttachmentNumber) -> bool {
+        let mut newcomers = self.known.newcomers().iter();
+        let newcomer = newcomers.find(|newcomer| newcomer.number == number);
+        newcomer.is_some_and(|newcomer| match step {
+            NewcomerStep::MarkReading => newcomer.stage == NewcomerStage::Unread,
+            NewcomerStep::MarkSecondBoot | NewcomerStep::TakeOver => {
+                newcomer.stage != NewcomerStage::SecondBoot
+            }
+            NewcomerStep::Fence => true,
+        })
     }
 
     /// Notes that an admitted write has ended. Returns whether [`GuestFence::enforce`] may have
@@ -107,16 +215,28 @@ impl GuestFence {
             "only an admitted write is finished"
         );
         self.writes_in_progress -= 1;
-        self.writes_in_progress == 0 && self.known.writer() != self.enforced.writer()
+        self.writes_in_progress == 0 && self.must_drain()
     }
 
-    /// Returns the migrating guest's attachment whose write is waiting for the registry to fence
-    /// the older attachments.
-    pub fn wanted_takeover(&self) -> Option<AttachmentNumber> {
-        let is_newcomer = |number: &AttachmentNumber| {
-            self.known.get(*number).is_some() && self.known.writer() != Some(*number)
+    /// Whether the writes in progress must end before the known list is enforced, because that list
+    /// lets another guest write, or lets a newcomer read.
+    fn must_drain(&self) -> bool {
+        self.known.writer() != self.enforced.writer() || self.known.reading_newcomer().is_some()
+    }
+
+    /// Returns what the registry must record before a waiting request can be decided.
+    pub fn newcomer_request(&self) -> Option<NewcomerRequest> {
+        let (step, attachment) = self.due?;
+        let is_rival = |other: &&Attachment| {
+            matches!(step, NewcomerStep::MarkReading | NewcomerStep::TakeOver)
+                && other.number < attachment
+                && other.stage != NewcomerStage::SecondBoot
         };
-        self.takeover.filter(is_newcomer)
+        Some(NewcomerRequest {
+            attachment,
+            step,
+            rivals: self.known.live().iter().filter(is_rival).cloned().collect(),
+        })
     }
 
     /// The list that must be stored next, if the copy has learned anything that it does not enforce.
@@ -132,7 +252,7 @@ impl GuestFence {
         if *stored != self.known {
             return true;
         }
-        if self.writes_in_progress > 0 && stored.writer() != self.enforced.writer() {
+        if self.writes_in_progress > 0 && self.must_drain() {
             return false;
         }
         self.enforced = stored.clone();

@@ -40,10 +40,13 @@ mod rules;
 mod startup;
 mod write_session;
 
-pub use attachments::{ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments};
+pub use attachments::{
+    ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments, NewcomerStage,
+    NewcomerStep,
+};
 pub use change::Change;
 pub use connection_order::{ConnectionNumber, ConnectionOrder};
-pub use guest_fence::{Admission, GuestFence, Requester};
+pub use guest_fence::{Access, Admission, GuestFence, NewcomerRequest, Requester};
 pub use history::{HistoryTooLong, ReplicaAhead, Restart, RestartHistory, StartGrounds};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position, Sequence};
 pub use lineage::{Predecessors, Resumed};

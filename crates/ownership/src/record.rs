@@ -80,7 +80,7 @@ pub struct DiskRecord {
     /// not hang.
     #[serde(default)]
     pub attached: Vec<HostName>,
-    /// Read this through [`DiskRecord::attachments`], which also understands older records.
+    /// Which guests may use the disk, and which have been fenced.
     #[serde(default)]
     pub attachments: Attachments,
     /// The disk's tombstone. The record stays until every host has deleted and released its copy.
@@ -356,9 +356,6 @@ impl DiskRecord {
 
     /// Returns the attachments, which say which guests may use the disk.
     pub fn attachments(&self) -> Attachments {
-        if self.attachments.is_unused() {
-            return Attachments::from_unnumbered(&self.attached);
-        }
         self.attachments.clone()
     }
 

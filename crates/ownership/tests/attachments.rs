@@ -1,15 +1,16 @@
 //! One guest at a time: the record's rules, and the owner's fence.
 
 use tidewater_ownership::{
-    ATTACHED_MAX, Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId,
-    CopyLocation, DiskId, DiskRecord, Epoch, GuestFence, HostName, Origin, Refusal, Requester,
+    ATTACHED_MAX, Access, Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId,
+    CopyLocation, DiskId, DiskRecord, Epoch, GuestFence, HostName, NewcomerStep, Origin, Refusal,
+    Requester,
 };
 
 const OWNER: CopyId = CopyId(1);
 const FIRST: Requester = Requester::Attached(AttachmentNumber(1));
 const SECOND: Requester = Requester::Attached(AttachmentNumber(2));
-const READ: bool = false;
-const WRITE: bool = true;
+const READ: Access = Access::Read;
+const WRITE: Access = Access::Write;
 
 fn host(name: &str) -> HostName {
     name.parse().unwrap()
@@ -19,11 +20,20 @@ fn attach(name: &str, mode: AttachMode) -> Change {
     Change::Attach(host(name), mode)
 }
 
-fn take_over(number: u32) -> Change {
-    Change::TakeOver {
+fn migrate(name: &str) -> Change {
+    attach(name, AttachMode::Migrating)
+}
+
+fn step(number: u32, step: NewcomerStep) -> Change {
+    Change::Newcomer {
         copy: OWNER,
         attachment: AttachmentNumber(number),
+        step,
     }
+}
+
+fn take_over(number: u32) -> Change {
+    step(number, NewcomerStep::TakeOver)
 }
 
 fn apply(record: DiskRecord, changes: &[Change]) -> Result<DiskRecord, Refusal> {
@@ -100,7 +110,6 @@ fn a_host_that_was_fenced_gets_a_new_attachment() {
 
 #[test]
 fn a_late_takeover_neither_revives_a_newcomer_nor_fences_a_later_one() {
-    let migrate = |name| attach(name, AttachMode::Migrating);
     let aborted = after(&[
         migrate("birch"),
         Change::Detach(host("birch")),
@@ -127,22 +136,61 @@ fn fenced_hosts_make_room_for_new_ones() {
 }
 
 #[test]
-fn a_record_from_before_numbers_keeps_its_guests_until_one_writes() {
-    let old = DiskRecord {
-        attached: vec![host("ash"), host("birch")],
-        ..disk()
+fn a_leftover_attachment_does_not_excuse_a_request_from_its_mode() {
+    for (name, other) in [("birch", "ash"), ("ash", "birch")] {
+        let refused = after(&[migrate("birch"), attach(name, AttachMode::Exclusive)]);
+        assert_eq!(refused, Err(Refusal::AttachedElsewhere(host(other))));
+    }
+    let there_and_back = [migrate("birch"), migrate("ash"), take_over(3)];
+    assert_eq!(numbers(&list_after(&there_and_back[..2])), [1, 2, 3]);
+    assert_eq!(numbers(&list_after(&there_and_back)), [3]);
+}
+
+#[test]
+fn a_migration_is_given_an_attachment_through_which_nothing_has_been_read() {
+    let again = |mark| {
+        numbers(&list_after(&[
+            migrate("birch"),
+            step(2, mark),
+            migrate("birch"),
+        ]))
     };
-    assert_eq!(numbers(&old.attachments()), [1, 2]);
+    assert_eq!(again(NewcomerStep::MarkReading), [1, 2, 3]);
+    assert_eq!(again(NewcomerStep::MarkSecondBoot), [1, 3]);
     assert_eq!(
-        numbers(&apply(old, &[take_over(2)]).unwrap().attachments()),
-        [2]
+        numbers(&list_after(&[migrate("birch"), migrate("birch")])),
+        [1, 2]
     );
+}
+
+#[test]
+fn a_second_boot_never_becomes_the_writer() {
+    let ending = |change| {
+        let mark = step(2, NewcomerStep::MarkSecondBoot);
+        numbers(&list_after(&[migrate("birch"), mark, change]))
+    };
+    assert_eq!(ending(take_over(2)), [1]);
+    assert_eq!(ending(Change::Detach(host("ash"))), [0; 0]);
+    assert_eq!(ending(attach("birch", AttachMode::Force)), [3]);
+}
+
+#[test]
+fn a_late_step_does_not_harm_a_newcomer_that_has_become_the_writer() {
+    for late in [NewcomerStep::MarkSecondBoot, NewcomerStep::Fence] {
+        let list = list_after(&[migrate("birch"), take_over(2), step(2, late)]);
+        assert_eq!(list, list_after(&[migrate("birch"), take_over(2)]));
+    }
 }
 
 /// Every history of three changes is merged with every other, as after a restore from any backup.
 #[test]
 fn merging_never_revives_a_fenced_attachment() {
-    let mut changes = vec![take_over(2), take_over(3)];
+    let mut changes = vec![
+        take_over(2),
+        take_over(3),
+        step(2, NewcomerStep::MarkReading),
+        step(2, NewcomerStep::MarkSecondBoot),
+    ];
     for name in ["ash", "birch"] {
         changes.push(attach(name, AttachMode::Migrating));
         changes.push(attach(name, AttachMode::Force));
@@ -201,20 +249,52 @@ fn a_successor_writes_only_after_the_last_write_of_the_fenced_guest() {
     );
 }
 
+/// The change that the fence waits for, if no older guest is running.
+fn requested(fence: &GuestFence) -> Option<Change> {
+    Some(fence.newcomer_request()?.change(OWNER, false))
+}
+
 #[test]
 fn only_a_write_makes_a_newcomer_take_over() {
-    let migrating = attach("birch", AttachMode::Migrating);
-    let mut fence = GuestFence::new(list_after(std::slice::from_ref(&migrating)));
+    let reading = step(2, NewcomerStep::MarkReading);
+    let mut fence = GuestFence::new(list_after(&[migrate("birch"), reading.clone()]));
     assert_eq!(fence.admit(SECOND, READ), Admission::Admit);
-    assert_eq!(fence.wanted_takeover(), None);
+    assert_eq!(requested(&fence), None);
 
-    assert_eq!(fence.admit(SECOND, WRITE), Admission::WaitAndTakeOver);
+    assert_eq!(fence.admit(SECOND, WRITE), Admission::WaitAndAsk);
     assert_eq!(fence.admit(SECOND, WRITE), Admission::Wait);
-    assert_eq!(fence.wanted_takeover(), Some(AttachmentNumber(2)));
+    assert_eq!(requested(&fence), Some(take_over(2)));
 
-    fence.learn(&list_after(&[migrating, take_over(2)]));
-    assert_eq!(fence.wanted_takeover(), None);
+    fence.learn(&list_after(&[migrate("birch"), reading, take_over(2)]));
+    assert_eq!(requested(&fence), None);
     assert!(enforce(&mut fence));
     assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
     assert_eq!(fence.admit(FIRST, READ), Admission::Fenced);
+}
+
+#[test]
+fn a_newcomer_reads_the_first_4_kib_without_being_marked() {
+    let mut fence = GuestFence::new(list_after(&[migrate("birch")]));
+    assert_eq!(fence.admit(SECOND, Access::of_read(4096)), Admission::Admit);
+    assert_eq!(fence.admit(FIRST, WRITE), Admission::Admit);
+    assert_eq!(
+        fence.admit(SECOND, Access::of_read(4608)),
+        Admission::WaitAndAsk
+    );
+    assert_eq!(requested(&fence), Some(step(2, NewcomerStep::MarkReading)));
+}
+
+#[test]
+fn the_writer_goes_first_when_it_and_a_newcomer_that_has_read_both_want_to_write() {
+    let list = list_after(&[migrate("birch"), step(2, NewcomerStep::MarkReading)]);
+    for guests in [[FIRST, SECOND], [SECOND, FIRST]] {
+        let mut fence = GuestFence::new(list.clone());
+        for guest in guests {
+            assert_ne!(fence.admit(guest, WRITE), Admission::Admit);
+        }
+        assert_eq!(
+            requested(&fence),
+            Some(step(2, NewcomerStep::MarkSecondBoot))
+        );
+    }
 }

@@ -8,6 +8,17 @@ use tidewater_device::BlockDevice;
 /// second word is for the [`Disk`]'s own use, and may differ from host to host.
 pub type WriteSessionId = [u64; 2];
 
+/// What the guest behind a hypervisor's connection is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GuestState {
+    /// No ring is started. The guest has not begun, is paused, or has migrated away.
+    Stopped,
+    /// A ring is started. The guest has a write session unless it has made no request here yet.
+    Running(Option<WriteSessionId>),
+    /// The guest gets only errors until it reboots.
+    Failing,
+}
+
 /// The disk that one hypervisor's connection is served from.
 ///
 /// When a newly booted or migrated guest makes its first request, the server asks for the current
@@ -32,4 +43,8 @@ pub trait Disk: 'static {
     /// The device must fail requests with `MustDisconnect` or `Fenced` once that session has ended.
     /// From then on the server gives the guest nothing but errors, until it reboots.
     fn open(&self, write_session: WriteSessionId) -> Self::Device;
+
+    /// Tells the disk of a change in the guest's state. The disk learns that a guest has stopped
+    /// before the hypervisor does, and so before the guest can continue on another host.
+    fn guest_changed(&self, _state: GuestState) {}
 }

@@ -39,5 +39,5 @@ mod ring;
 mod session;
 mod setup;
 
-pub use disk::{Disk, WriteSessionId};
+pub use disk::{Disk, GuestState, WriteSessionId};
 pub use session::serve;

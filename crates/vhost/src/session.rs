@@ -23,7 +23,7 @@ use vhost::vhost_user::message::FrontendReq;
 use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
 
 use crate::block::{self, Command, Outcome};
-use crate::disk::{Disk, WriteSessionId};
+use crate::disk::{Disk, GuestState, WriteSessionId};
 use crate::error::GuestError;
 use crate::inflight::SessionState;
 use crate::ring::{Buffer, WriteSessionCode};
@@ -52,12 +52,14 @@ pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
         running: FuturesUnordered::new(),
         held_bytes: 0,
         last_ring: 0,
+        guest_state: GuestState::Stopped,
     };
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?
         .block_on(async {
             let ended = session.run(socket, Arc::clone(&setup)).await;
+            session.set_guest_state(GuestState::Stopped);
             // The rings may belong to another server by now, so these requests are not completed.
             // The device still needs each of them to be polled to its end.
             while session.running.next().await.is_some() {}
@@ -78,6 +80,8 @@ struct Session<'a, D: Disk> {
     held_bytes: usize,
     /// The ring that was looked at last. Rings are served round-robin, so that none is starved.
     last_ring: usize,
+    /// The state that the disk was last told of.
+    guest_state: GuestState,
 }
 
 /// What is needed to complete a request once it has finished.
@@ -105,6 +109,7 @@ impl<'a, D: Disk> Session<'a, D> {
             let needs_write_session = self.take_requests();
             self.check_memory()?;
             let setup = self.setup;
+            self.set_guest_state(lock(setup).guest_state());
             let kicked = poll_fn(|context| {
                 let rings = &lock(setup).rings;
                 let kicks = rings
@@ -125,6 +130,9 @@ impl<'a, D: Disk> Session<'a, D> {
                     let is_stopping = message? == u32::from(FrontendReq::GET_VRING_BASE);
                     let is_quiesced = is_stopping && self.quiesce().await;
                     self.check_memory()?;
+                    if is_stopping {
+                        self.set_guest_state(GuestState::Stopped);
+                    }
                     self.setup().is_quiesced = is_quiesced;
                     self.setup().is_busy = !self.running.is_empty();
                     self.setup().size_bytes = self.disk.size_bytes();
@@ -153,6 +161,12 @@ impl<'a, D: Disk> Session<'a, D> {
 
     fn setup(&self) -> MutexGuard<'a, Setup> {
         lock(self.setup)
+    }
+
+    fn set_guest_state(&mut self, state: GuestState) {
+        if std::mem::replace(&mut self.guest_state, state) != state {
+            self.disk.guest_changed(state);
+        }
     }
 
     /// Takes and starts requests from each ring in turn, until the rings are empty or a limit is

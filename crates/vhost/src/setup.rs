@@ -16,6 +16,7 @@ use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
 
 use crate::block;
+use crate::disk::GuestState;
 use crate::error::HypervisorError;
 use crate::inflight::{InflightRegion, RING_SIZE_MAX, SessionState};
 use crate::memory::{self, MappedMemory};
@@ -55,6 +56,15 @@ impl Setup {
         self.inflight
             .as_ref()
             .map_or(SessionState::New, InflightRegion::session_state)
+    }
+
+    pub(crate) fn guest_state(&self) -> GuestState {
+        match self.session_state() {
+            SessionState::WritesLost => GuestState::Failing,
+            _ if !self.rings.iter().any(Ring::is_started) => GuestState::Stopped,
+            SessionState::New => GuestState::Running(None),
+            SessionState::Bound(write_session) => GuestState::Running(Some(write_session)),
+        }
     }
 
     /// Whether a ring has come from another host in use, and has not been checked yet.

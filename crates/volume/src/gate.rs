@@ -6,7 +6,7 @@
 
 use parking_lot::Mutex;
 use tidewater_device::Error;
-use tidewater_ownership::{Admission, AttachmentNumber, Attachments, GuestFence, Requester};
+use tidewater_ownership::{Access, Admission, Attachments, GuestFence, NewcomerRequest, Requester};
 use tokio::sync::Notify;
 
 /// Admits, delays or refuses each request of a guest, and counts the requests that are in progress.
@@ -123,14 +123,13 @@ impl Gate {
         self.state.lock().fence.enforced().clone()
     }
 
-    /// Waits until a new attachment's first write needs the registry to fence the older
-    /// attachments, and returns the new attachment's number.
-    pub async fn wanted_takeover(&self) -> AttachmentNumber {
+    /// Waits until a guest's request needs the registry to record a step of a newcomer.
+    pub async fn newcomer_request(&self) -> NewcomerRequest {
         let is_refusing = |state: &State| state.setting == Setting::Refusing;
         self.until(|state| {
             state
                 .fence
-                .wanted_takeover()
+                .newcomer_request()
                 .filter(|_| !is_refusing(state))
         })
         .await
@@ -140,9 +139,9 @@ impl Gate {
     pub(crate) async fn enter(
         &self,
         requester: Requester,
-        is_write: bool,
+        access: Access,
     ) -> Result<GatePermit<'_>, Error> {
-        self.until(|state| self.admit(state, requester, is_write))
+        self.until(|state| self.admit(state, requester, access))
             .await
     }
 
@@ -150,9 +149,9 @@ impl Gate {
     pub(crate) fn enter_now(
         &self,
         requester: Requester,
-        is_write: bool,
+        access: Access,
     ) -> Option<Result<GatePermit<'_>, Error>> {
-        self.admit(&mut self.state.lock(), requester, is_write)
+        self.admit(&mut self.state.lock(), requester, access)
     }
 
     /// Admits or refuses a request, or returns `None` if it must wait.
@@ -160,23 +159,23 @@ impl Gate {
         &self,
         state: &mut State,
         requester: Requester,
-        is_write: bool,
+        access: Access,
     ) -> Option<Result<GatePermit<'_>, Error>> {
         match state.setting {
             Setting::Closed => return None,
             Setting::Refusing => return Some(Err(Error::NotOwner)),
             Setting::Open => {}
         }
-        match state.fence.admit(requester, is_write) {
+        match state.fence.admit(requester, access) {
             Admission::Admit => {
                 state.inside += 1;
                 Some(Ok(GatePermit {
                     gate: self,
-                    is_write,
+                    is_write: access == Access::Write,
                 }))
             }
             Admission::Wait => None,
-            Admission::WaitAndTakeOver => {
+            Admission::WaitAndAsk => {
                 self.changed.notify_waiters();
                 None
             }

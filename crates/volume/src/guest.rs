@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use tidewater_device::{Error, Extent, Reply, Request};
-use tidewater_ownership::{Requester, Sequence};
+use tidewater_ownership::{Access, Requester, Sequence};
 use tokio::sync::MutexGuard;
 
 use crate::buffer::Buffer;
@@ -119,9 +119,11 @@ impl Volume {
         requester: Requester,
         request: &Request,
     ) -> Result<(GatePermit<'_>, Option<MutexGuard<'_, ()>>), Error> {
-        let bytes = match request {
-            Request::Write { data, .. } => data.len() as u64,
-            _ => 0,
+        let (access, bytes) = match request {
+            Request::Write { data, .. } => (Access::Write, data.len() as u64),
+            Request::Zero { .. } => (Access::Write, 0),
+            Request::Read { offset, length } => (Access::of_read(offset + u64::from(*length)), 0),
+            Request::Flush | Request::Extents { .. } => (Access::Probe, 0),
         };
         // Backpressure comes before the gate, so that a handoff's drain never waits for a delayed
         // write.
@@ -131,19 +133,16 @@ impl Volume {
                 .admit(bytes, || self.request_apply())
                 .await
         {
-            if let Some(entered) = self.gate().enter_now(requester, true) {
+            if let Some(entered) = self.gate().enter_now(requester, Access::Write) {
                 return Ok((entered?, Some(queue_guard)));
             }
             // A new attachment may have to wait for the registry, and the current writer must not
             // be stuck behind it in the queue. So this write waits outside the queue, and then
             // joins it again.
             drop(queue_guard);
-            drop(self.gate().enter(requester, true).await?);
+            drop(self.gate().enter(requester, Access::Write).await?);
         }
-        Ok((
-            self.gate().enter(requester, request.is_write()).await?,
-            None,
-        ))
+        Ok((self.gate().enter(requester, access).await?, None))
     }
 
     /// Returns once the sync standby, if guests wait for one, has every write made so far. With

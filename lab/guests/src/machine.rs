@@ -100,6 +100,12 @@ impl<'a> Machine<'a> {
     /// Boots the guest with the QEMU arguments `disks`. It first ends any QEMU that an earlier call
     /// started.
     pub fn boot(&mut self, place: &Place, disks: &str) -> Result<()> {
+        self.start(place, disks)?;
+        self.await_boot()
+    }
+
+    /// Like [`Machine::boot`], but does not wait for the guest.
+    pub fn start(&mut self, place: &Place, disks: &str) -> Result<()> {
         self.qemu = None;
         let line = format!("exec {} {disks}", self.command_line(&self.host));
         let name = format!("{}-qemu", self.name);
@@ -107,7 +113,7 @@ impl<'a> Machine<'a> {
             self.sandbox
                 .spawn(&name, place.command("sh").args(["-c", &line]))?,
         );
-        self.await_boot()
+        Ok(())
     }
 
     /// Resets the machine, inside the same QEMU.

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod forwarding;
+mod guests;
 mod links;
 mod record_cache;
 mod registry;
@@ -13,6 +14,8 @@ use std::time::Instant;
 pub(crate) use backoff::{Backoff, sleep_with_jitter};
 use forwarding::Forwarding;
 pub(crate) use forwarding::{Traffic, Waiting};
+use guests::Guests;
+pub(crate) use guests::{GuestActivity, GuestEntry, RETURN_TIMEOUT};
 use links::Links;
 use parking_lot::Mutex;
 pub(crate) use record_cache::{CachedRecord, RecordCache};
@@ -56,6 +59,7 @@ pub(crate) struct Context {
     pub start_permits: Semaphore,
     pub links: Links,
     pub forwarding: Forwarding,
+    pub guests: Guests,
     /// The space that is set aside under `--data`.
     pub reserve: Arc<Reserve>,
     /// Slows bulk copying while guests are waiting for the device that holds the images.
@@ -79,6 +83,7 @@ impl Context {
             device: Arc::default(),
             links: Links::new(PriorityTokenBucket::new(config.uplink)),
             forwarding: Forwarding::default(),
+            guests: Guests::default(),
             config,
             security,
             client,

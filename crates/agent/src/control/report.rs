@@ -228,6 +228,7 @@ impl Reporter {
             capacity_bytes: space.capacity_bytes,
             free_bytes: space.free_bytes,
             guests: host.guests(),
+            failing_guests: context.guests.failing(),
             forwarders: host.sessions.forwarders(),
             sockets: host.sockets.lock().clone(),
             attachments: host.attachment_numbers(),

@@ -6,22 +6,29 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ownership::Change;
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use tidewater_ownership::{Attachment, CopyLocation};
 use tidewater_volume::unblock;
+use tokio::time::timeout;
 
 use super::handle::LocalCopy;
 use crate::context::{Backoff, CasOutcome};
+use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, dial};
 
 /// The longest pause between two tries. It is a judgement, kept short because a guest's write
 /// waits.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
+/// How long a newcomer's request waits for an older guest's host to say whether that guest is
+/// running. It is a judgement: a VM that has migrated away from a silent host pauses for this long.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Keeps the gate enforcing the attachments in the disk's record, for as long as the copy is open.
 pub(super) async fn keep_enforced(copy: &LocalCopy) {
     tokio::join!(
         learn_from_records(copy),
         store_and_enforce(copy),
-        take_over_when_asked(copy)
+        record_newcomer_steps(copy)
     );
 }
 
@@ -61,17 +68,30 @@ async fn store_and_enforce(copy: &LocalCopy) {
     }
 }
 
-/// Asks the registry to fence the older attachments when a migrating guest first writes. The
-/// registry must hold the fence before the write lands, or a promoted standby would not know of it.
-async fn take_over_when_asked(copy: &LocalCopy) {
+/// Has the registry record each step of a newcomer that a request waits for. The registry must hold
+/// the step before the request is served, or a promoted standby would not know of it.
+async fn record_newcomer_steps(copy: &LocalCopy) {
     let disk = copy.volume.identity().disk;
     let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
     loop {
-        let attachment = copy.volume.gate().wanted_takeover().await;
-        let change = Change::TakeOver {
-            copy: copy.id(),
-            attachment,
-        };
+        let request = copy.volume.gate().newcomer_request().await;
+        let answers = join_all(request.rivals.iter().map(|rival| is_running(copy, rival))).await;
+        // The writer may have sent a write meanwhile, and its step goes first.
+        if copy
+            .volume
+            .gate()
+            .newcomer_request()
+            .now_or_never()
+            .as_ref()
+            != Some(&request)
+        {
+            continue;
+        }
+        let change = request.change(copy.id(), answers.contains(&true));
+        tracing::info!(
+            ?change,
+            "a request waits for the registry to record a newcomer's step"
+        );
         let Some(CasOutcome { won, cached_record }) = copy
             .context
             .compare_and_swap(disk, change, Vec::new(), Default::default(), true)
@@ -84,10 +104,29 @@ async fn take_over_when_asked(copy: &LocalCopy) {
             .learn_attachments(&cached_record.record.attachments());
         copy.record_cache.learn(cached_record);
         if won {
-            tracing::info!(%attachment, "a migrated guest has written, so its old host is fenced");
             backoff = Backoff::up_to(RETRY_PAUSE_MAX);
         } else {
             backoff.pause().await;
         }
     }
+}
+
+/// Whether the attachment's host says that its guest is running.
+async fn is_running(copy: &LocalCopy, attachment: &Attachment) -> bool {
+    let context = &copy.context;
+    let identity = copy.volume.identity();
+    if attachment.host == *context.name() {
+        return context.guests.is_running(&identity.name, attachment.number);
+    }
+    let hello = PeerHello {
+        disk: identity.disk,
+        copy: copy.id(),
+        request: PeerRequest::IsGuestRunning(attachment.number),
+    };
+    let host = CopyLocation {
+        host: attachment.host.clone(),
+        copy: copy.id(),
+    };
+    let answer = timeout(ANSWER_TIMEOUT, dial(context, &host, &hello)).await;
+    matches!(answer, Ok(Ok((_, PeerResponse::IsGuestRunning(true)))))
 }

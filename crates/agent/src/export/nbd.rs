@@ -14,8 +14,8 @@ use tokio::time::timeout;
 use super::connections::Ordered;
 use super::names::{ExportName, FOLLOW};
 use super::own_copy::OwnCopy;
-use super::owner_proxy::{OwnerProxy, unnumbered_attachment};
-use crate::context::CachedRecord;
+use super::owner_proxy::OwnerProxy;
+use crate::context::{CachedRecord, GuestActivity, GuestEntry};
 use crate::export::snapshot::SnapshotDevice;
 use crate::host::disk::Disk;
 use crate::host::{GuestConnection, Host};
@@ -36,6 +36,7 @@ pub(crate) struct Exports(pub Arc<Host>);
 #[derive(Debug)]
 pub(crate) struct Export {
     kind: Kind,
+    guest: GuestEntry,
     _counted: GuestConnection,
 }
 
@@ -98,6 +99,7 @@ impl tidewater_nbd::Exports for Exports {
         };
         let export = Export {
             kind,
+            guest: self.0.context.guests.add(&name),
             _counted: self.0.count_guest(&name),
         };
         Ok(self.0.connections.add(&name, requester, export))
@@ -132,12 +134,11 @@ impl Exports {
             Some(number) => self
                 .check_attachment(&record, number)
                 .map(|()| Requester::Attached(number))?,
-            None if write_session.is_some() => unnumbered_attachment(&record, context.name())
-                .map_or(Requester::Plain, Requester::Attached),
             None => Requester::Plain,
         };
         let write_session = write_session.unwrap_or(record.write_session());
         if record.has_session_ended(write_session) || write_session.since > record.epoch {
+            context.guests.note_refusal(name);
             return Err(Refusal::NotFound(format!(
                 "writes to {name} may have been lost since this name was given out. Restart the \
                  guest with the name that `tidewater disk attach {name} --host {host}` prints"
@@ -170,10 +171,13 @@ impl Exports {
                  that `tidewater disk attach {name} --host {host}` prints",
                 attachment.host
             ))),
-            None if attachments.has_issued(number) => Err(Refusal::NotFound(format!(
-                "this attachment of {name} has been fenced or detached, and never works again. \
+            None if attachments.has_issued(number) => {
+                self.0.context.guests.note_refusal(name);
+                Err(Refusal::NotFound(format!(
+                    "this attachment of {name} has been fenced or detached, and never works again. \
                  Restart the guest with the name that `tidewater disk attach` prints"
-            ))),
+                )))
+            }
             None => Err(Refusal::Unavailable(format!(
                 "{host} has not heard of this attachment of {name}; is a controller in reach?"
             ))),
@@ -276,7 +280,13 @@ impl BlockDevice for Export {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
-        on_any!(self, device => device.execute(request).await)
+        // The source of a migration flushes as it ends, which may be after it has been fenced.
+        let is_flush = request == Request::Flush;
+        let reply = on_any!(self, device => device.execute(request).await);
+        if !is_flush && matches!(reply, Err(Error::Fenced)) {
+            *self.guest.lock() = GuestActivity::Failing;
+        }
+        reply
     }
 
     fn hang_up(&self) {

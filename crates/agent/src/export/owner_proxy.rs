@@ -13,9 +13,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Client, ClientError};
-use tidewater_ownership::{
-    AttachmentNumber, CopyId, DiskRecord, Epoch, HostName, Requester, WriteSession,
-};
+use tidewater_ownership::{Attachment, CopyId, DiskRecord, Epoch, Requester, WriteSession};
 use tidewater_transport::ClientCertProof;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -98,18 +96,6 @@ async fn abandon_when(revoked: impl Future<Output = ()>, abandoned: Cancellation
 
 fn must_disconnect(why: &str) -> Error {
     Error::MustDisconnect(why.into())
-}
-
-/// Returns the attachment of a guest on `host` that was started before attachments had numbers.
-pub(super) fn unnumbered_attachment(
-    record: &DiskRecord,
-    host: &HostName,
-) -> Option<AttachmentNumber> {
-    let attachments = record.attachments();
-    attachments
-        .on(host)
-        .filter(|found| found.predates_numbers)
-        .map(|found| found.number)
 }
 
 impl OwnerProxy {
@@ -209,8 +195,8 @@ impl OwnerProxy {
             return false;
         };
         let attachments = record.attachments();
-        let here = attachments.on(self.host.context.name());
-        attachments.has_issued(number) && here.is_none_or(|attachment| attachment.number != number)
+        let is_elsewhere = |attachment: &Attachment| attachment.host != *self.host.context.name();
+        attachments.has_issued(number) && attachments.get(number).is_none_or(is_elsewhere)
     }
 
     /// Returns a route other than `failed`, and waits as long as it takes to find one. Fails if the

@@ -15,24 +15,21 @@ use tidewater_ownership::{
     AttachmentNumber, DiskId, DiskName, DiskRecord, Epoch, Requester, WriteSession,
 };
 use tidewater_transport::check_open;
-use tidewater_vhost::WriteSessionId;
+use tidewater_vhost::{GuestState, WriteSessionId};
 use tidewater_volume::unblock;
 use tokio::net::UnixListener;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use super::connections::Ordered;
-use super::owner_proxy::{OwnerProxy, unnumbered_attachment};
+use super::owner_proxy::OwnerProxy;
 use super::unix::listen_unix;
-use crate::context::{CachedRecord, RecordCache};
+use crate::context::{CachedRecord, GuestActivity, GuestEntry, RETURN_TIMEOUT, RecordCache};
 use crate::host::Host;
 
 const EXTENSION: &str = "sock";
 /// The pause after a socket could not be made, or a connection accepted. It is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// After a restart, a guest counts as attached for this long while it may be on its way back.
-/// QEMU's NBD client tries at least every 16 s.
-const RETURN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// One disk's listening socket. Dropping it closes the listener. The file stays, which tells the
 /// agent's next run that a guest may return.
@@ -168,6 +165,7 @@ fn serve_hypervisor(
             let _attachment = attachment;
             let served = socket.try_clone().and_then(|duplicate| {
                 let hypervisor = Hypervisor {
+                    guest: disk.host.context.guests.add(&name),
                     disk,
                     socket: Arc::new(duplicate.into()),
                 };
@@ -212,6 +210,12 @@ impl AttachedDisk {
 struct Hypervisor {
     disk: Arc<AttachedDisk>,
     socket: Arc<OwnedFd>,
+    guest: GuestEntry,
+}
+
+/// The attachment that a guest was bound to, as `current_write_session` encoded it.
+fn attachment_in([_, number_and_disk]: WriteSessionId) -> AttachmentNumber {
+    AttachmentNumber((number_and_disk >> 32) as u32)
 }
 
 impl tidewater_vhost::Disk for Hypervisor {
@@ -238,18 +242,14 @@ impl tidewater_vhost::Disk for Hypervisor {
         [since.0, u64::from(number.0) << 32 | disk]
     }
 
-    fn open(&self, [since, number_and_disk]: WriteSessionId) -> Self::Device {
+    fn open(&self, id: WriteSessionId) -> Self::Device {
+        let [since, number_and_disk] = id;
         let disk = number_and_disk & u64::from(u32::MAX);
         let write_session = WriteSession {
             since: Epoch(since),
             disk,
         };
-        let mut number = AttachmentNumber((number_and_disk >> 32) as u32);
-        if number == AttachmentNumber::NONE {
-            number = unnumbered_attachment(&self.disk.record(), self.disk.host.context.name())
-                .unwrap_or(number);
-        }
-        let requester = Requester::Attached(number);
+        let requester = Requester::Attached(attachment_in(id));
         let proxy = OwnerProxy::new(&self.disk.host, self.disk.cached_record(), requester)
             .relying_on(write_session);
         let device = self
@@ -263,5 +263,13 @@ impl tidewater_vhost::Disk for Hypervisor {
             device.hang_up();
         }
         device
+    }
+
+    fn guest_changed(&self, state: GuestState) {
+        *self.guest.lock() = match state {
+            GuestState::Stopped => GuestActivity::Unknown,
+            GuestState::Running(id) => GuestActivity::Running(id.map(attachment_in)),
+            GuestState::Failing => GuestActivity::Failing,
+        };
     }
 }

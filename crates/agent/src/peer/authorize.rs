@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ownership::{DiskRecord, Epoch, Requester, RestartHistory, Role};
+use tidewater_ownership::{AttachmentNumber, DiskRecord, Epoch, Requester, RestartHistory, Role};
 use tidewater_transport::{ClientCertProof, Connection, Identity};
 use tokio::time::timeout;
 
@@ -71,6 +71,9 @@ impl PeerAuthorizer {
         if let Some(peer) = peer.filter(|peer| peer.role != tidewater_transport::Role::Host) {
             return Err(PeerResponse::Forbidden(format!("{peer} is not a host")));
         }
+        if let PeerRequest::IsGuestRunning(attachment) = hello.request {
+            return Err(self.describe_guest(hello, peer, attachment).await?);
+        }
         let found = timeout(COPY_TIMEOUT, self.find(hello)).await;
         let (disk, copy) = found
             .map_err(|_elapsed| PeerResponse::Refused("this host has no such copy".into()))??;
@@ -118,6 +121,7 @@ impl PeerAuthorizer {
             }
             PeerRequest::Mirror { from, epoch, .. } => (from, epoch),
             PeerRequest::Probe { from } => (from, Epoch::UNINITIALIZED),
+            PeerRequest::IsGuestRunning(_) => unreachable!("handled above"),
         };
         let is_known = |record: &DiskRecord| is_owner(peer, from, record) && record.epoch >= epoch;
         let record = self.record(&disk, is_known).await?;
@@ -138,10 +142,27 @@ impl PeerAuthorizer {
                 epoch,
                 history: history.clone(),
             }),
-            PeerRequest::Forward { .. } | PeerRequest::Fetch { .. } => {
-                unreachable!("handled above")
-            }
+            _ => unreachable!("handled above"),
         }
+    }
+
+    /// Tells a disk's owner whether the guest of an attachment to this host is running.
+    async fn describe_guest(
+        &self,
+        hello: &PeerHello,
+        peer: Option<&Identity>,
+        attachment: AttachmentNumber,
+    ) -> Result<PeerResponse, PeerResponse> {
+        let disk = self.host.disk(hello.disk);
+        let disk = disk.ok_or(PeerResponse::Refused("the disk is unknown".into()))?;
+        let may_ask = |record: &DiskRecord| is_owner(peer, hello.copy, record);
+        let record = self.record(&disk, may_ask).await?;
+        let guests = &self.host.context.guests;
+        may_ask(&record)
+            .then(|| PeerResponse::IsGuestRunning(guests.is_running(&record.name, attachment)))
+            .ok_or(PeerResponse::Forbidden(
+                "only the disk's owner may ask that".into(),
+            ))
     }
 
     /// Finds the copy that `hello` names, and waits until its role is known well enough for the
@@ -174,7 +195,7 @@ impl PeerAuthorizer {
                 copy.await_local_role(|local_role| local_role != LocalRole::Unknown)
                     .await;
             }
-            PeerRequest::Mirror { .. } | PeerRequest::Probe { .. } | PeerRequest::Fetch { .. } => {}
+            _ => {}
         }
         Ok((disk, copy))
     }

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
-    CopyId, CopyLocation, DiskId, Epoch, HostName, Position, ReplicaAhead, Requester,
-    RestartHistory,
+    AttachmentNumber, CopyId, CopyLocation, DiskId, Epoch, HostName, Position, ReplicaAhead,
+    Requester, RestartHistory,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_volume::RecoveryPoint;
@@ -72,6 +72,9 @@ pub enum PeerRequest {
         /// The epoch to fence.
         epoch: Epoch,
     },
+    /// An owner asks whether the guest of an attachment to the accepting host is running. That host
+    /// need not have a copy, so the hello names the owner's own.
+    IsGuestRunning(AttachmentNumber),
 }
 
 /// Describes a connection over which a host forwards a guest's requests to the owner.
@@ -128,6 +131,8 @@ pub enum PeerResponse {
     },
     /// The replica takes no stream from this owner, since it holds writes that the owner lacks.
     Ahead(ReplicaAhead),
+    /// Whether the guest is known to be running.
+    IsGuestRunning(bool),
 }
 
 /// Why a connection to a peer was not established.

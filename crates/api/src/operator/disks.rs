@@ -32,11 +32,18 @@ pub struct Disk {
     pub standby: Option<Standby>,
     /// The label that the disks of one VM share.
     pub vm: Option<String>,
-    /// The hosts that it is attached to. The first may write. Any others are the destinations of a
-    /// live migration, whose guest has not written yet.
+    /// The hosts that it is attached to. All but `writer` are the destinations of a live
+    /// migration, whose guest has not written yet.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub attached: Vec<HostName>,
+    /// The host whose guest may write. If there is none, the disk's plain exports may.
+    #[schema(value_type = Option<String>)]
+    pub writer: Option<HostName>,
+    /// The hosts on which a guest gets only errors from the disk.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub failing_guests: Vec<HostName>,
     /// The hosts whose attachments have been fenced, and that have not been detached since.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]

@@ -66,7 +66,9 @@ pub enum AlertKind {
     /// `disk verify` found that a replica differs from its owner.
     CopyDiffers,
 
-    // What the trouble above does to standbys and moves.
+    // What the trouble above does to guests, standbys and moves.
+    /// A guest gets only errors, because it was fenced or its unflushed writes may have been lost.
+    GuestFailing,
     /// A disk has no standby any more, because the standby's host was removed.
     StandbyLost,
     /// A standby that had a recovery point has lost it.
@@ -81,6 +83,8 @@ pub enum AlertKind {
     // Risks that have not done any harm yet.
     /// A standby is in its owner's rack, although the cluster has another rack.
     StandbySharesRack,
+    /// A disk is still attached to a host that its guest has left, or never reached.
+    AttachmentLeftBehind,
 }
 
 impl AlertKind {
@@ -100,12 +104,14 @@ impl AlertKind {
         Self::CopyKept,
         Self::CopyUnknown,
         Self::CopyDiffers,
+        Self::GuestFailing,
         Self::StandbyLost,
         Self::StandbyReseeding,
         Self::StandbyError,
         Self::StandbyLag,
         Self::MoveStuck,
         Self::StandbySharesRack,
+        Self::AttachmentLeftBehind,
     ];
 }
 

@@ -1,6 +1,6 @@
 //! One host's latest report, and the rules for how old a report may be.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Report, StandbyReport};
@@ -36,6 +36,10 @@ pub(crate) struct HostStatus {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     pub guests: BTreeMap<DiskName, u32>,
+    pub failing_guests: BTreeSet<DiskName>,
+    /// For each attached disk that no guest on this host is connected to, when the first report to
+    /// say so arrived.
+    pub vacant_since: BTreeMap<DiskName, Seconds>,
     pub forwarders: BTreeMap<DiskName, Vec<HostName>>,
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,
@@ -66,6 +70,11 @@ impl HostStatus {
                 previous.former_incarnation
             }
         });
+        let since = |disk: &DiskName| previous.as_ref()?.vacant_since.get(disk).copied();
+        let vacant_since = (report.sockets.keys())
+            .filter(|disk| !report.guests.contains_key(disk))
+            .map(|disk| (disk.clone(), since(disk).unwrap_or(received)))
+            .collect();
         let base = previous.filter(|_| report.changed_since.is_some());
         let mut copies = base.map(|base| base.copies).unwrap_or_default();
         copies.extend(report.copies.into_iter().map(|copy| (copy.copy, copy)));
@@ -86,6 +95,8 @@ impl HostStatus {
             capacity_bytes: report.capacity_bytes,
             free_bytes: report.free_bytes,
             guests: report.guests,
+            failing_guests: report.failing_guests,
+            vacant_since,
             forwarders: report.forwarders,
             sockets: report.sockets,
             attachments: report.attachments,

@@ -13,6 +13,7 @@ use tidewater_api::{AlertKind, MoveState};
 use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, Epoch, HostName, Role};
 
 use super::disks::explain;
+use super::guest_alerts::check_guests;
 use super::standbys::lag_seconds;
 use crate::assess::shortage;
 use crate::cluster::Cluster;
@@ -38,7 +39,7 @@ const UNFINISHED_IMAGE_WARNING: &str = "Its image may be incomplete, and may not
 pub(crate) struct Firing(pub BTreeMap<AlertKey, String>);
 
 impl Firing {
-    fn about_disk(
+    pub(super) fn about_disk(
         &mut self,
         kind: AlertKind,
         record: &DiskRecord,
@@ -136,6 +137,7 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
     firing.about_certificate(None, own_expiry);
     for host in cluster.catalog.hosts.keys() {
         check_host(cluster, host, &mut firing);
+        check_guests(cluster, host, &mut firing);
     }
     for (record, job) in cluster.moves_under_way() {
         if assess::silent_seconds(cluster, record, job) >= STUCK_SECONDS

@@ -16,6 +16,14 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         .attached
         .iter()
         .filter(|host| attachments.on(host).is_none());
+    let attached = (attachments.live().iter())
+        .filter(|attachment| attachments.on(&attachment.host) == Some(attachment))
+        .map(|attachment| attachment.host.clone())
+        .collect();
+    let is_failing = |host: &&HostName| {
+        let status = cluster.host_status(host).filter(|_| cluster.is_up(host));
+        status.is_some_and(|status| status.failing_guests.contains(&record.name))
+    };
     Disk {
         name: record.name.clone(),
         id: record.id,
@@ -33,11 +41,9 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
             .collect(),
         standby: standby(cluster, record),
         vm: record.vm.clone(),
-        attached: attachments
-            .live()
-            .iter()
-            .map(|attachment| attachment.host.clone())
-            .collect(),
+        attached,
+        writer: attachments.live().first().map(|writer| writer.host.clone()),
+        failing_guests: record.attached.iter().filter(is_failing).cloned().collect(),
         fenced: fenced.cloned().collect(),
         moving: record.moving.as_ref().map(|job| job.id),
         serving: cluster.is_serving(record),

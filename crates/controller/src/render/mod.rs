@@ -7,6 +7,7 @@
 mod alerts;
 mod disks;
 mod evacuations;
+mod guest_alerts;
 mod hosts;
 mod moves;
 mod orders;

@@ -293,18 +293,15 @@ impl Catalog {
         Some(self.index.evacuated.get(evacuation)?.get(&disk)?.0)
     }
 
-    /// The peer address of every host that has a copy in `records`, or is the destination of a
-    /// queued move.
+    /// The peer address of every host that has a copy or an attachment in `records`, or is the
+    /// destination of a queued move.
     pub(crate) fn peers<'a>(
         &self,
         records: impl IntoIterator<Item = &'a DiskRecord>,
     ) -> BTreeMap<HostName, String> {
         let hosts = records.into_iter().flat_map(|record| {
             let queued = record.moving.iter().map(|job| &job.to.host);
-            record
-                .copies()
-                .map(|(location, _)| &location.host)
-                .chain(queued)
+            record.hosts().chain(queued)
         });
         let address = |host| Some(self.hosts.get(host)?.registration.peer_address.clone());
         hosts

@@ -371,6 +371,7 @@ impl State {
             free_bytes: 1 << 40,
             guests: BTreeMap::new(),
             forwarded_bytes_per_second: 0,
+            failing_guests: Default::default(),
             forwarders: Default::default(),
             forwarding_demand: Default::default(),
             copies: self.copies.values().cloned().collect(),

@@ -2,7 +2,7 @@
 //!
 //! Every host with a live attachment is also listed in [`DiskRecord::attached`], and so keeps a socket.
 
-use crate::attachments::{ATTACHED_MAX, AttachMode, AttachmentNumber, Attachments};
+use crate::attachments::{ATTACHED_MAX, AttachMode, AttachmentNumber, Attachments, NewcomerStep};
 use crate::ids::{CopyId, HostName};
 use crate::record::DiskRecord;
 use crate::refusal::{Refusal, require};
@@ -10,31 +10,29 @@ use crate::refusal::{Refusal, require};
 impl DiskRecord {
     pub(super) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
         self.expect_initialized()?;
-        self.attachments = self.attachments();
         self.attachments.attach(host, mode)?;
         self.give_sockets();
         Ok(())
     }
 
     pub(super) fn detach(&mut self, host: &HostName) {
-        self.attachments = self.attachments();
         self.attachments.detach(host);
         self.attached.retain(|attached| attached != host);
     }
 
-    pub(super) fn take_over(
+    pub(super) fn advance_newcomer(
         &mut self,
         copy: CopyId,
         attachment: AttachmentNumber,
+        step: NewcomerStep,
     ) -> Result<(), Refusal> {
         require(self.owner.copy == copy, Refusal::Copy(copy))?;
-        self.attachments = self.attachments();
-        self.attachments.take_over(attachment)
+        self.attachments.advance(attachment, step)
     }
 
     pub(super) fn adopt_attachments(&mut self, stored: &Attachments) -> Result<(), Refusal> {
         require(stored.live().len() <= ATTACHED_MAX, Refusal::Attachments)?;
-        self.attachments = self.attachments().merge(stored);
+        self.attachments = self.attachments.merge(stored);
         self.give_sockets();
         Ok(())
     }

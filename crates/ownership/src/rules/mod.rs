@@ -139,7 +139,11 @@ impl DiskRecord {
             Change::Grow { size_bytes } => self.grow(*size_bytes)?,
             Change::Attach(host, mode) => self.attach(host, *mode)?,
             Change::Detach(host) => self.detach(host),
-            Change::TakeOver { copy, attachment } => self.take_over(*copy, *attachment)?,
+            Change::Newcomer {
+                copy,
+                attachment,
+                step,
+            } => self.advance_newcomer(*copy, *attachment, *step)?,
             Change::AdoptAttachments(stored) => self.adopt_attachments(stored)?,
             Change::Delete => ended = self.delete(now),
         }

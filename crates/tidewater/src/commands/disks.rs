@@ -65,7 +65,7 @@ pub(crate) enum DiskCommand {
         /// Where the guest runs. It need not be the owner
         #[arg(long)]
         host: HostName,
-        /// For a live migration: the guest on the other host is fenced when this one first writes
+        /// For a live migration: this guest's first write fences the other, unless this one is a second boot
         #[arg(long, conflicts_with = "force")]
         migrating: bool,
         /// Fence the guest on the other host at once, even if that host is silent

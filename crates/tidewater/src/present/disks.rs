@@ -2,7 +2,7 @@
 
 use tidewater_api::units::{show_seconds, show_size};
 use tidewater_api::{Disk, OwnerWait, Standby, StandbyState, Verification};
-use tidewater_ownership::Mode;
+use tidewater_ownership::{HostName, Mode};
 
 use super::layout::{Row, cells, fields, moment, or_dash, table};
 use crate::output::ForPeople;
@@ -40,8 +40,13 @@ impl ForPeople for Disk {
     fn for_people(&self) -> String {
         let size = show_size(self.size_bytes);
         let used = show_size(self.allocated_bytes);
-        let fenced: Vec<_> = self.fenced.iter().map(|host| host.as_str()).collect();
-        let attached: Vec<_> = self.attached.iter().map(|host| host.as_str()).collect();
+        let listed = |hosts: &[HostName]| {
+            let names: Vec<_> = hosts.iter().map(HostName::as_str).collect();
+            (!names.is_empty()).then(|| names.join(", "))
+        };
+        let writer = (self.writer.as_ref()).map_or("any client".to_owned(), |host| {
+            format!("only the guest on {host}")
+        });
         let origin = self.recovered_from.as_ref().map(|from| {
             let age = match (from.age_seconds, from.point_taken_at) {
                 (Some(age), _) => format!("as the disk was at most {} ago", show_seconds(age)),
@@ -65,11 +70,10 @@ impl ForPeople for Disk {
                 self.waiting.as_ref().map(|wait| waiting(self, wait)),
             ),
             ("Attach", Some(self.attach_uri.clone())),
-            (
-                "Attached to",
-                (!attached.is_empty()).then(|| attached.join(", ")),
-            ),
-            ("Fenced on", (!fenced.is_empty()).then(|| fenced.join(", "))),
+            ("Attached to", listed(&self.attached)),
+            ("May write", Some(writer)),
+            ("Fenced on", listed(&self.fenced)),
+            ("Guest errors on", listed(&self.failing_guests)),
             ("VM", self.vm.clone()),
             ("Move", self.moving.map(|id| id.to_string())),
             ("Standby", self.standby.as_ref().map(standby)),
@@ -97,6 +101,7 @@ impl ForPeople for Disk {
 fn disk_state(disk: &Disk) -> &'static str {
     match (disk.moving, disk.serving) {
         _ if disk.waiting.is_some() => "waiting",
+        _ if !disk.failing_guests.is_empty() => "a guest gets errors",
         (Some(_), _) => "moving",
         (None, true) => "serving",
         (None, false) => "not serving",

@@ -3,7 +3,7 @@
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
-use serde_json::{Value, json};
+use serde_json::json;
 use tidewater_acceptance::Connection;
 use tidewater_device::{Error, Request};
 use tidewater_nbd::ClientError;
@@ -12,12 +12,12 @@ use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for};
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster, words};
 use crate::registries::back_up;
 
-const OLD: [u8; 512] = [1; 512];
-const NEW: [u8; 512] = [2; 512];
+pub(crate) const OLD: [u8; 512] = [1; 512];
+pub(crate) const NEW: [u8; 512] = [2; 512];
 const LATE: [u8; 512] = [3; 512];
 
 /// Runs `disk attach db ARGUMENTS`, and returns the attachment's NBD URI.
-fn attach(cluster: &Cluster, arguments: &str) -> Result<String> {
+pub(crate) fn attach(cluster: &Cluster, arguments: &str) -> Result<String> {
     let attachment = cluster.operate(&format!("disk attach db {arguments}"))?;
     Ok(attachment["nbd_uri"]
         .as_str()
@@ -26,7 +26,7 @@ fn attach(cluster: &Cluster, arguments: &str) -> Result<String> {
 }
 
 /// Makes the disk on ash and attaches it to `host`, whose guest writes [`OLD`].
-fn first_guest(cluster: &Cluster, host: &str) -> Result<(String, Connection)> {
+pub(crate) fn first_guest(cluster: &Cluster, host: &str) -> Result<(String, Connection)> {
     cluster.cli().disk_create("db", GIB, "ash")?;
     let uri = attach(cluster, &format!("--host {host}"))?;
     let guest = Connection::open(&uri)?;
@@ -35,7 +35,7 @@ fn first_guest(cluster: &Cluster, host: &str) -> Result<(String, Connection)> {
 }
 
 /// The connection stays open, and answers a write and a trim with `EPERM`.
-fn ensure_cannot_write(connection: &Connection) -> Result<()> {
+pub(crate) fn ensure_cannot_write(connection: &Connection) -> Result<()> {
     let trim = Request::Zero {
         offset: 0,
         length: 512,
@@ -55,7 +55,7 @@ fn ensure_cannot_write(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
-fn ensure_holds(cluster: &Cluster, expected: &[u8]) -> Result<()> {
+pub(crate) fn ensure_holds(cluster: &Cluster, expected: &[u8]) -> Result<()> {
     let found = Connection::open(&cluster.cli().disk("db")?.attach_uri)?.read(0, 512)?;
     ensure!(found == expected, "the disk holds {}", found[0]);
     Ok(())
@@ -258,37 +258,6 @@ fn a_restored_registry_does_not_take_a_fence_back() -> Result<()> {
             json!(["birch"])
         );
         ensure_holds(cluster, &NEW)
-    })
-}
-
-#[test]
-fn a_guest_that_was_attached_before_attachments_had_numbers_keeps_its_export() -> Result<()> {
-    with_cluster(|cluster| {
-        // A disk that was never attached is made to look as an older version stored it.
-        let id = cluster.operate("disk create db --size 1G --host ash")?["id"].take();
-        let id = id.as_str().context("no id")?;
-        let restore = back_up(cluster)?;
-        let file = cluster.sandbox().path("backup");
-        let mut backup: Value = serde_json::from_slice(&fs::read(&file)?)?;
-        let record = backup["entries"][format!("disk/{id}")]
-            .as_object_mut()
-            .context("no record")?;
-        record.remove("attachments");
-        record.insert("attached".into(), json!(["birch"]));
-        fs::write(&file, backup.to_string())?;
-        restore()?;
-        cluster.node("controller-0").start()?;
-
-        let numbered = wait_for("the restore to end", TIMEOUT, || {
-            attach(cluster, "--host birch")
-        })?;
-        let (older_uri, _) = numbered.rsplit_once('/').context("no number")?;
-        let guest = Connection::open(older_uri)?;
-        guest.write(0, &OLD)?;
-        attach(cluster, "--host cedar --force")?;
-        ensure_cannot_write(&guest)?;
-        attach(cluster, "--host birch --force")?;
-        ensure_cannot_write(&Connection::open(older_uri)?)
     })
 }
 

@@ -48,6 +48,7 @@ mod resizing;
 mod restored_owners;
 mod reverted_devices;
 mod rollbacks;
+mod second_boots;
 mod security;
 mod standbys;
 mod timeouts;

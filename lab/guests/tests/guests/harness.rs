@@ -1,8 +1,9 @@
 //! Three hosts, and a disk on ash with an empty file system.
 
 use anyhow::{Context, Result};
+use serde_json::Value;
 use tidewater_guests::{Machine, check_file_system, make_file_system};
-use tidewater_rig::{Builder, Cluster, Run, built_binary};
+use tidewater_rig::{Builder, Cluster, Run, TIMEOUT, built_binary, wait_until};
 
 pub(crate) const DISK: &str = "db";
 
@@ -36,9 +37,19 @@ pub(crate) fn run_scenario(
 
 /// The lines for QEMU's disk, as `disk attach` prints them.
 pub(crate) fn attach(cluster: &Cluster, host: &str, protocol: Protocol) -> Result<String> {
+    attach_with(cluster, host, &[], protocol)
+}
+
+/// Like [`attach`], with flags such as `--migrating`.
+pub(crate) fn attach_with(
+    cluster: &Cluster,
+    host: &str,
+    flags: &[&str],
+    protocol: Protocol,
+) -> Result<String> {
     let printed = cluster
         .cli()
-        .command(&["disk", "attach", DISK, "--host", host])
+        .command(&[&["disk", "attach", DISK, "--host", host], flags].concat())
         .run()?;
     let heading = if protocol == Protocol::Vhost {
         "QEMU, with"
@@ -80,6 +91,16 @@ pub(crate) fn expect_no_harm(cluster: &Cluster, guest: &Machine) -> Result<()> {
         .arg(&image)
         .run()?;
     check_file_system(&image)
+}
+
+/// Waits for the alert which says that a guest on `host` gets only errors.
+pub(crate) fn await_failing_guest(cluster: &Cluster, host: &str) -> Result<()> {
+    wait_until("the alert about the guest", TIMEOUT, || {
+        let alerts: Vec<Value> = cluster.cli().json(&["alerts"])?;
+        Ok(alerts
+            .iter()
+            .any(|alert| alert["kind"] == "guest_failing" && alert["host"] == host))
+    })
 }
 
 pub(crate) fn is_safe_to_power_off(cluster: &Cluster, host: &str) -> Result<bool> {

@@ -23,3 +23,4 @@ mod fencing;
 mod harness;
 mod moves;
 mod power;
+mod second_boots;

@@ -4,7 +4,9 @@ use anyhow::{Result, ensure};
 use tidewater_guests::Machine;
 use tidewater_rig::{Builder, Cluster, FileSystem, PowerLoss, TIMEOUT, have_root, wait_until};
 
-use crate::harness::{DISK, Protocol, attach, boot, expect_no_harm, run_scenario, three_hosts};
+use crate::harness::{
+    DISK, Protocol, attach, await_failing_guest, boot, expect_no_harm, run_scenario, three_hosts,
+};
 
 /// Acknowledged, and not flushed. The files never reach this block.
 pub(crate) const WRITE: &str =
@@ -55,6 +57,7 @@ fn a_guest_whose_writes_may_be_lost_gets_errors_until_it_reboots(protocol: Proto
                 !guest.attempt(WRITE)?.0,
                 "a write was taken after one was lost"
             );
+            await_failing_guest(cluster, "birch")?;
             cluster.node("birch").restart()?;
             ensure!(
                 (attach(cluster, "birch", protocol)? == disks) == (protocol == Protocol::Vhost)

@@ -7,8 +7,8 @@ use std::task::Poll;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use tidewater_ownership::{
-    Action, Change, Effect, EnrollmentEvent, EnrollmentOperation, Event, FailoverEvent,
-    FailoverOperation, Input, Situation, StartGrounds,
+    Action, Effect, EnrollmentEvent, EnrollmentOperation, Event, FailoverEvent, FailoverOperation,
+    Input, Situation, StartGrounds,
 };
 use tidewater_volume::Volume;
 
@@ -150,11 +150,11 @@ impl Cluster {
             // If the former writer's writes have not ended, a later step tries again.
             gate.enforce_attachments(&attachments).now_or_never();
         }
-        if let Some(attachment) = gate.wanted_takeover().now_or_never()
+        if let Some(request) = gate.newcomer_request().now_or_never()
             && self.can_reach_registry(node)
         {
             let copy = self.copy(node);
-            let change = Change::TakeOver { copy, attachment };
+            let change = request.change(copy, false);
             self.registry.compare_and_swap(&change);
             self.send_record(node);
         }

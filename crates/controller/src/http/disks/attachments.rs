@@ -75,7 +75,8 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> ApiR
         })?;
     // The destination of a live migration fences nobody until its first write. Until then the owner
     // need only know which guest writes now.
-    let is_confirmed = if attachments.writer() == Some(number) {
+    let is_alone = attachments.live().iter().all(|other| other.host == *host);
+    let is_confirmed = if is_alone || attachments.writer() == Some(number) {
         is_enforced(cluster, record)
     } else {
         let owner = cluster.copy_report(&record.owner);

@@ -40,6 +40,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         attachments: Default::default(),
         sockets: Default::default(),
         forwarded_bytes_per_second: u64::MAX,
+        failing_guests: Default::default(),
         forwarders: Default::default(),
         forwarding_demand: Default::default(),
         copies,

@@ -2,7 +2,9 @@
 //!
 //! Guests write through ash, which owns the disk, and later through birch. Every channel is slow.
 //! A copy may receive any list of attachments that the record has ever held. A store, a write and a
-//! takeover may each take any time, and a takeover may arrive after its sender has crashed.
+//! newcomer's step may each take any time, and a step may arrive after its sender has crashed. Any
+//! guest may write at any moment. In the searches about second boots, one newcomer may also read at
+//! any moment, and its older guests may be found to be running.
 //!
 //! The ownership model shows that only one copy serves at a time. This model relies on that, so a
 //! change of owner is one step here, after which no write through the former owner lands.
@@ -10,10 +12,13 @@
 //! Only the owner's copy is kept. Birch receives and stores lists while it is a replica too, but nothing
 //! else depends on when it does. So the search lets it do all that between its win and its opening.
 
-use stateright::{Checker, HasDiscoveries, Model, Property};
+mod searches;
+
+use stateright::{Model, Property};
 use tidewater_ownership::{
-    Admission, AttachMode, AttachmentNumber, Attachments, Change, CopyId, DiskRecord, GuestFence,
-    Mode, MoveStats, Position, Requester, Sequence,
+    Access, Admission, AttachMode, Attachment, AttachmentNumber, Attachments, Change, CopyId,
+    DiskRecord, GuestFence, Mode, MoveStats, NewcomerStage, NewcomerStep, Position, Requester,
+    Sequence,
 };
 
 use crate::common::{
@@ -24,25 +29,41 @@ use crate::shared::{Shared, digest};
 
 const CONFIRMED: &str = "no write lands after its guest's fence was confirmed";
 const IN_ORDER: &str = "no write lands after a write of its guest's successor";
+const CURRENT: &str = "no guest writes if another has written since it first read";
+const MIGRATES: &str =
+    "a newcomer is taken for a second boot only if another guest went on running";
+const SECOND_BOOT: &str =
+    "an older guest writes through the new owner after a second boot is fenced";
 const ENDING: &str = "the last guest writes through the new owner";
 
 /// Two writes are enough for one to overtake the other.
 const WRITES_IN_PROGRESS_MAX: usize = 2;
-const LAST_GUEST: AttachmentNumber = AttachmentNumber(3);
 const GUESTS: [Requester; 4] = [
     Requester::Plain,
     Requester::Attached(AttachmentNumber(1)),
     Requester::Attached(AttachmentNumber(2)),
-    Requester::Attached(LAST_GUEST),
+    Requester::Attached(AttachmentNumber(3)),
 ];
 
-/// What one search covers. It always allows one crash of either owner.
+/// What one search covers.
 #[derive(Clone, Copy, Debug)]
 struct Search {
     succession: Succession,
     /// The modes in which the disk is attached to ash, to birch and to cedar, in that order.
-    modes: [AttachMode; 3],
+    modes: &'static [AttachMode],
+    /// Whether the last guest may read, and so turn out to be a second boot.
+    has_reads: bool,
+    /// How many of the attachments the owner enforces already when the search starts.
+    attached_at_start: usize,
+    /// Whether either owner may crash, once.
+    may_crash: bool,
     flaw: Option<Flaw>,
+}
+
+impl Search {
+    fn last_guest(&self) -> AttachmentNumber {
+        AttachmentNumber(self.modes.len().try_into().expect("there are few guests"))
+    }
 }
 
 /// How birch gets the disk.
@@ -61,6 +82,8 @@ enum Flaw {
     ForgetWritesInProgress,
     /// A copy opens its gate without learning the attachments in the record that let it.
     OpenBeforeLearning,
+    /// The fence is not told of reads, so any newcomer's first write fences the others.
+    IgnoreReads,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -70,8 +93,8 @@ struct World {
     lists: Shared<Vec<Attachments>>,
     /// The owner's copy.
     copy: Shared<DiskCopy>,
-    /// Every takeover that has been sent and could still change the record, in a fixed order.
-    takeovers: Vec<(CopyId, AttachmentNumber)>,
+    /// Every step that has been sent and could still change the record, in a fixed order.
+    sent: Vec<SentStep>,
     guests_attached: usize,
     has_crashed: bool,
 
@@ -79,7 +102,29 @@ struct World {
     confirmed: Shared<Attachments>,
     /// The newest attachment that has had a write land.
     newest_writer: AttachmentNumber,
+    last_guest: Newcomer,
     broken_promise: Option<&'static str>,
+}
+
+type SentStep = (CopyId, AttachmentNumber, NewcomerStep);
+
+/// The truth about the last guest, which the fence's conclusions are checked against.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Newcomer {
+    has_tried_to_read: bool,
+    /// Another guest has tried to write since this one tried to read, or was found to be running.
+    has_rival: bool,
+    has_read: bool,
+    /// Another guest's write has landed since this one read.
+    is_outdated: bool,
+}
+
+fn change_of((copy, attachment, step): SentStep) -> Change {
+    Change::Newcomer {
+        copy,
+        attachment,
+        step,
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -116,10 +161,11 @@ enum Step {
     AttachNextGuest,
     Receive { list: usize },
     AdvanceStore,
+    OfferRead,
     OfferWrite(Requester),
     LandWrite(Requester),
-    SendTakeover,
-    LandTakeover(CopyId, AttachmentNumber),
+    Send { is_rival_running: bool },
+    Land(SentStep),
     Claim,
     Open,
     ChangeOwner,
@@ -214,7 +260,36 @@ impl World {
         self.win_epoch(&change);
     }
 
-    fn land_write(&mut self, guest: Requester) {
+    /// A read is taken to happen as soon as it is admitted, when the most writes can follow it.
+    fn offer_read(&mut self, search: &Search) {
+        let guest = Requester::Attached(search.last_guest());
+        self.last_guest.has_tried_to_read = true;
+        self.last_guest.has_read |= search.flaw == Some(Flaw::IgnoreReads)
+            || self.copy.fence.admit(guest, Access::Read) == Admission::Admit;
+    }
+
+    fn send(&mut self, is_rival_running: bool) {
+        let request = self.copy.fence.newcomer_request().expect("a step is due");
+        let Change::Newcomer {
+            copy,
+            attachment,
+            step,
+        } = request.change(self.owner(), is_rival_running)
+        else {
+            unreachable!("the request is for a newcomer's step");
+        };
+        self.last_guest.has_rival |= is_rival_running;
+        self.sent.push((copy, attachment, step));
+        self.sent.sort_unstable();
+        self.sent.dedup();
+    }
+
+    fn land_write(&mut self, search: &Search, guest: Requester) {
+        if guest != Requester::Attached(search.last_guest()) {
+            self.last_guest.is_outdated |= self.last_guest.has_read;
+        } else if self.last_guest.is_outdated {
+            self.broken_promise = Some(CURRENT);
+        }
         match guest {
             Requester::Attached(number) if self.confirmed.is_fenced(number) => {
                 self.broken_promise = Some(CONFIRMED);
@@ -243,17 +318,24 @@ impl World {
         }
     }
 
-    /// A takeover that the record refuses is refused for good, and one that has won changes nothing.
-    fn forget_spent_takeovers(&mut self) {
+    /// A step that changes nothing now will change nothing later.
+    fn forget_spent_steps(&mut self) {
         let record = &self.record;
-        self.takeovers.retain(|&(copy, attachment)| {
-            let applied = record.apply(&Change::TakeOver { copy, attachment }, 0);
+        self.sent.retain(|step| {
+            let applied = record.apply(&change_of(*step), 0);
             applied.is_ok_and(|after| after.record.attachments != record.attachments)
         });
     }
 
+    fn check_second_boots(&mut self) {
+        let newcomers = self.record.attachments.newcomers();
+        let is_second_boot = |newcomer: &Attachment| newcomer.stage == NewcomerStage::SecondBoot;
+        if newcomers.iter().any(is_second_boot) && !self.last_guest.has_rival {
+            self.broken_promise = Some(MIGRATES);
+        }
+    }
+
     fn take(&mut self, search: &Search, step: Step) {
-        let owner = self.owner();
         let counts_writes = search.flaw != Some(Flaw::ForgetWritesInProgress);
         match step {
             Step::AttachNextGuest => {
@@ -269,9 +351,13 @@ impl World {
                 self.copy.fence.learn(&self.lists[list]);
             }
             Step::AdvanceStore => self.copy.advance_store(),
+            Step::OfferRead => self.offer_read(search),
             Step::OfferWrite(guest) => {
+                if guest != Requester::Attached(search.last_guest()) {
+                    self.last_guest.has_rival |= self.last_guest.has_tried_to_read;
+                }
                 let copy = &mut *self.copy;
-                if copy.fence.admit(guest, true) == Admission::Admit {
+                if copy.fence.admit(guest, Access::Write) == Admission::Admit {
                     copy.writes.push(guest);
                     copy.writes.sort_by_key(digest);
                     if !counts_writes {
@@ -280,7 +366,7 @@ impl World {
                 }
             }
             Step::LandWrite(guest) => {
-                self.land_write(guest);
+                self.land_write(search, guest);
                 let copy = &mut *self.copy;
                 let position = copy.writes.iter().position(|write| *write == guest);
                 copy.writes
@@ -289,15 +375,9 @@ impl World {
                     copy.fence.finish_write();
                 }
             }
-            Step::SendTakeover => {
-                let wanted = self.copy.fence.wanted_takeover();
-                self.takeovers
-                    .extend(wanted.map(|attachment| (owner, attachment)));
-                self.takeovers.sort_unstable();
-                self.takeovers.dedup();
-            }
-            Step::LandTakeover(copy, attachment) => {
-                self.compare_and_swap(&Change::TakeOver { copy, attachment });
+            Step::Send { is_rival_running } => self.send(is_rival_running),
+            Step::Land(step) => {
+                self.compare_and_swap(&change_of(step));
             }
             Step::Claim => self.claim(),
             Step::Open => {
@@ -320,8 +400,9 @@ impl World {
                 };
             }
         }
-        self.forget_spent_takeovers();
+        self.forget_spent_steps();
         self.confirm();
+        self.check_second_boots();
     }
 }
 
@@ -352,7 +433,8 @@ impl Model for Search {
             record: Shared::new(uninitialized_disk()),
             lists: Shared::new(Vec::new()),
             copy: Shared::new(DiskCopy::default()),
-            takeovers: Vec::new(),
+            sent: Vec::new(),
+            last_guest: Newcomer::default(),
             guests_attached: 0,
             has_crashed: false,
             confirmed: Shared::new(Attachments::default()),
@@ -360,24 +442,34 @@ impl Model for Search {
             broken_promise: None,
         };
         world.claim();
+        for _ in 0..self.attached_at_start {
+            world.take(self, Step::AttachNextGuest);
+        }
+        world.copy.stored = world.record.attachments();
+        world.copy.fence = GuestFence::new(world.record.attachments());
         vec![world]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         steps.extend((world.guests_attached < self.modes.len()).then_some(Step::AttachNextGuest));
-        steps.extend(
-            world
-                .takeovers
-                .iter()
-                .map(|&(copy, guest)| Step::LandTakeover(copy, guest)),
-        );
+        steps.extend(world.sent.iter().copied().map(Step::Land));
         let fence = &world.copy.fence;
         let is_new = |list: &usize| fence.clone().learn(&world.lists[*list]);
         let new_lists = (0..world.lists.len()).filter(is_new);
         steps.extend(new_lists.map(|list| Step::Receive { list }));
         steps.extend(fence.unenforced().map(|_| Step::AdvanceStore));
-        steps.extend(fence.wanted_takeover().map(|_| Step::SendTakeover));
-        steps.extend((!world.has_crashed).then_some(Step::Crash));
+        if let Some(request) = fence.newcomer_request() {
+            let is_last = matches!(request.change(ASH, false), Change::Newcomer { attachment, .. } if attachment == self.last_guest());
+            steps.push(Step::Send {
+                is_rival_running: false,
+            });
+            if self.has_reads && is_last && !request.rivals.is_empty() {
+                steps.push(Step::Send {
+                    is_rival_running: true,
+                });
+            }
+        }
+        steps.extend((self.may_crash && !world.has_crashed).then_some(Step::Crash));
         let owner = &world.copy;
         match owner.gate {
             Gate::Closed => steps.push(Step::Claim),
@@ -387,6 +479,11 @@ impl Model for Search {
             }
             Gate::Open => {}
         }
+        // A guest cannot read before it has been given its attachment.
+        let is_attached = world.guests_attached == self.modes.len();
+        steps.extend(
+            (self.has_reads && is_attached && owner.gate == Gate::Open).then_some(Step::OfferRead),
+        );
         steps.extend(owner.writes.iter().copied().map(Step::LandWrite));
         let may_change_owner = self.succession == Succession::Promotion || owner.writes.is_empty();
         steps.extend((world.owner() == ASH && may_change_owner).then_some(Step::ChangeOwner));
@@ -406,94 +503,23 @@ impl Model for Search {
             Property::always(IN_ORDER, |_, world: &World| {
                 world.broken_promise != Some(IN_ORDER)
             }),
-            Property::sometimes(ENDING, |_, world: &World| {
-                world.owner() == BIRCH && world.newest_writer == LAST_GUEST && world.has_crashed
+            Property::always(CURRENT, |_, world: &World| {
+                world.broken_promise != Some(CURRENT)
+            }),
+            Property::always(MIGRATES, |_, world: &World| {
+                world.broken_promise != Some(MIGRATES)
+            }),
+            Property::sometimes(SECOND_BOOT, |search: &Self, world: &World| {
+                let is_fenced = world.confirmed.is_fenced(search.last_guest());
+                !search.has_reads
+                    || (is_fenced && world.owner() == BIRCH && !world.copy.writes.is_empty())
+            }),
+            Property::sometimes(ENDING, |search: &Self, world: &World| {
+                world.owner() == BIRCH
+                    && world.newest_writer == search.last_guest()
+                    && world.last_guest.has_read == search.has_reads
+                    && world.has_crashed == search.may_crash
             }),
         ]
     }
-}
-
-impl Search {
-    /// A guest migrates from ash to birch, and is then started on cedar by force.
-    fn migration_then_force(succession: Succession) -> Self {
-        let modes = [
-            AttachMode::Exclusive,
-            AttachMode::Migrating,
-            AttachMode::Force,
-        ];
-        Self {
-            succession,
-            modes,
-            flaw: None,
-        }
-    }
-
-    fn keeps_every_promise(self) {
-        let done = self
-            .checker()
-            .finish_when(HasDiscoveries::AnyFailures)
-            .spawn_bfs()
-            .join();
-        let test = std::thread::current();
-        println!(
-            "{}: {} states",
-            test.name().unwrap_or_default(),
-            done.unique_state_count()
-        );
-        done.assert_properties();
-    }
-
-    /// Prints a shortest way to break the promise.
-    fn breaks(self, promise: &'static str) {
-        let found = HasDiscoveries::AllOf([promise].into());
-        let done = self.checker().finish_when(found).spawn_bfs().join();
-        println!(
-            "not kept: {promise}\n{}",
-            done.assert_any_discovery(promise)
-        );
-    }
-}
-
-#[test]
-fn a_migration_and_a_forced_attachment_fence_through_a_change_of_owner_and_a_crash() {
-    for succession in [Succession::Move, Succession::Promotion] {
-        Search::migration_then_force(succession).keeps_every_promise();
-    }
-}
-
-#[test]
-fn two_migrations_fence_through_a_change_of_owner_and_a_crash() {
-    let modes = [
-        AttachMode::Exclusive,
-        AttachMode::Migrating,
-        AttachMode::Migrating,
-    ];
-    for succession in [Succession::Move, Succession::Promotion] {
-        Search {
-            succession,
-            modes,
-            flaw: None,
-        }
-        .keeps_every_promise();
-    }
-}
-
-#[test]
-fn a_fence_that_ignores_writes_in_progress_is_confirmed_too_soon() {
-    let flaw = Some(Flaw::ForgetWritesInProgress);
-    Search {
-        flaw,
-        ..Search::migration_then_force(Succession::Move)
-    }
-    .breaks(CONFIRMED);
-}
-
-#[test]
-fn a_new_owner_that_opens_before_it_learns_the_fences_lets_an_old_guest_write() {
-    let flaw = Some(Flaw::OpenBeforeLearning);
-    Search {
-        flaw,
-        ..Search::migration_then_force(Succession::Promotion)
-    }
-    .breaks(IN_ORDER);
 }

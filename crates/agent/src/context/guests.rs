@@ -1,0 +1,75 @@
+//! What the guests on this host are doing. A disk's owner asks whether a guest is running, to tell
+//! a second boot from a migration, and the reports list the guests that get only errors.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidewater_ownership::{AttachmentNumber, DiskName};
+
+/// A guest that has no connection may be on its way back for this long. QEMU's NBD client tries at
+/// least every 16 s.
+pub(crate) const RETURN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// What is known of the guest behind one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum GuestActivity {
+    /// The guest is stopped, or it uses NBD, which does not show whether a guest runs.
+    Unknown,
+    /// The guest is running. It has no attachment's number until its first request on this host.
+    Running(Option<AttachmentNumber>),
+    /// The guest gets only errors, because it is fenced or its writes may have been lost.
+    Failing,
+}
+
+/// One connection's entry in [`Guests`], which lasts for as long as the connection holds it.
+pub(crate) type GuestEntry = Arc<Mutex<GuestActivity>>;
+
+/// The guests of this host's vhost-user sockets and NBD exports.
+#[derive(Debug, Default)]
+pub(crate) struct Guests {
+    connected: Mutex<Vec<(DiskName, Weak<Mutex<GuestActivity>>)>>,
+    /// For each disk, when a client last asked for an export that will never work again.
+    refused_at: Mutex<HashMap<DiskName, Instant>>,
+}
+
+impl Guests {
+    /// Adds a connection to `disk`.
+    pub(crate) fn add(&self, disk: &DiskName) -> GuestEntry {
+        let entry = Arc::new(Mutex::new(GuestActivity::Unknown));
+        let mut connected = self.connected.lock();
+        connected.retain(|(_, other)| other.strong_count() > 0);
+        connected.push((disk.clone(), Arc::downgrade(&entry)));
+        entry
+    }
+
+    /// Notes that a guest of `disk` tried to reconnect to an export that will never work again.
+    pub(crate) fn note_refusal(&self, disk: &DiskName) {
+        self.refused_at.lock().insert(disk.clone(), Instant::now());
+    }
+
+    /// Whether the guest of this attachment is known to be running.
+    pub(crate) fn is_running(&self, disk: &DiskName, attachment: AttachmentNumber) -> bool {
+        let is_its_guest = |activity| matches!(activity, GuestActivity::Running(number) if number.is_none_or(|number| number == attachment));
+        self.disks_where(is_its_guest).contains(disk)
+    }
+
+    /// The disks that have a guest here which gets only errors.
+    pub(crate) fn failing(&self) -> BTreeSet<DiskName> {
+        let mut disks = self.disks_where(|activity| activity == GuestActivity::Failing);
+        let mut refused_at = self.refused_at.lock();
+        refused_at.retain(|_, at| at.elapsed() < RETURN_TIMEOUT);
+        disks.extend(refused_at.keys().cloned());
+        disks
+    }
+
+    fn disks_where(&self, matches: impl Fn(GuestActivity) -> bool) -> BTreeSet<DiskName> {
+        let connected = self.connected.lock();
+        connected
+            .iter()
+            .filter(|(_, entry)| entry.upgrade().is_some_and(|entry| matches(*entry.lock())))
+            .map(|(disk, _)| disk.clone())
+            .collect()
+    }
+}

@@ -1,0 +1,201 @@
+//! A VM that is booted a second time must not take the disk from the one that runs.
+//!
+//! These guests are NBD connections. `lab/guests` takes the same routes with real QEMU.
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewater_acceptance::Connection;
+use tidewater_device::Request;
+use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for};
+
+use crate::attachments::{NEW, OLD, attach, ensure_cannot_write, ensure_holds, first_guest};
+use crate::harness::{ClusterExt, with_cluster, words};
+
+/// Connects and reads what a hypervisor reads when it starts, whether or not its guest runs.
+fn start_hypervisor(uri: &str) -> Result<Connection> {
+    let guest = Connection::open(uri)?;
+    guest.read(0, 4096)?;
+    Ok(guest)
+}
+
+/// Connects and reads as a guest does that is booting, or has arrived by migration.
+fn boot(uri: &str) -> Result<Connection> {
+    let guest = start_hypervisor(uri)?;
+    guest.read(4096, 512)?;
+    Ok(guest)
+}
+
+/// The running guest writes, and the second boot is then fenced by its own first write.
+fn ensure_keeps_disk(cluster: &Cluster, running: &Connection, second: &Connection) -> Result<()> {
+    running.write(0, &OLD)?;
+    ensure_cannot_write(second)?;
+    ensure!(second.read(0, 512).is_err(), "the second boot still reads");
+    running.write(512, &OLD)?;
+    ensure_holds(cluster, &OLD)
+}
+
+/// Migrates `source` to `host`. It goes on writing after the new hypervisor has started.
+fn migrate(cluster: &Cluster, source: &Connection, host: &str) -> Result<Connection> {
+    let arrived = start_hypervisor(&attach(cluster, &format!("--host {host} --migrating"))?)?;
+    source.write(0, &OLD)?;
+    arrived.read(4096, 512)?;
+    source.execute(Request::Flush)?;
+    arrived.write(0, &NEW)?;
+    ensure_cannot_write(source)?;
+    Ok(arrived)
+}
+
+fn add_sync_standby(cluster: &Cluster, host: &str) -> Result<()> {
+    cluster.operate(&format!("standby add db --to {host} --sync"))?;
+    cluster
+        .cli()
+        .wait_for_standby("db", StandbyState::Current)?;
+    Ok(())
+}
+
+/// Waits until exactly these hosts have an alert of this kind about the disk.
+fn await_alerts(cluster: &Cluster, kind: &str, hosts: &[&str]) -> Result<()> {
+    wait_for(&format!("{kind} to fire for {hosts:?}"), TIMEOUT, || {
+        let alerts = cluster.operate("alerts")?;
+        let firing = alerts.as_array().context("no list")?.iter();
+        let firing = firing.filter(|alert| alert["kind"] == kind && alert["disk"] == "db");
+        ensure!(firing.map(|alert| &alert["host"]).eq(hosts), "{alerts}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_vm_that_its_returning_host_starts_is_fenced_and_the_real_one_can_migrate_back() -> Result<()> {
+    with_cluster(|cluster| {
+        drop(first_guest(cluster, "ash")?);
+        add_sync_standby(cluster, "cedar")?;
+        cluster.node("ash").kill();
+        cluster.cli().standby_promote("db")?;
+        let running = boot(&attach(cluster, "--host cedar --force")?)?;
+        cluster.operate("disk detach db --host ash")?;
+        cluster.node("ash").start()?;
+        cluster.wait_until_up()?;
+
+        let second = boot(&attach(cluster, "--host ash --migrating")?)?;
+        ensure_keeps_disk(cluster, &running, &second)?;
+        migrate(cluster, &running, "ash").map(drop)
+    })
+}
+
+#[test]
+fn a_start_that_was_abandoned_before_it_wrote_does_not_spoil_a_later_migration() -> Result<()> {
+    with_cluster(|cluster| {
+        let (_, running) = first_guest(cluster, "ash")?;
+        let abandoned = boot(&attach(cluster, "--host birch --migrating")?)?;
+        running.write(0, &OLD)?;
+        attach(cluster, "--host birch --migrating")?;
+        ensure_keeps_disk(cluster, &running, &abandoned)?;
+        migrate(cluster, &running, "birch").map(drop)
+    })
+}
+
+#[test]
+fn a_fenced_vm_that_reboots_during_a_migration_to_its_host_is_fenced_again() -> Result<()> {
+    with_cluster(|cluster| {
+        let (_, fenced) = first_guest(cluster, "ash")?;
+        let running = boot(&attach(cluster, "--host birch --force")?)?;
+        ensure_cannot_write(&fenced)?;
+        let rebooted = boot(&attach(cluster, "--host ash --migrating")?)?;
+        ensure_keeps_disk(cluster, &running, &rebooted)
+    })
+}
+
+#[test]
+fn a_second_boot_on_a_leftover_attachment_is_fenced_and_both_raise_alerts() -> Result<()> {
+    with_cluster(|cluster| {
+        let (_, running) = first_guest(cluster, "ash")?;
+        let leftover = attach(cluster, "--host birch --migrating")?;
+        await_alerts(cluster, "attachment_left_behind", &["birch"])?;
+        let shown = cluster.cli().command(&words("disk show db")).run()?;
+        ensure!(shown.contains("only the guest on ash"), shown);
+
+        let second = boot(&leftover)?;
+        ensure_keeps_disk(cluster, &running, &second)?;
+        await_alerts(cluster, "guest_failing", &["birch"])?;
+        let disk = cluster.operate("disk show db")?;
+        assert_eq!(disk["writer"], "ash");
+        assert_eq!(disk["failing_guests"], json!(["birch"]));
+
+        drop(second);
+        cluster.operate("disk detach db --host birch")?;
+        await_alerts(cluster, "guest_failing", &[])?;
+        await_alerts(cluster, "attachment_left_behind", &[])
+    })
+}
+
+/// Makes `interrupt` happen at each point between a newcomer's read and its first write, on a new
+/// cluster each time. The disk is on ash, and its guests are on birch and cedar.
+fn tells_boots_from_migrations_across(interrupt: fn(&Cluster) -> Result<()>) -> Result<()> {
+    for (writes_before, writes_after) in [(true, false), (false, true), (false, false)] {
+        with_cluster(|cluster| {
+            let (_, old) = first_guest(cluster, "birch")?;
+            add_sync_standby(cluster, "cedar")?;
+            let newcomer = boot(&attach(cluster, "--host cedar --migrating")?)?;
+            if writes_before {
+                old.write(0, &OLD)?;
+            }
+            interrupt(cluster)?;
+            // A write that is sent to a dead owner would get `EIO`, and not a plain refusal.
+            for guest in [&old, &newcomer] {
+                guest.execute(Request::Flush)?;
+            }
+            if writes_after {
+                old.write(0, &OLD)?;
+            }
+            if writes_before || writes_after {
+                ensure_cannot_write(&newcomer)?;
+                old.write(0, &OLD)
+            } else {
+                newcomer.write(0, &NEW)?;
+                ensure_cannot_write(&old)
+            }
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_second_boot_is_told_from_a_migration_across_a_handoff() -> Result<()> {
+    tells_boots_from_migrations_across(|cluster| cluster.move_to("db", "birch").map(drop))
+}
+
+#[test]
+fn a_second_boot_is_told_from_a_migration_across_a_failover() -> Result<()> {
+    tells_boots_from_migrations_across(|cluster| {
+        cluster.node("ash").kill();
+        cluster.cli().standby_promote("db")?;
+        Ok(())
+    })
+}
+
+#[test]
+fn a_second_boot_is_told_from_a_migration_across_a_restart_of_the_owner() -> Result<()> {
+    tells_boots_from_migrations_across(|cluster| cluster.node("ash").restart())
+}
+
+#[test]
+fn a_vm_that_returns_before_it_has_written_fences_the_guest_that_it_left() -> Result<()> {
+    with_cluster(|cluster| {
+        drop(first_guest(cluster, "ash")?);
+        let left = boot(&attach(cluster, "--host birch --migrating")?)?;
+        boot(&attach(cluster, "--host ash --migrating")?)?.write(0, &NEW)?;
+        ensure_cannot_write(&left)?;
+        ensure_holds(cluster, &NEW)
+    })
+}
+
+#[test]
+fn a_leftover_attachment_does_not_let_a_plain_attach_through() -> Result<()> {
+    with_cluster(|cluster| {
+        first_guest(cluster, "ash")?;
+        attach(cluster, "--host birch --migrating")?;
+        let refusal = cluster.refusal("disk attach db --host birch")?;
+        ensure!(refusal.contains("attached to ash"), refusal);
+        Ok(())
+    })
+}
