@@ -38,6 +38,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [tls](tls.md) | identity |
 | [authorization](authorization.md) | what one host may make another do |
 | [import](import.md) | what `disk import` refuses, and the locks that keep QEMU out |
+| [reverted-images](reverted-images.md) | an imported image on a volume of its own carries a counter, so that a revert is noticed |
 | [package](package.md) | testing the package under real systemd; doing without `openat2` |
 | [clocks](clocks.md) | lag without a wall clock, and what else a wrong clock can do |
 | [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |

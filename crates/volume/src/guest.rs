@@ -196,7 +196,8 @@ impl Volume {
     pub fn flush(&self) -> io::Result<()> {
         match self.tracker() {
             Some(tracker) => tracker.apply_staged().and_then(|()| tracker.sync_image())?,
-            None => self.image().sync()?,
+            // No replica has these writes, so the sync counter can wait for the next report.
+            None => self.image().sync_data_only()?,
         }
         self.flushed_since_bump.store(true, Ordering::Release);
         Ok(())

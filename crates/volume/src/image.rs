@@ -13,6 +13,7 @@ use crate::heat_map::WriteHeatMap;
 use crate::range_lock::{Access, RangeLock};
 use crate::state::{Cache, StateFile};
 use crate::storage::{File, Reservation, Reserve, data_in};
+use crate::sync_counter::SyncCounter;
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory, pieces};
 use crate::write_op::WriteOp;
 
@@ -50,6 +51,8 @@ pub struct Image {
     state: Option<Arc<StateFile>>,
     /// The reserve of the file system that the image is on.
     reserve: Arc<Reserve>,
+    /// Present if the image can be rolled back without the state file.
+    sync_counter: Option<Box<SyncCounter>>,
 }
 
 impl Image {
@@ -64,12 +67,21 @@ impl Image {
             heat_map: WriteHeatMap::default(),
             state,
             reserve: Arc::default(),
+            sync_counter: None,
         }
     }
 
     /// Lets the image draw on `reserve`, which must be on the same file system.
     pub(crate) fn with_reserve(self, reserve: Arc<Reserve>) -> Self {
         Self { reserve, ..self }
+    }
+
+    /// Makes the image's syncs raise `sync_counter`, if there is one.
+    pub(crate) fn with_sync_counter(self, sync_counter: Option<SyncCounter>) -> Self {
+        Self {
+            sync_counter: sync_counter.map(Box::new),
+            ..self
+        }
     }
 
     /// Returns the disk's size.
@@ -283,8 +295,31 @@ impl Image {
         result
     }
 
-    /// Makes every finished write durable. Callers that arrive together share one sync.
+    /// Makes every finished write durable, and then raises the sync counter if the image has one.
+    /// Callers that arrive together share one sync.
     pub fn sync(&self) -> io::Result<()> {
+        self.sync_and_raise(self.sync_counter.as_deref())
+    }
+
+    /// Like [`Image::sync`], but leaves the sync counter for a later [`Image::raise_sync_counter`].
+    pub(crate) fn sync_data_only(&self) -> io::Result<()> {
+        self.sync_and_raise(None)
+    }
+
+    /// Makes sure that a rollback of any finished write would be noticed. This does nothing to an
+    /// image without a sync counter.
+    pub(crate) fn raise_sync_counter(&self) -> io::Result<()> {
+        self.sync_counter.as_ref().map_or(Ok(()), |_| self.sync())
+    }
+
+    /// Refuses every later change of the sync counter.
+    pub(crate) fn close_sync_counter(&self) {
+        if let Some(sync_counter) = &self.sync_counter {
+            sync_counter.close();
+        }
+    }
+
+    fn sync_and_raise(&self, sync_counter: Option<&SyncCounter>) -> io::Result<()> {
         let wanted = self.write_count();
         let mut synced = self.synced.lock();
         self.check()?;
@@ -293,7 +328,9 @@ impl Image {
             self.file.sync().inspect_err(|error| self.fail(error))?;
             *synced = covered;
         }
-        Ok(())
+        sync_counter
+            .map_or(Ok(()), |counter| counter.cover(*synced))
+            .inspect_err(|error| self.fail(error))
     }
 
     /// Writes back most of the dirty pages, a slice at a time, ahead of a sync. A sync queues all

@@ -33,6 +33,7 @@ mod replica;
 mod state;
 pub mod storage;
 mod sync_ack;
+mod sync_counter;
 mod tracking;
 mod units;
 mod volume;

@@ -77,6 +77,8 @@ pub(crate) struct State {
     /// The recovery point that the image equals, before any that are in the journal.
     pub point: Option<RecoveryPoint>,
     pub staging: Staging,
+    /// A value that the image's sync counter has durably reached, or 0 if it never had one.
+    pub sync_counter: u64,
 }
 
 /// Where a copy's acknowledged writes are. It tells a restart of the agent, which loses nothing,

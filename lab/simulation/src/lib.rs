@@ -42,7 +42,7 @@ mod registry;
 mod stream;
 mod world;
 
-pub use disk::{Disk, Fault, interleaved};
+pub use disk::{Disk, Fault, ImageSnapshot, interleaved};
 pub use failover::explore_failover;
 pub use host::new_identity;
 pub use random::{explore, explore_growth, explore_owner_rollback, seeds};

@@ -119,6 +119,22 @@ pub trait File: Debug + Send + Sync {
         Ok(())
     }
 
+    /// Returns the number that [`File::set_sync_counter`] left with the file, or 0 if it has none.
+    fn sync_counter(&self) -> io::Result<u64> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Atomically replaces a number that is kept in the file's attributes, so that a snapshot of
+    /// the file includes it. It may become durable at any time, even before earlier writes do.
+    fn set_sync_counter(&self, _value: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Like [`File::sync`], but also makes the sync counter durable.
+    fn sync_with_attributes(&self) -> io::Result<()> {
+        self.sync()
+    }
+
     /// Hints that `bytes` will soon be read.
     fn prefetch(&self, _bytes: ByteRange) {}
 

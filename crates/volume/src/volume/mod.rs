@@ -1,5 +1,6 @@
 //! The life cycle of a copy: creation, recovery after a crash, change tracking, growth and closing.
 
+mod image_file;
 mod sequence;
 
 use std::io;
@@ -16,7 +17,6 @@ use tidewater_ownership::{
 
 use crate::attachments::AttachmentsFile;
 use crate::confirmed::ConfirmedFile;
-use crate::error::VolumeError;
 use crate::gate::Gate;
 use crate::history::HistoryFile;
 use crate::image::Image;
@@ -24,7 +24,7 @@ use crate::io_wait::IoWaitTime;
 use crate::notes::NotesFile;
 use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
-use crate::storage::{Directory, File, Slot};
+use crate::storage::{Directory, Slot};
 use crate::sync_ack::SyncAckWaiter;
 use crate::tracking::{Backpressure, Tracker};
 use crate::units::block_count;
@@ -77,6 +77,8 @@ pub struct Volume {
     /// Whether the state file recorded a possible loss when the copy was opened, and no stream has
     /// made that good since.
     lost_writes: AtomicBool,
+    /// Whether the image was found to be older than the state file when the copy was opened.
+    is_image_rolled_back: bool,
     /// Whether the guest has written since the last [`Volume::bump_durable_sequence`].
     written_since_bump: AtomicBool,
     /// Whether the copy has been flushed since then.
@@ -112,7 +114,7 @@ impl Volume {
         identity: &Identity,
         size_bytes: u64,
     ) -> io::Result<Self> {
-        let image = match open_image(&*directory, identity)? {
+        let image = match image_file::open_and_lock(&*directory, identity)? {
             Some(image) => image,
             None if identity.image.is_relative() => directory.create(&identity.image)?,
             None => return Err(io::ErrorKind::NotFound.into()),
@@ -140,7 +142,7 @@ impl Volume {
     }
 
     /// Opens the copy in `directory`, if there is one, and finishes whatever a crash interrupted.
-    /// The copy's gate starts out closed.
+    /// The copy's gate starts out closed. A copy whose image is older than its state is quarantined.
     pub fn open(directory: Arc<dyn Directory>) -> io::Result<Option<Self>> {
         let Some(identity) = Self::identify(&*directory)? else {
             return Ok(None);
@@ -149,31 +151,7 @@ impl Volume {
         directory.sync()?;
         let history = HistoryFile::open(&directory, &identity)?;
         let state = Arc::new(StateFile::open(&directory)?);
-        let State {
-            size_bytes, cache, ..
-        } = state.get();
-        let file = open_image(&*directory, &identity)?;
-        let Some(file) = file.filter(|file| file.length().is_ok_and(|bytes| bytes >= size_bytes))
-        else {
-            let image = identity.image.clone();
-            return Err(VolumeError::ImageMissing { image }.into());
-        };
-        let kept = match cache {
-            Cache::Empty => true,
-            Cache::Held(_) => cache == cache_of(&*directory, &identity),
-            Cache::Lost => false,
-        };
-        if !kept {
-            state.update(|state| state.cache = Cache::Lost)?;
-            // Pages whose write-back failed look clean in the page cache. They are evicted so that
-            // the copy serves what the device really has.
-            file.evict(0..size_bytes);
-        }
-        let mut image = Image::new(file, size_bytes, Some(Arc::clone(&state)));
-        if directory.shares_space_with(&identity.image)? {
-            image = image.with_reserve(directory.reserve());
-        }
-        let image = Arc::new(image);
+        let (image, is_image_rolled_back) = image_file::open(&*directory, &identity, &state)?;
         let replica = Replica::recover(&directory, &state, &image)?;
         if replica.point().is_none()
             && state.get().epochs.won == Epoch::UNINITIALIZED
@@ -195,6 +173,7 @@ impl Volume {
             notes: NotesFile::open(&directory)?,
             confirmed: ConfirmedFile::open(&*directory)?,
             lost_writes: (state.get().cache == Cache::Lost).into(),
+            is_image_rolled_back,
             tracker: RwLock::new(tracker),
             write_barrier: RwLock::new(()),
             identity,
@@ -296,8 +275,12 @@ impl Volume {
             .is_some_and(|tracker| tracker.is_sync_overdue())
     }
 
-    /// Returns the lowest position that this copy can have after a power cut.
+    /// Returns the lowest position that this copy can have after a power cut. That is zero if its
+    /// image was rolled back, because nothing tells how far back it went.
     pub fn durable_position(&self) -> Position {
+        if self.is_image_rolled_back {
+            return Position::default();
+        }
         self.state
             .get()
             .position()
@@ -405,8 +388,12 @@ impl Volume {
                     &self.image,
                     &self.backpressure,
                 )?;
-                let _no_writes = self.write_barrier.write();
-                self.tracker.write().insert(tracker).clone()
+                let no_writes = self.write_barrier.write();
+                *self.tracker.write() = Some(Arc::clone(&tracker));
+                drop(no_writes);
+                // The peer is about to get writes whose flush left the counter for later.
+                self.image.raise_sync_counter()?;
+                tracker
             }
         };
         with(&tracker)
@@ -471,6 +458,7 @@ impl Volume {
         self.confirmed.close();
         self.history.close();
         let result = self.flush_and_record_losses();
+        self.image.close_sync_counter();
         self.state.close();
         result
     }
@@ -480,7 +468,8 @@ impl Volume {
         let flushed = self
             .replica
             .reset_to_last_point()
-            .and_then(|()| self.flush());
+            .and_then(|()| self.flush())
+            .and_then(|()| self.image.raise_sync_counter());
         if let Some(tracker) = self.tracker() {
             if let Err(error) = tracker.record_sync() {
                 tracing::warn!(%error, "cannot log the last sync, so more blocks will be sent again");
@@ -502,7 +491,7 @@ impl Volume {
     fn cache(&self) -> Cache {
         let is_sound = self.image.failure().is_none();
         if is_sound {
-            cache_of(&*self.directory, &self.identity)
+            image_file::cache_of(&*self.directory, &self.identity)
         } else {
             Cache::Lost
         }
@@ -529,29 +518,4 @@ fn open_seed(directory: &dyn Directory, replica: &Replica) -> io::Result<()> {
         replica.set_seed(&Arc::new(Image::new(file, size_bytes, None)));
     }
     Ok(())
-}
-
-/// Combines the identities of the page caches that hold the image and the staging log. They differ
-/// for an imported image on another file system.
-fn cache_of(directory: &dyn Directory, identity: &Identity) -> Cache {
-    let image = directory.cache_identity(&identity.image);
-    let staging = directory.cache_identity(Path::new(IDENTITY_FILE));
-    image.zip(staging).map_or(Cache::Lost, |(image, staging)| {
-        Cache::Held(image ^ staging.rotate_left(1))
-    })
-}
-
-/// Opens a copy's image. An imported image is also locked, because other programs know its path.
-fn open_image(directory: &dyn Directory, identity: &Identity) -> io::Result<Option<Arc<dyn File>>> {
-    let Some(file) = directory.open(&identity.image)? else {
-        return Ok(None);
-    };
-    if identity.image.is_absolute() {
-        file.lock_for(identity.copy)
-            .map_err(|cause| VolumeError::CannotLock {
-                image: identity.image.clone(),
-                cause,
-            })?;
-    }
-    Ok(Some(file))
 }

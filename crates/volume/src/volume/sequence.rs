@@ -72,6 +72,9 @@ impl Volume {
 
     fn store_higher_sequence(&self, has_flushed: bool) -> io::Result<()> {
         let Some(tracker) = self.tracker() else {
+            if has_flushed {
+                self.image.raise_sync_counter()?;
+            }
             return self
                 .state
                 .update(|state| state.sequence = state.sequence.next());

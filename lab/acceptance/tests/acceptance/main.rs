@@ -47,6 +47,7 @@ mod relay;
 mod resizing;
 mod restored_owners;
 mod reverted_devices;
+mod reverted_images;
 mod rollbacks;
 mod second_boots;
 mod security;

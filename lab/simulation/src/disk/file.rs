@@ -27,6 +27,20 @@ impl Handle {
         Ok(self.with(work))
     }
 
+    fn sync_by(&self, sync: fn(&mut Inode)) -> io::Result<()> {
+        let result = if self.disk.0.lock().fails_syncs {
+            Err(io::Error::other("simulated failure of every sync"))
+        } else {
+            self.operate(sync)
+        };
+        trace!("  {self}: sync: {result:?}");
+        if result.is_err() && !self.disk.is_down() {
+            self.with(Inode::fail_sync);
+            self.disk.0.lock().has_dropped_writes |= self.name == *IMAGE;
+        }
+        result
+    }
+
     fn is_unreadable(&self, bytes: ByteRange) -> bool {
         let state = self.disk.0.lock();
         let mut sectors = state.unreadable_sectors.iter();
@@ -100,17 +114,22 @@ impl File for Handle {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let result = if self.disk.0.lock().fails_syncs {
-            Err(io::Error::other("simulated failure of every sync"))
-        } else {
-            self.operate(Inode::sync)
-        };
-        trace!("  {self}: sync: {result:?}");
-        if result.is_err() && !self.disk.is_down() {
-            self.with(Inode::fail_sync);
-            self.disk.0.lock().has_dropped_writes |= self.name == *IMAGE;
-        }
-        result
+        self.sync_by(Inode::sync_data)
+    }
+
+    fn sync_with_attributes(&self) -> io::Result<()> {
+        self.sync_by(Inode::sync)
+    }
+
+    fn sync_counter(&self) -> io::Result<u64> {
+        self.operate(|inode| inode.sync_counter())
+    }
+
+    /// As on XFS, this fails on a full disk even if the file has a counter already.
+    fn set_sync_counter(&self, value: u64) -> io::Result<()> {
+        self.disk.take_room(1)?;
+        trace!("  {self}: set the sync counter to {value}");
+        self.operate(|inode| inode.set_sync_counter(value))
     }
 
     fn length(&self) -> io::Result<u64> {

@@ -18,6 +18,7 @@ const BLOCK_SECTORS: u64 = BLOCK_BYTES / SECTOR_BYTES;
 struct Content {
     sectors: BTreeMap<u64, Sector>,
     length: u64,
+    sync_counter: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -25,6 +26,7 @@ enum Change {
     /// Replaces the sector with this number. `None` makes it a hole.
     Sector(u64, Option<Sector>),
     Length(u64),
+    SyncCounter(u64),
 }
 
 /// A file's content in the page cache and on the device.
@@ -48,6 +50,7 @@ impl Content {
             }
             Change::Length(length) if *length < self.length => self.cut_to(*length),
             Change::Length(length) => self.length = *length,
+            Change::SyncCounter(value) => self.sync_counter = *value,
         }
     }
 
@@ -187,6 +190,21 @@ impl Inode {
             offset = self.length().min((offset / BLOCK_BYTES + 1) * BLOCK_BYTES);
         }
         offset
+    }
+
+    pub(super) fn sync_counter(&self) -> u64 {
+        self.cached.sync_counter
+    }
+
+    pub(super) fn set_sync_counter(&mut self, value: u64) {
+        self.change(Change::SyncCounter(value));
+    }
+
+    /// Makes every change durable except those of the sync counter, as `fdatasync` may.
+    pub(super) fn sync_data(&mut self) {
+        self.unsynced
+            .extract_if(.., |change| !matches!(change, Change::SyncCounter(_)))
+            .for_each(|change| self.durable.apply(&change));
     }
 
     pub(super) fn sync(&mut self) {

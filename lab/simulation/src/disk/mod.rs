@@ -56,6 +56,8 @@ struct State {
     /// [`Disk::forget_faults`]. A kill does not count.
     has_met_fault: bool,
     hides_cache_identity: bool,
+    /// Whether the image counts as being on another file system than the copy's other files.
+    has_separate_image: bool,
     fails_syncs: bool,
     /// The sectors of the image that cannot be read until they are rewritten.
     unreadable_sectors: Vec<u64>,
@@ -74,6 +76,10 @@ pub(crate) struct Files {
     durable_names: BTreeMap<PathBuf, usize>,
     unsynced: Vec<Relink>,
 }
+
+/// What the device under an image held at one instant.
+#[derive(Clone, Debug)]
+pub struct ImageSnapshot(Inode);
 
 thread_local! {
     static OTHER_THREAD: RefCell<Option<Box<dyn FnMut()>>> = const { RefCell::new(None) };
@@ -150,6 +156,27 @@ impl Disk {
     /// Behaves from now on like Linux before 6.8, which cannot tell whether a page cache was kept.
     pub fn hide_cache_identity(&self) {
         self.0.lock().hides_cache_identity = true;
+    }
+
+    /// Says from now on that the image is on a file system of its own, as an imported one may be.
+    pub fn separate_image(&self) {
+        self.0.lock().has_separate_image = true;
+    }
+
+    /// Takes a snapshot of the image alone. It includes any of the image's unsynced changes.
+    pub fn snapshot_image(&self) -> ImageSnapshot {
+        let files = &self.0.lock().files;
+        let mut image = files.inodes[files.names[Path::new(IMAGE)]].clone();
+        image.lose_power();
+        ImageSnapshot(image)
+    }
+
+    /// Kills the process and puts a snapshot in place of the image. The other files stay as they are.
+    pub fn revert_image(&self, snapshot: ImageSnapshot) {
+        self.crash(Fault::Kill);
+        let State { files, boots, .. } = &mut *self.0.lock();
+        files.inodes[files.names[Path::new(IMAGE)]] = snapshot.0;
+        *boots += 1;
     }
 
     /// Fails every read of these sectors of the image with `EIO` until they are rewritten, as ext4
@@ -369,6 +396,10 @@ impl Directory for Disk {
             .room_bytes
             .filter(|_| fastrand::bool())
             .unwrap_or(1 << 50))
+    }
+
+    fn shares_space_with(&self, name: &Path) -> io::Result<bool> {
+        Ok(name != Path::new(IMAGE) || !self.0.lock().has_separate_image)
     }
 
     fn cache_identity(&self, _name: &Path) -> Option<u64> {

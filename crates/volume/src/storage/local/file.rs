@@ -7,7 +7,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rustix::fs::{Advice, FallocateFlags, SeekFrom};
+use rustix::fs::{Advice, FallocateFlags, SeekFrom, XattrFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use tidewater_ownership::CopyId;
 
@@ -24,6 +24,8 @@ const HUGE_IMAGE_BYTES_MIN: u64 = 64 << 30;
 /// A write this close after other data is taken to continue that data. The value is a judgement,
 /// and was not measured.
 const NEARBY_BYTES: u64 = 64 << 10;
+/// The extended attribute that holds a file's sync counter, as eight bytes in big-endian order.
+const SYNC_COUNTER_ATTRIBUTE: &str = "user.tidewater.syncs";
 
 #[derive(Debug)]
 pub(super) struct LocalFile {
@@ -271,6 +273,28 @@ impl File for LocalFile {
 
     fn lock_for(&self, copy: CopyId) -> io::Result<()> {
         imported::lock(&self.open.plain, copy)
+    }
+
+    fn sync_counter(&self) -> io::Result<u64> {
+        let mut value = [0; 8];
+        match rustix::fs::fgetxattr(&self.open.plain, SYNC_COUNTER_ATTRIBUTE, &mut value) {
+            Ok(8) => Ok(u64::from_be_bytes(value)),
+            Ok(_) | Err(Errno::NODATA | Errno::RANGE) => Ok(0),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn set_sync_counter(&self, value: u64) -> io::Result<()> {
+        Ok(rustix::fs::fsetxattr(
+            &self.open.plain,
+            SYNC_COUNTER_ATTRIBUTE,
+            &value.to_be_bytes(),
+            XattrFlags::empty(),
+        )?)
+    }
+
+    fn sync_with_attributes(&self) -> io::Result<()> {
+        self.open.plain.sync_all()
     }
 
     fn prefetch(&self, bytes: ByteRange) {

@@ -1,0 +1,152 @@
+//! An imported image on a volume of its own, which is reverted to a snapshot while the agent's data
+//! directory stays as it is.
+
+use std::fs::File;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use tidewater_acceptance::Connection;
+use tidewater_device::Request;
+use tidewater_rig::{Cluster, FileSystem, PowerLoss, TIMEOUT, have_root, wait_for};
+
+use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
+use crate::rollbacks::{NEW, OLD, add_standby, alert, connect, read, write, write_and_flush};
+
+fn imported_image(cluster: &Cluster) -> PathBuf {
+    cluster.node("ash").import_dir().join("db.raw")
+}
+
+/// Runs a scenario with the disk `db`, which holds `OLD` and was imported from such a volume on ash.
+fn with_imported_disk(
+    kind: FileSystem,
+    scenario: impl FnOnce(&Cluster) -> Result<()>,
+) -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?.namespaces().file_systems(kind, 512 * MIB);
+    run_scenario(hosts.import_volumes(), |cluster| {
+        let image = imported_image(cluster);
+        File::create(&image)?.set_len(16 * MIB)?;
+        File::open(cluster.node("ash").import_dir())?.sync_all()?;
+        cluster.cli().disk_import("db", &image, "ash")?;
+        write_and_flush(cluster, "ash", OLD)?;
+        scenario(cluster)
+    })
+}
+
+/// Writes and flushes `NEW`, and then another block. Recovery applies the last batch of writes
+/// again, and would otherwise repair a reverted image by chance.
+fn flush_new_data(cluster: &Cluster) -> Result<()> {
+    write_and_flush(cluster, "ash", NEW)?;
+    let guest = connect(cluster, "ash", "db")?;
+    guest.write(MIB, &[NEW; 4096])?;
+    guest.execute(Request::Flush).map(drop)
+}
+
+/// Flushes new data, stops the agent in good order, and starts it on the volume as it was before.
+fn revert_while_stopped(cluster: &Cluster) -> Result<()> {
+    let ash = cluster.node("ash");
+    let snapshot = ash.snapshot_import_volume()?;
+    flush_new_data(cluster)?;
+    ash.stop()?;
+    ash.roll_back_import_volume(&snapshot)?;
+    ash.start()
+}
+
+fn ensure_rebuilt(cluster: &Cluster) -> Result<()> {
+    let first_read = wait_for("the owner", TIMEOUT, || read(cluster, "ash", "db"))?;
+    assert_eq!(first_read, NEW);
+    ensure!(
+        cluster.image("db", "ash")? != imported_image(cluster),
+        "the copy was not rebuilt"
+    );
+    Ok(())
+}
+
+fn ensure_quarantined(cluster: &Cluster) -> Result<()> {
+    alert(cluster, "copy_quarantined")?;
+    let uri = cluster.node("ash").copy_uri("db");
+    let read = Connection::open(&uri).and_then(|guest| guest.read(0, 512));
+    ensure!(read.is_err(), "the reverted image is served");
+    Ok(())
+}
+
+#[test]
+fn a_reverted_image_is_rebuilt_from_its_sync_standby() -> Result<()> {
+    with_imported_disk(FileSystem::Xfs, |cluster| {
+        add_standby(cluster, "--sync")?;
+        revert_while_stopped(cluster)?;
+        ensure_rebuilt(cluster)
+    })
+}
+
+#[test]
+fn a_revert_that_undoes_only_the_flushes_just_before_a_kill_is_noticed() -> Result<()> {
+    with_imported_disk(FileSystem::Ext4, |cluster| {
+        let ash = cluster.node("ash");
+        add_standby(cluster, "--sync")?;
+        // A report that never ends keeps the owner from storing anything for the next one.
+        cluster.node("controller-0").pause()?;
+        let snapshot = ash.snapshot_import_volume()?;
+        flush_new_data(cluster)?;
+        ash.roll_back_import_volume(&snapshot)?;
+        cluster.node("controller-0").resume()?;
+        ash.start()?;
+        ensure_rebuilt(cluster)
+    })
+}
+
+#[test]
+fn a_reverted_image_does_not_serve_or_overwrite_its_async_standby() -> Result<()> {
+    with_imported_disk(FileSystem::Ext4, |cluster| {
+        let ash = cluster.node("ash");
+        add_standby(cluster, "")?;
+        let snapshot = ash.snapshot_import_volume()?;
+        flush_new_data(cluster)?;
+        wait_for("the standby to have it", TIMEOUT, || {
+            ensure!(read(cluster, "birch", "db")? == NEW);
+            Ok(())
+        })?;
+        ash.roll_back_import_volume(&snapshot)?;
+        ash.start()?;
+        ensure_quarantined(cluster)?;
+        cluster.operate("disk recover db --as rescued")?;
+        assert_eq!(read(cluster, "birch", "rescued")?, NEW);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_reverted_image_with_no_replica_does_not_serve_even_after_another_restart() -> Result<()> {
+    with_imported_disk(FileSystem::Ext4, |cluster| {
+        revert_while_stopped(cluster)?;
+        ensure_quarantined(cluster)?;
+        cluster.node("ash").restart()?;
+        ensure_quarantined(cluster)?;
+        cluster.operate("disk recover db --as older --from ash")?;
+        assert_eq!(read(cluster, "ash", "older")?, OLD);
+        Ok(())
+    })
+}
+
+#[test]
+fn an_image_whose_volume_is_remounted_or_loses_power_serves_again() -> Result<()> {
+    for kind in [FileSystem::Ext4, FileSystem::Xfs] {
+        with_imported_disk(kind, |cluster| {
+            let ash = cluster.node("ash");
+            cluster.reboot_machine("ash")?;
+            assert_eq!(read(cluster, "ash", "db")?, OLD);
+
+            add_standby(cluster, "--sync")?;
+            flush_new_data(cluster)?;
+            write(&connect(cluster, "ash", "db")?, NEW)?;
+            ash.cut_power(PowerLoss::Total)?;
+            ash.start()?;
+            assert_eq!(read(cluster, "ash", "db")?, NEW);
+            assert_eq!(cluster.image("db", "ash")?, imported_image(cluster));
+            Ok(())
+        })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,160 @@
+//! An image on a file system of its own, which can be reverted while the copy's state is not.
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidewater_ownership::{CopyId, Position, Validity};
+use tidewater_simulation::{Disk, Fault, ImageSnapshot, interleaved, new_identity, seeds};
+use tidewater_volume::{Volume, WriteOp};
+
+const SIZE_BYTES: u64 = 1 << 16;
+
+fn create() -> (Disk, Volume) {
+    let disk = Disk::default();
+    disk.separate_image();
+    let identity = new_identity(CopyId(1));
+    let volume = Volume::create(Arc::new(disk.clone()), &identity, SIZE_BYTES).unwrap();
+    (disk, volume)
+}
+
+fn open(disk: &Disk) -> io::Result<Volume> {
+    Volume::open(Arc::new(disk.clone())).map(|volume| volume.expect("the copy exists"))
+}
+
+fn revert(disk: &Disk, snapshot: ImageSnapshot) -> Volume {
+    disk.revert_image(snapshot);
+    disk.restart();
+    open(disk).unwrap()
+}
+
+fn write(volume: &Volume, value: u8) -> io::Result<()> {
+    volume.write_blocking(&WriteOp::Data {
+        offset: 0,
+        data: vec![value; 512].into(),
+    })
+}
+
+fn write_and_flush(volume: &Volume, value: u8) -> io::Result<()> {
+    write(volume, value).and_then(|()| volume.flush())
+}
+
+fn read(volume: &Volume) -> u8 {
+    volume.image().read(0..512).unwrap()[0]
+}
+
+fn track(volume: &Volume) -> io::Result<()> {
+    volume.track(|_| Ok(()))
+}
+
+fn is_quarantined(volume: &Volume) -> bool {
+    volume.epochs().validity == Validity::Quarantined
+}
+
+/// Runs `work`, and returns a snapshot of the image from just before any one of its operations.
+fn snapshot_during(disk: &Disk, work: impl FnOnce()) -> ImageSnapshot {
+    let snapshots = Rc::new(RefCell::new(Vec::new()));
+    let (disk, taken) = (disk.clone(), Rc::clone(&snapshots));
+    interleaved(move || taken.borrow_mut().push(disk.snapshot_image()), work);
+    fastrand::choice(snapshots.take()).expect("the work does some I/O")
+}
+
+fn take_random_step(volume: &Volume) -> io::Result<()> {
+    match fastrand::u8(..12) {
+        0 => track(volume),
+        1 => volume.track_only(&[]),
+        2 => volume.grow(volume.size_bytes() + 4096),
+        3 => volume.close(),
+        4 | 5 => volume.bump_durable_sequence(),
+        6..9 => volume.flush(),
+        _ => write(volume, fastrand::u8(..)),
+    }
+}
+
+#[test]
+fn no_crash_or_failure_at_any_operation_looks_like_a_rollback() {
+    seeds(0..2000, || {
+        let (disk, _) = create();
+        let faults = [Fault::Kill, Fault::PowerCut, Fault::Error, Fault::Full];
+        for _ in 0..8 {
+            disk.arm(fastrand::choice(faults).unwrap(), fastrand::u32(..150));
+            if let Ok(volume) = open(&disk) {
+                assert!(!is_quarantined(&volume));
+                (0..30).try_for_each(|_| take_random_step(&volume)).ok();
+            }
+            disk.crash(fastrand::choice([Fault::Kill, Fault::PowerCut]).unwrap());
+            disk.restart();
+        }
+        assert!(!is_quarantined(&open(&disk).unwrap()));
+    });
+}
+
+#[test]
+fn a_tracked_flush_is_never_undone_without_notice() {
+    seeds(0..1000, || {
+        let (disk, volume) = create();
+        track(&volume).unwrap();
+        let snapshot = snapshot_during(&disk, || {
+            write_and_flush(&volume, 1).unwrap();
+            // Recovery applies the last batch again, which would repair the image by chance.
+            volume.write_blocking(&WriteOp::zero(4096..8192)).unwrap();
+            volume.apply_staged().unwrap();
+        });
+        let volume = revert(&disk, snapshot);
+        assert!(is_quarantined(&volume) || read(&volume) == 1);
+    });
+}
+
+#[test]
+fn an_untracked_flush_is_protected_by_a_report_a_new_peer_a_stop_or_a_restart() {
+    seeds(0..1000, || {
+        let (disk, volume) = create();
+        let snapshot = snapshot_during(&disk, || {
+            write_and_flush(&volume, 1).unwrap();
+            match fastrand::u8(..4) {
+                0 => volume.bump_durable_sequence().unwrap(),
+                1 => track(&volume).unwrap(),
+                2 => volume.close().unwrap(),
+                _ => drop(open(&disk).unwrap()),
+            }
+        });
+        let volume = revert(&disk, snapshot);
+        assert!(is_quarantined(&volume) || read(&volume) == 1);
+    });
+}
+
+#[test]
+fn a_reverted_image_is_left_as_it_was_and_has_no_position() {
+    let (disk, volume) = create();
+    track(&volume).unwrap();
+    write_and_flush(&volume, 1).unwrap();
+    let snapshot = disk.snapshot_image();
+    volume.grow(2 * SIZE_BYTES).unwrap();
+    write_and_flush(&volume, 2).unwrap();
+    volume.bump_durable_sequence().unwrap();
+    write(&volume, 3).unwrap();
+
+    let mut volume = revert(&disk, snapshot);
+    for _ in 0..10 {
+        assert!(is_quarantined(&volume));
+        assert_eq!(volume.durable_position(), Position::default());
+        assert_eq!(read(&volume), 1);
+        volume.close().unwrap();
+        volume = open(&disk).unwrap();
+    }
+}
+
+#[test]
+fn a_file_system_that_refuses_the_counter_still_takes_flushes() {
+    let (disk, volume) = create();
+    write_and_flush(&volume, 1).unwrap();
+    let snapshot = disk.snapshot_image();
+    disk.fill();
+    write_and_flush(&volume, 2).unwrap();
+    volume.bump_durable_sequence().unwrap();
+
+    disk.make_room();
+    volume.close().unwrap();
+    assert!(is_quarantined(&revert(&disk, snapshot)));
+}
