@@ -39,11 +39,14 @@ mod roll_call;
 mod rules;
 mod write_session;
 
-pub use attachments::{ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments};
+pub use attachments::{
+    ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments, NewcomerStage,
+    NewcomerStep,
+};
 pub use change::Change;
 pub use connection_order::{ConnectionNumber, ConnectionOrder};
 pub use gaps::Gaps;
-pub use guest_fence::{Admission, GuestFence, Requester};
+pub use guest_fence::{Access, Admission, GuestFence, NewcomerRequest, Requester};
 pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position, Sequence};
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};
 pub use machine::failover::{FailoverEvent, FailoverOperation};

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
-    CopyId, CopyLocation, DiskId, Epoch, Gaps, HostName, Position, Requester,
+    AttachmentNumber, CopyId, CopyLocation, DiskId, Epoch, Gaps, HostName, Position, Requester,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_volume::RecoveryPoint;
@@ -66,6 +66,9 @@ pub enum PeerRequest {
         /// The epoch to fence.
         epoch: Epoch,
     },
+    /// An owner asks whether the guest of an attachment to the accepting host is running. That host
+    /// need not have a copy, so the hello names the owner's own.
+    IsGuestRunning(AttachmentNumber),
 }
 
 /// What an owner tells a replica about the disk's history, as it opens a stream.
@@ -126,6 +129,8 @@ pub enum PeerResponse {
         /// The size of the disk at that point.
         size_bytes: u64,
     },
+    /// Whether the guest is known to be running.
+    IsGuestRunning(bool),
 }
 
 /// Why a connection to a peer was not established.

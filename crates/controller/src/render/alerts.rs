@@ -13,6 +13,7 @@ use tidewater_api::{AlertKind, MoveState, Waiting};
 use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, Epoch, HostName, Role};
 
 use super::disks::explain;
+use super::guest_alerts::check_guests;
 use super::standbys::lag_seconds;
 use super::waiting::explain_wait;
 use crate::assess::shortage;
@@ -45,7 +46,7 @@ pub(crate) struct Firing {
 }
 
 impl Firing {
-    fn about_disk(
+    pub(super) fn about_disk(
         &mut self,
         kind: AlertKind,
         record: &DiskRecord,
@@ -180,6 +181,7 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
     firing.about_certificate(None, own_expiry);
     for host in cluster.catalog.hosts.keys() {
         check_host(cluster, host, &mut firing);
+        check_guests(cluster, host, &mut firing);
     }
     for (record, job) in cluster.moves_under_way() {
         if assess::silent_seconds(cluster, record, job) >= STUCK_SECONDS

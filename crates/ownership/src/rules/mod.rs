@@ -131,7 +131,11 @@ impl DiskRecord {
             Change::Grow { size_bytes } => self.grow(*size_bytes)?,
             Change::Attach(host, mode) => self.attach(host, *mode)?,
             Change::Detach(host) => self.detach(host),
-            Change::TakeOver { copy, attachment } => self.take_over(*copy, *attachment)?,
+            Change::Newcomer {
+                copy,
+                attachment,
+                step,
+            } => self.advance_newcomer(*copy, *attachment, *step)?,
             Change::Delete => ended = self.delete(now),
         }
         Ok(ended)
