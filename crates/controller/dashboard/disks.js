@@ -19,12 +19,13 @@ export async function refreshDisks() {
 
 function row(disk) {
   const problems = disk.copies.filter((copy) => copy.problem).map((copy) => `${copy.host}: ${copy.problem}`);
+  const waits = disk.waiting ? [`It waits, because ${disk.waiting.reason}. To end the wait, run: ${disk.waiting.command}`] : [];
   const state = !disk.serving ? badge("not serving", "bad") : disk.moving ? badge("moving", "accent") : badge("serving");
   return el(
     "tr",
     el("td.name", { title: disk.name }, disk.name),
     el("td.name", disk.owner),
-    el("td", { title: problems.join("\n") }, state, problems.length > 0 && badge("has a problem", "bad")),
+    el("td", { title: [...waits, ...problems].join("\n") }, state, waits.length > 0 && badge("waiting", "bad"), problems.length > 0 && badge("has a problem", "bad")),
     el("td.name", disk.standby ? `${disk.standby.host}, ${disk.standby.state}` : el("span.muted", "none")),
     el("td.text", disk.standby && (disk.standby.can_promote ? "yes" : `no: ${disk.standby.promotion_obstacle}`)),
     el("td.number", size(disk.size_bytes)),

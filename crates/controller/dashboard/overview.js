@@ -11,7 +11,7 @@ const ENDED_SHOWN_SECONDS = 3600;
 const EVACUATIONS_SHOWN = 10;
 const LAG_ALERT_SECONDS = 5;
 const LAG_SCALE_SECONDS = 8;
-const DATA_AT_RISK = /^copy_|standby_lost|standby_reseeding|registry_frozen/;
+const DATA_AT_RISK = /^copy_|standby_lost|standby_reseeding|disk_waiting/;
 
 export async function refreshStatus() {
   const status = await get("status");

@@ -66,7 +66,7 @@ async fn each_role_may_do_only_its_part() {
     for impostor in [birch, cluster.client.clone(), client(Role::Viewer, "ash")] {
         assert_refused(
             Agent::new("ash", "a", impostor)
-                .compare_and_swap(&record, claim(&record), &[])
+                .compare_and_swap(&record, claim(&record))
                 .await,
             "may not",
         );

@@ -1,5 +1,8 @@
 //! A scripted agent with no data. It follows its orders, wins its compare-and-swaps, and reports
 //! what a test tells it to.
+//!
+//! It keeps what a real agent keeps for roll calls: each copy's doubt, its notes about its replicas,
+//! and the proof of its epoch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,9 +13,11 @@ use tidewater_api::agent::*;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::{
     Change, CopyId, DiskRecord, DurableEpochs, Epoch, HostName, Mode, MoveStats, Position,
-    Predecessors, Role, Sequence, Validity,
+    ReplicaNotes, Role, Sequence, Validity,
 };
 use tokio::task::JoinSet;
+
+use crate::cluster::until;
 
 const TICK: Duration = Duration::from_millis(50);
 pub(crate) const ALLOCATED_BYTES: u64 = 1 << 30;
@@ -83,29 +88,52 @@ impl Agent {
         self.state.lock().script = Some(Box::new(script));
     }
 
+    /// Stops the agent as a reboot does, which leaves each of its copies in doubt. A test can roll
+    /// the copies back before it starts the agent again.
+    pub(crate) async fn reboot(&mut self) {
+        self.stop().await;
+        let mut state = self.state.lock();
+        state.orders = Orders::default();
+        state.seen = RegistryMark::default();
+        state.copies.values_mut().for_each(doubt);
+    }
+
+    /// Reboots the host onto a snapshot that holds `copies`, and starts the agent again.
+    pub(crate) async fn revert(&mut self, copies: BTreeMap<CopyId, CopyReport>) {
+        self.stop().await;
+        self.state.lock().copies = copies;
+        self.reboot().await;
+        self.start();
+    }
+
+    pub(crate) fn copies(&self) -> BTreeMap<CopyId, CopyReport> {
+        self.state.lock().copies.clone()
+    }
+
+    /// Changes what the agent has stored about `copy`, once it has that copy.
+    pub(crate) async fn edit(&self, copy: CopyId, change: impl Fn(&mut CopyReport)) {
+        until(async || self.state.lock().copies.get_mut(&copy).map(&change)).await;
+    }
+
     pub(crate) async fn compare_and_swap(
         &self,
         record: &DiskRecord,
         change: Change,
-        possible_owners: &[&str],
     ) -> Result<CasResponse, ClientError> {
-        let possible_owners = possible_owners
-            .iter()
-            .map(|host| host.parse().unwrap())
-            .collect();
-        let seen = self.state.lock().seen;
-        self.client
-            .compare_and_swap(
-                &self.name,
-                &CasRequest {
-                    disk: record.id,
-                    change,
-                    seen,
-                    possible_owners,
-                    noted: RecordMark::default(),
-                },
-            )
-            .await
+        let request = self.state.lock().request(record, change);
+        let answer = self.client.compare_and_swap(&self.name, &request).await?;
+        self.state.lock().conclude(&answer);
+        Ok(answer)
+    }
+}
+
+/// Leaves `copy` as it is after its file system has been mounted anew.
+pub(crate) fn doubt(copy: &mut CopyReport) {
+    copy.is_in_doubt = true;
+    copy.open_id = fastrand::u64(1..u64::MAX);
+    copy.no_loss_since = None;
+    if copy.state == CopyState::Serving {
+        copy.state = CopyState::Closed;
     }
 }
 
@@ -136,20 +164,8 @@ async fn act(name: HostName, state: Arc<Mutex<State>>, client: Client) {
     loop {
         let swaps = state.lock().swaps(&name);
         for request in swaps {
-            let Ok(answer) = client.compare_and_swap(&name, &request).await else {
-                continue;
-            };
-            let mut state = state.lock();
-            state.seen = state.seen.max(answer.located.mark);
-            let asker = request.change.requesting_copy().unwrap();
-            if let Some((copy, epoch)) = state
-                .copies
-                .get_mut(&asker)
-                .zip(request.change.target_epoch())
-                && answer.won
-            {
-                copy.epochs.won = epoch;
-                copy.state = CopyState::Serving;
+            if let Ok(answer) = client.compare_and_swap(&name, &request).await {
+                state.lock().conclude(&answer);
             }
         }
         tokio::time::sleep(TICK / 5).await;
@@ -164,6 +180,7 @@ async fn report(
 ) {
     let incarnation = fastrand::u64(..);
     let mut receipt: Option<(MonotonicTimestamp, Instant)> = None;
+    let mut known_generation = 0;
     for number in 1.. {
         let echo = receipt.map(|(stamp, at)| (stamp, at.elapsed().as_micros().try_into().unwrap()));
         let report = state
@@ -172,12 +189,19 @@ async fn report(
         let sent_at = Instant::now();
         match client.report(&name, &report).await {
             Ok(Receipt {
-                stamp, lag_bounds, ..
+                stamp,
+                lag_bounds,
+                generation,
+                ..
             }) => {
                 receipt = Some((stamp, Instant::now()));
                 let mut state = state.lock();
                 for (copy, bound) in lag_bounds {
                     state.lag_bounds.insert(copy, (bound, sent_at));
+                }
+                // A roll call counts only the reports that were made after this receipt.
+                if std::mem::replace(&mut known_generation, generation) != generation {
+                    continue;
                 }
             }
             Err(ClientError::Unknown(_)) => {}
@@ -188,7 +212,7 @@ async fn report(
 }
 
 impl State {
-    fn receive(&mut self, name: &HostName, orders: Orders) {
+    fn receive(&mut self, name: &HostName, mut orders: Orders) {
         if orders.mark < self.seen {
             return;
         }
@@ -235,24 +259,63 @@ impl State {
                     .entry(location.copy)
                     .or_insert_with(|| new_copy(record, location.copy, role));
                 copy.size_bytes = record.size_bytes;
-                if matches!(role, Role::Standby | Role::Incoming)
-                    && copy.epochs.won == Epoch::UNINITIALIZED
-                {
-                    copy.predecessors = record.predecessors_of_next_owner();
-                }
-                if role == Role::Retired && record.epoch >= copy.epochs.won {
-                    copy.state = CopyState::Stale;
-                    copy.epochs.validity = Validity::Stale;
-                }
+                follow_record(copy, record, role);
             }
         }
+        // The host carries on with what it knows of the disks that are not settled.
+        let known = std::mem::take(&mut self.orders.records).into_iter();
+        let unsettled = known.filter(|record| {
+            record.generation < orders.mark.generation && orders.unsettled.contains(&record.name)
+        });
+        orders.records.extend(unsettled);
         self.seen = orders.mark;
         self.orders = orders;
     }
 
-    fn swaps(&self, name: &HostName) -> Vec<CasRequest> {
+    /// Stores what a copy must store before it asks for `change`, and returns the request.
+    fn request(&mut self, record: &DiskRecord, change: Change) -> CasRequest {
+        let asker = change.requesting_copy();
+        let mut position = Position::default();
+        if let Some(copy) = asker.and_then(|copy| self.copies.get_mut(&copy)) {
+            position = copy.durable;
+            copy.epochs.asked = copy
+                .epochs
+                .asked
+                .max(change.target_epoch().unwrap_or_default());
+            if let Change::MarkInSync { standby, from, .. } = change {
+                copy.notes.in_sync = Some((standby, from.epoch));
+            }
+        }
+        CasRequest {
+            disk: record.id,
+            change,
+            seen: self.seen,
+            position,
+        }
+    }
+
+    /// Takes in the answer to a compare-and-swap. A copy that has won an epoch starts to serve.
+    fn conclude(&mut self, answer: &CasResponse) {
+        let record = &answer.located.record;
+        self.seen = self.seen.max(answer.located.mark);
+        let Some((grant, copy)) = answer.grant.zip(self.copies.get_mut(&record.owner.copy)) else {
+            return;
+        };
+        copy.epochs.won = grant.epoch;
+        copy.proof = Some(grant.proof);
+        copy.state = CopyState::Serving;
+        copy.point_taken_at = None;
+        copy.no_loss_since = Some(record.no_loss_since);
+        enter_epoch(copy, grant.epoch);
+        follow_record(copy, record, Role::Owner);
+    }
+
+    fn swaps(&mut self, name: &HostName) -> Vec<CasRequest> {
         let mut swaps = Vec::new();
-        for record in &self.orders.records {
+        for record in &self.orders.records.clone() {
+            if record.generation < self.orders.mark.generation {
+                continue;
+            }
             let from = record.epoch;
             let mut changes = Vec::new();
             for (location, role) in record
@@ -260,7 +323,14 @@ impl State {
                 .filter(|(location, _)| location.host == *name)
             {
                 let copy = location.copy;
-                let won = self.copies.get(&copy).map(|copy| copy.epochs.won);
+                let own = self.copies.get(&copy);
+                let own = own.filter(|own| own.epochs.validity == Validity::Live);
+                let is_approved = own.is_some_and(|own| {
+                    record.approves_owner(own.is_in_doubt.then_some(own.open_id))
+                });
+                let must_claim = own.is_some_and(|own| {
+                    own.state != CopyState::Serving || record.approved.is_some()
+                });
                 let job = record
                     .moving
                     .as_ref()
@@ -276,7 +346,8 @@ impl State {
                 changes.push(match (role, job, unlisted) {
                     (Role::Discarded, ..) => Change::Release { copy },
                     _ if self.declines => continue,
-                    (Role::Owner, ..) if won == Some(Epoch::UNINITIALIZED) => claim(record),
+                    (Role::Owner, ..) if !is_approved => continue,
+                    (Role::Owner, ..) if must_claim => claim(record),
                     (Role::Owner, _, Some(standby)) => {
                         let from = Position {
                             epoch: from,
@@ -294,7 +365,6 @@ impl State {
                             from,
                             id: job.id,
                             lost_writes: false,
-                            position: None,
                         }
                     }
                     (Role::Incoming | Role::Standby, Some(job), _) => Change::Commit {
@@ -306,14 +376,11 @@ impl State {
                     _ => continue,
                 });
             }
-            let request = |change| CasRequest {
-                disk: record.id,
-                change,
-                seen: self.seen,
-                possible_owners: Vec::new(),
-                noted: RecordMark::default(),
-            };
-            swaps.extend(changes.into_iter().map(request));
+            swaps.extend(
+                changes
+                    .into_iter()
+                    .map(|change| self.request(record, change)),
+            );
         }
         swaps
     }
@@ -331,6 +398,12 @@ impl State {
                 .iter()
                 .filter(|record| record.owner.host == *name)
         };
+        let missing = owned()
+            .filter(|record| !record.deleted && !self.copies.contains_key(&record.owner.copy));
+        let missing = missing.map(|record| CopyReport {
+            state: CopyState::Missing,
+            ..new_copy(record, record.owner.copy, Role::Owner)
+        });
         let standbys = owned().flat_map(|record| {
             record.standby_locations().map(|location| StandbyReport {
                 disk: record.id,
@@ -339,7 +412,7 @@ impl State {
                 seeded: Some(true),
                 caught_up: true,
                 lag_seconds: Some(0.0),
-                durable: Position::default(),
+                durable: start_of(record.epoch),
                 open_id: 0,
                 bytes_per_second: 0,
                 bytes_remaining: 0,
@@ -374,7 +447,7 @@ impl State {
             failing_guests: Default::default(),
             forwarders: Default::default(),
             forwarding_demand: Default::default(),
-            copies: self.copies.values().cloned().collect(),
+            copies: self.copies.values().cloned().chain(missing).collect(),
             moves: owned()
                 .filter_map(move_report)
                 .chain(self.handed_over.iter().cloned())
@@ -389,6 +462,40 @@ impl State {
         };
         self.script.iter().for_each(|script| script(&mut report));
         report
+    }
+}
+
+/// Does to `copy` what a real agent and its streams would, once `record` gives it `role`.
+fn follow_record(copy: &mut CopyReport, record: &DiskRecord, role: Role) {
+    copy.kept = copy.kept.or(record.keep_reason(copy.copy));
+    copy.notes.seen = copy.notes.seen.max(record.mark());
+    let has_claimed = record.approved.is_none() && record.provisional.is_none();
+    match role {
+        Role::Owner if copy.state == CopyState::Serving => {
+            copy.notes.replicas = record.replicas().cloned().collect();
+        }
+        Role::Standby | Role::Incoming if has_claimed && copy.furthest.epoch < record.epoch => {
+            enter_epoch(copy, record.epoch);
+        }
+        Role::Retired if record.epoch >= copy.epochs.won => {
+            copy.state = CopyState::Stale;
+            copy.epochs.validity = Validity::Stale;
+        }
+        _ => {}
+    }
+}
+
+/// Brings `copy` up to date in a new epoch, which ends its doubt.
+fn enter_epoch(copy: &mut CopyReport, epoch: Epoch) {
+    copy.durable = start_of(epoch);
+    copy.furthest = copy.durable;
+    copy.is_in_doubt = false;
+}
+
+fn start_of(epoch: Epoch) -> Position {
+    Position {
+        epoch,
+        sequence: Sequence(0),
     }
 }
 
@@ -415,14 +522,12 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         no_loss_since: None,
         attachments: Default::default(),
         cannot_open: false,
-        last_heard: None,
-        possible_owners: Vec::new(),
-        predecessors: Predecessors::default(),
-        was_replaced: false,
-        is_claiming: false,
+        is_unreadable: false,
+        furthest: Position::default(),
+        is_in_doubt: false,
+        notes: ReplicaNotes::default(),
+        proof: None,
         kept: None,
-        waiting: None,
-        ahead_of_owner: None,
         point_taken_at: (role == Role::Standby)
             .then(|| jiff::Timestamp::now().as_millisecond().unsigned_abs()),
         error: None,

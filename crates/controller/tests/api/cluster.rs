@@ -11,7 +11,7 @@ use clap::{Args, FromArgMatches};
 use tempfile::TempDir;
 use tidewater_api::*;
 use tidewater_controller::Config;
-use tidewater_ownership::{DiskRecord, MoveId};
+use tidewater_ownership::{CopyId, DiskId, DiskRecord, MoveId};
 use tidewater_registry::Registry;
 use tidewater_rig::Etcd;
 use tidewater_transport::Security;
@@ -261,6 +261,85 @@ impl Cluster {
         until(async || self.client.locate(&name(disk)).await.ok())
             .await
             .record
+    }
+
+    /// Reads a record from the registry itself, which also shows one that is not settled.
+    pub(crate) async fn stored_record(&self, disk: &str) -> DiskRecord {
+        let read = async |key: String| until(async || self.registry.get(&key).await.ok()?).await;
+        let id: DiskId = serde_json::from_slice(&read(format!("name/{disk}")).await.value).unwrap();
+        serde_json::from_slice(&read(format!("disk/{id}")).await.value).unwrap()
+    }
+
+    /// Waits until roll calls have settled every disk in the registry's present generation.
+    pub(crate) async fn until_settled(&self) {
+        until(async || (self.client.status().await.ok()?.unsettled_disks == 0).then_some(())).await;
+    }
+
+    pub(crate) async fn until_stale(&self, host: &str, copy: CopyId) {
+        let state = || Some(self.agents[host].copies().get(&copy)?.state);
+        until(async || state().filter(|state| *state == agent::CopyState::Stale)).await;
+    }
+
+    /// Moves a disk, and waits until its former owner has learnt of that.
+    pub(crate) async fn hand_over(&self, disk: &str, to: &str) -> Move {
+        let source = self.record(disk).await.owner;
+        let completed = self.relocate(disk, to).await;
+        self.until_stale(source.host.as_str(), source.copy).await;
+        completed
+    }
+
+    /// Waits until the alert and the disk agree that `command` ends the disk's wait.
+    pub(crate) async fn until_waiting(&self, disk: &str, command: &str) -> Waiting {
+        let command = format!("tidewater {command}");
+        let is_its_alert = |alert: &Alert| {
+            (alert.kind, &alert.disk) == (AlertKind::DiskWaiting, &Some(name(disk)))
+                && alert.command.as_ref() == Some(&command)
+        };
+        until(async || {
+            self.client
+                .alerts()
+                .await
+                .ok()?
+                .into_iter()
+                .find(is_its_alert)?;
+            let waiting = self.client.disk(&name(disk)).await.ok()?.waiting;
+            waiting.filter(|waiting| waiting.command == command)
+        })
+        .await
+    }
+
+    /// Waits until `host` serves the disk, and the disk waits for nothing.
+    pub(crate) async fn until_served_by(&self, disk: &str, host: &str) -> Disk {
+        self.disk_until(disk, |disk| {
+            disk.owner.as_str() == host && disk.serving && disk.waiting.is_none()
+        })
+        .await
+    }
+
+    pub(crate) async fn waive(&self, host: &str) {
+        let request = Waive {
+            hosts: vec![name(host)],
+            silent: false,
+        };
+        assert_eq!(
+            self.client.waive_hosts(&request).await.unwrap(),
+            request.hosts
+        );
+    }
+
+    pub(crate) async fn force_start(
+        &self,
+        disk: &str,
+        host: Option<&str>,
+    ) -> Result<Disk, ClientError> {
+        let request = ForceStart {
+            host: host.map(name),
+        };
+        self.client.force_start_disk(&name(disk), &request).await
+    }
+
+    pub(crate) async fn backup(&self) -> serde_json::Value {
+        self.client.backup_registry().await.unwrap()
     }
 
     pub(crate) async fn disk_until(&self, disk: &str, is_so: impl Fn(&Disk) -> bool) -> Disk {

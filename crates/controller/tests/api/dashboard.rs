@@ -199,7 +199,7 @@ let out = path(&role.to_string());
         browser.open(&cluster).await;
         browser.see("#hosts", "No host has joined yet").await;
 
-        let change = "fetch('/v1/registry/generation', {method: 'POST'}).then((it) => it.status)";
+        let change = "fetch('/v1/waivers', {method: 'POST'}).then((it) => it.status)";
         assert_eq!(browser.evaluate(change).await, 403);
     })
     .await;

@@ -65,7 +65,7 @@ async fn a_disk_is_made_grown_and_deleted_and_its_name_is_free_again(cluster: Cl
     assert_ne!(cluster.create("db", "birch").await.id, disk.id);
     let late_claim = async || {
         cluster.agents["ash"]
-            .compare_and_swap(&record, claim(&record), &[])
+            .compare_and_swap(&record, claim(&record))
             .await
             .err()
     };
@@ -139,8 +139,7 @@ async fn of_racing_compare_and_swaps_exactly_one_wins(cluster: Cluster) {
     cluster.create("db", "ash").await;
     for _ in 0..10 {
         let record = cluster.record("db").await;
-        let swaps =
-            (0..8).map(|_| cluster.agents["ash"].compare_and_swap(&record, claim(&record), &[]));
+        let swaps = (0..8).map(|_| cluster.agents["ash"].compare_and_swap(&record, claim(&record)));
         let answers = futures_util::future::join_all(swaps).await;
         // A try may have won without the client's knowledge, if the client repeated it on another
         // controller.
@@ -160,13 +159,13 @@ async fn a_host_can_compare_and_swap_only_for_its_own_copies(cluster: Cluster) {
     let record = cluster.record("db").await;
     assert_refused(
         cluster.agents["birch"]
-            .compare_and_swap(&record, claim(&record), &[])
+            .compare_and_swap(&record, claim(&record))
             .await,
         "own copies",
     );
     assert_refused(
         cluster.agents["ash"]
-            .compare_and_swap(&record, Change::Delete, &[])
+            .compare_and_swap(&record, Change::Delete)
             .await,
         "own copies",
     );

@@ -122,7 +122,7 @@ async fn a_replaced_registry_repeats_a_retried_change_only_if_it_is_idempotent(
         cluster.client.disk(&name("db")).await.ok()?;
         let status = cluster.client.status().await.ok()?;
         let hosts = cluster.client.hosts(&HostFilter::default()).await.ok()?;
-        (status.awaited_hosts.is_empty() && hosts.len() == cluster.agents.len()).then_some(())
+        (status.unsettled_disks == 0 && hosts.len() == cluster.agents.len()).then_some(())
     })
     .await;
     let retry = async |method, path| {
@@ -162,7 +162,7 @@ async fn a_retry_that_a_replaced_registry_refuses_has_an_unknown_outcome() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_retry_is_still_refused_after_an_election_in_a_registry_that_was_once_restored() {
     let mut cluster = patiently(Cluster::without_hosts(Kind::Embedded, Security::insecure())).await;
-    cluster.client.new_generation().await.unwrap();
+    cluster.restore(Some(&cluster.backup().await)).await;
     let outcome = patiently(delete_with_lost_response(
         &mut cluster,
         Cluster::replace_leader,

@@ -20,6 +20,7 @@ macro_rules! on_both_registries {
 mod access;
 mod agent;
 mod browser;
+mod claims;
 mod cluster;
 mod dashboard;
 mod disks;
@@ -30,4 +31,3 @@ mod monitoring;
 mod moves;
 mod restores;
 mod standbys;
-mod unconfirmed_restores;

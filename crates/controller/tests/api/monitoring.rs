@@ -91,7 +91,7 @@ async fn a_disk_that_is_rebuilt_in_place_is_not_said_to_have_moved(cluster: Clus
     };
     assert!(
         cluster.agents["ash"]
-            .compare_and_swap(&record, supplant, &[])
+            .compare_and_swap(&record, supplant)
             .await
             .unwrap()
             .won

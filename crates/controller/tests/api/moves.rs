@@ -107,7 +107,7 @@ async fn an_abort_and_a_handoff_never_both_win(cluster: Cluster) {
             move_stats: MoveStats::default(),
         };
         let (_, aborted) = tokio::join!(
-            cluster.agents[to].compare_and_swap(&record, commit, &[]),
+            cluster.agents[to].compare_and_swap(&record, commit),
             cluster.client.abort_move(id)
         );
         let state = cluster.client.show_move(id).await.unwrap().state;
@@ -446,7 +446,7 @@ async fn a_move_to_a_host_that_is_removed_fails_only_when_it_gives_up(mut cluste
 }
 
 async fn a_destination_that_its_owner_waits_for_outlasts_the_give_up_time_and_an_abort(
-    cluster: Cluster,
+    mut cluster: Cluster,
 ) {
     cluster.create("db", "ash").await;
     cluster.create("log", "ash").await;
@@ -458,21 +458,15 @@ async fn a_destination_that_its_owner_waits_for_outlasts_the_give_up_time_and_an
         };
         ids.push(cluster.client.start_move(&held).await.unwrap().id);
     }
-    let record = cluster.record("db").await;
-    cluster.agents["ash"].script(move |report| {
+    cluster.agent("birch").stop().await;
+    let owner = cluster.record("db").await.owner.copy;
+    cluster.agents["ash"].edit(owner, crate::agent::doubt).await;
+    cluster.until_waiting("db", "host waive birch").await;
+    cluster.agents["ash"].script(|report| {
         report
             .moves
             .iter_mut()
             .for_each(|job| job.peer_silent_seconds = 1e6);
-        let owner = report
-            .copies
-            .iter_mut()
-            .find(|copy| copy.disk == record.id)
-            .unwrap();
-        owner.waiting = Some(OwnerWait {
-            hosts: vec![name("birch")],
-            reason: String::new(),
-        });
     });
     cluster.move_until(ids[1], MoveState::Failed).await;
 

@@ -1,7 +1,7 @@
 //! Tests of a registry that is restored from a backup, rolled back or lost.
 
 use tidewater_api::*;
-use tidewater_ownership::{CopyId, DiskRecord, Epoch, Origin, Position, Role, Sequence};
+use tidewater_ownership::{CopyId, Epoch, MoveId, Position, Role, Sequence};
 use tidewater_registry::Transaction;
 
 use crate::agent::claim;
@@ -9,68 +9,49 @@ use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
 on_both_registries! {
     a_former_owner_wins_nothing_from_a_restored_registry,
-    a_restored_listing_in_sync_allows_no_promotion,
+    a_restored_listing_in_sync_allows_no_promotion_until_the_owner_is_waived,
     a_registry_that_is_lost_for_good_is_rebuilt_from_the_hosts,
     a_stale_copy_rejoins_a_record_that_was_rebuilt_without_it,
     a_rollback_that_keeps_the_stores_identity_is_noticed,
     the_next_leader_knows_where_a_silent_hosts_copy_was_seen,
-    a_destination_that_may_have_won_is_kept_until_a_host_that_knows_reports,
-    a_destination_that_only_asked_is_not_given_the_disk,
+    a_destination_that_may_have_won_gets_the_disk_only_from_an_operator,
     a_standby_that_has_owned_the_disk_since_starts_over,
-    a_move_that_was_aborted_after_the_backup_is_aborted_again,
-    a_promotion_that_is_committed_anew_does_not_revive_its_first_successor,
+    a_promotion_that_was_completed_after_the_backup_does_not_revive_its_successor,
     no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report,
     a_disk_that_is_uninitialized_in_the_backup_is_not_made_again,
-    a_move_that_is_under_way_at_the_backup_carries_on_with_a_new_copy,
     a_removed_host_that_returns_with_the_disk_gets_it_if_nobody_has_served_since,
-    a_second_winner_of_an_epoch_is_kept_though_nobody_tells_of_the_rollback,
-    an_owner_that_no_record_knows_raises_an_alert,
     a_standby_that_is_newer_than_a_rebuilt_record_is_kept,
     a_newer_standby_is_kept_though_it_reported_before_the_record_was_rebuilt,
-}
-
-async fn thawed(cluster: &Cluster, former_generation: u64) {
-    let is_thawed =
-        |status: &Status| status.generation > former_generation && status.awaited_hosts.is_empty();
-    until(async || cluster.client.status().await.ok().filter(is_thawed)).await;
-}
-
-async fn awaits_only(cluster: &Cluster, host: &str) {
-    until(async || {
-        cluster
-            .client
-            .status()
-            .await
-            .ok()
-            .filter(|status| status.awaited_hosts == [name(host)])
-    })
-    .await;
+    a_sync_standby_is_offered_when_its_owner_is_lost_with_the_registry,
+    a_move_that_is_under_way_at_the_backup_carries_on,
+    a_move_that_was_aborted_after_the_backup_is_forgotten,
+    a_move_that_was_completed_after_the_backup_is_forgotten_and_never_aborted,
+    an_evacuation_completes_though_its_move_is_forgotten,
 }
 
 async fn a_former_owner_wins_nothing_from_a_restored_registry(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.create("reused", "aspen").await;
     let old = cluster.record("db").await;
-    let generation = cluster.client.status().await.unwrap().generation;
-    let backup = cluster.client.backup_registry().await.unwrap();
-    cluster.relocate("db", "birch").await;
+    let backup = cluster.backup().await;
+    cluster.hand_over("db", "birch").await;
     cluster.client.delete_disk(&name("reused")).await.unwrap();
+    until(async || cluster.agents["aspen"].copies().is_empty().then_some(())).await;
     let reused = cluster.create("reused", "beech").await;
 
     cluster.agent("birch").stop().await;
     cluster.restore(Some(&backup)).await;
-    awaits_only(&cluster, "birch").await;
-    assert!(cluster.alert(AlertKind::RegistryFrozen).await.is_some());
-    let frozen = cluster.agents["ash"]
-        .compare_and_swap(&old, claim(&old), &["birch"])
+    cluster.until_waiting("db", "host waive birch").await;
+    let early = cluster.agents["ash"]
+        .compare_and_swap(&old, claim(&old))
         .await;
-    assert!(matches!(frozen, Err(ClientError::Unknown(_))), "{frozen:?}");
+    assert!(matches!(early, Err(ClientError::Unknown(_))), "{early:?}");
+    assert_eq!(cluster.stored_record("db").await, old);
 
     cluster.agent("birch").start();
-    thawed(&cluster, generation).await;
     let answer = until(async || {
         cluster.agents["ash"]
-            .compare_and_swap(&old, claim(&old), &["birch"])
+            .compare_and_swap(&old, claim(&old))
             .await
             .ok()
     })
@@ -80,30 +61,36 @@ async fn a_former_owner_wins_nothing_from_a_restored_registry(mut cluster: Clust
         (answer.won, record.owner.host.as_str(), record.epoch),
         (false, "birch", Epoch(2))
     );
-    assert_eq!(cluster.record("reused").await.id, reused.id);
+    assert_eq!(
+        cluster.until_served_by("reused", "beech").await.id,
+        reused.id
+    );
 }
 
-async fn a_restored_listing_in_sync_allows_no_promotion(mut cluster: Cluster) {
+async fn a_restored_listing_in_sync_allows_no_promotion_until_the_owner_is_waived(
+    mut cluster: Cluster,
+) {
     cluster.create("db", "ash").await;
     cluster.protect("db", Some("birch"), true).await;
-    let backup = cluster.client.backup_registry().await.unwrap();
+    let former = cluster.record("db").await.owner.copy;
+    let backup = cluster.backup().await;
     cluster.agent("ash").stop().await;
     cluster.restore(Some(&backup)).await;
-    awaits_only(&cluster, "ash").await;
-    assert_refused(cluster.client.promote_standby(&name("db")).await, "frozen");
-    assert_refused(cluster.client.delete_disk(&name("db")).await, "frozen");
+    cluster.until_waiting("db", "host waive ash").await;
+    let db = name("db");
+    assert_refused(cluster.client.promote_standby(&db).await, "waits for ash");
+    assert_refused(cluster.client.delete_disk(&db).await, "waits for ash");
 
-    cluster.client.remove_host(&name("ash")).await.unwrap();
-    assert_refused(
-        cluster.client.promote_standby(&name("db")).await,
-        "not in sync",
-    );
-    cluster.client.delete_disk(&name("db")).await.unwrap();
+    cluster.waive("ash").await;
+    cluster.until_settled().await;
+    cluster.client.promote_standby(&db).await.unwrap();
+    let record = cluster.record("db").await;
+    assert!(record.keep_reason(former).is_some(), "{record:?}");
 }
 
 async fn a_registry_that_is_lost_for_good_is_rebuilt_from_the_hosts(mut cluster: Cluster) {
     let disk = cluster.create("db", "ash").await;
-    cluster.relocate("db", "birch").await;
+    cluster.hand_over("db", "birch").await;
     cluster.restore(None).await;
     let rebuilt = cluster
         .disk_until("db", |disk| disk.serving && disk.copies.len() == 2)
@@ -116,18 +103,7 @@ async fn a_registry_that_is_lost_for_good_is_rebuilt_from_the_hosts(mut cluster:
 
 async fn a_stale_copy_rejoins_a_record_that_was_rebuilt_without_it(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
-    cluster.relocate("db", "birch").await;
-    let is_stale = |copy: &agent::CopyReport| copy.state == agent::CopyState::Stale;
-    until(async || {
-        cluster.agents["ash"]
-            .state
-            .lock()
-            .copies
-            .values()
-            .any(is_stale)
-            .then_some(())
-    })
-    .await;
+    cluster.hand_over("db", "birch").await;
     cluster.agent("ash").stop().await;
     cluster.restore(None).await;
     cluster.disk_until("db", |disk| disk.serving).await;
@@ -142,30 +118,26 @@ async fn a_stale_copy_rejoins_a_record_that_was_rebuilt_without_it(mut cluster: 
     );
 }
 
-async fn a_rollback_that_keeps_the_stores_identity_is_noticed(cluster: Cluster) {
+async fn a_rollback_that_keeps_the_stores_identity_is_noticed(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     let generation = cluster.client.status().await.unwrap().generation;
-    let id = cluster
-        .client
-        .start_move(&StartMove {
-            hold: true,
-            ..move_to("db", "birch")
-        })
-        .await
-        .unwrap()
-        .id;
+    let id = start_held_move(&cluster).await;
     let old = cluster.record("db").await;
     cluster.client.complete_move(id).await.unwrap();
-    cluster
-        .disk_until("db", |disk| disk.epoch == Epoch(2) && disk.serving)
-        .await;
+    cluster.until_served_by("db", "birch").await;
+    cluster.until_stale("ash", old.owner.copy).await;
 
+    cluster.agent("birch").stop().await;
     let rollback = Transaction::new().put("head", "").put(
         format!("disk/{}", old.id),
         serde_json::to_vec(&old).unwrap(),
     );
     let _ = cluster.registry.commit(rollback).await.unwrap();
-    thawed(&cluster, generation).await;
+    // A real rollback lowers the store's revision, which a transaction cannot do.
+    cluster.agents["birch"].state.lock().seen.revision += 1000;
+    cluster.agent("birch").start();
+    until(async || (cluster.client.status().await.ok()?.generation > generation).then_some(()))
+        .await;
     assert_eq!(cluster.record("db").await.owner.host.as_str(), "birch");
 }
 
@@ -201,85 +173,60 @@ async fn the_next_leader_knows_where_a_silent_hosts_copy_was_seen(mut cluster: C
     .await;
     cluster.kill_controllers().await;
     cluster.start_controllers().await;
+    // A host gets orders only once it has reported. This report has the copy at an earlier position.
+    cluster.agent("ash").script(|_| {});
+    cluster.agent("ash").start();
     assert_eq!(until(witnessed).await, seen);
 }
 
-async fn generation_and_backup(cluster: &Cluster) -> (u64, serde_json::Value) {
-    let generation = cluster.client.status().await.unwrap().generation;
-    (generation, cluster.client.backup_registry().await.unwrap())
-}
-
-async fn until_stale(cluster: &Cluster, host: &str, copy: CopyId) {
-    let state = || Some(cluster.agents[host].state.lock().copies.get(&copy)?.state);
-    until(async || state().filter(|state| *state == agent::CopyState::Stale)).await;
-}
-
-/// Moves `db` from `ash` to `birch`. `birch` is left stopped, as if it had never received the
-/// result of its compare-and-swap.
-async fn hand_over_unheard(cluster: &mut Cluster) -> DiskRecord {
-    let source = cluster.record("db").await.owner.copy;
-    cluster.relocate("db", "birch").await;
-    until_stale(cluster, "ash", source).await;
-    let record = cluster.record("db").await;
-    cluster.agent("birch").stop().await;
-    let mut birch = cluster.agents["birch"].state.lock();
-    birch.orders.records.clear();
-    let copy = birch.copies.get_mut(&record.owner.copy).unwrap();
-    copy.epochs.won = Epoch::UNINITIALIZED;
-    copy.epochs.asked = record.epoch;
-    copy.state = agent::CopyState::Closed;
-    record
-}
-
-async fn a_destination_that_may_have_won_is_kept_until_a_host_that_knows_reports(
-    mut cluster: Cluster,
-) {
+async fn a_destination_that_may_have_won_gets_the_disk_only_from_an_operator(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let (_, backup) = generation_and_backup(&cluster).await;
-    let lost = hand_over_unheard(&mut cluster).await;
-    let owner_epoch = lost.owner_epoch();
-    cluster.agents["ash"].script(move |report| report.copies[0].last_heard = Some(owner_epoch));
+    let backup = cluster.backup().await;
+    cluster.hand_over("db", "birch").await;
+    let lost = cluster.record("db").await;
+    // The destination never received the result of its compare-and-swap.
+    cluster.agent("birch").stop().await;
+    cluster.agents["birch"].state.lock().orders.records.clear();
+    let forget_result = |copy: &mut agent::CopyReport| {
+        copy.epochs.won = Epoch::UNINITIALIZED;
+        copy.durable.epoch = Epoch(1);
+        copy.furthest = copy.durable;
+        copy.proof = None;
+        copy.state = agent::CopyState::Closed;
+    };
+    cluster.agents["birch"]
+        .edit(lost.owner.copy, forget_result)
+        .await;
 
     cluster.agent("ash").stop().await;
     cluster.restore(Some(&backup)).await;
     cluster.agent("birch").start();
-    let is_ash_missed = |alert: &Alert| alert.message.contains("2 hosts, such as ash");
-    until(async || cluster.alert(AlertKind::HostDown).await).await;
-    until(async || {
-        cluster
-            .alert(AlertKind::RegistryFrozen)
-            .await
-            .filter(is_ash_missed)
-    })
-    .await;
+    cluster.until_waiting("db", "host waive ash").await;
 
     cluster.agent("ash").start();
-    cluster.disk_until("db", |disk| disk.serving).await;
+    cluster
+        .until_waiting("db", "disk force-start db --use birch")
+        .await;
     let record = cluster.record("db").await;
     assert_eq!(
-        (record.owner, record.no_loss_since),
-        (lost.owner, lost.no_loss_since)
+        (record.epoch, record.owner.host.as_str()),
+        (Epoch(1), "ash")
     );
-}
+    assert_eq!(
+        record.role(lost.owner.copy),
+        None,
+        "the copy is left as it is"
+    );
 
-async fn a_destination_that_only_asked_is_not_given_the_disk(mut cluster: Cluster) {
-    cluster.create("db", "ash").await;
-    let (generation, backup) = generation_and_backup(&cluster).await;
-    let lost = hand_over_unheard(&mut cluster).await;
-    cluster.restore(Some(&backup)).await;
-    cluster.agent("birch").start();
-    thawed(&cluster, generation).await;
-    let record = cluster.record("db").await;
-    assert_eq!(
-        (record.epoch, record.role(lost.owner.copy)),
-        (Epoch(1), Some(Role::Retired))
-    );
+    cluster.force_start("db", Some("birch")).await.unwrap();
+    cluster.until_served_by("db", "birch").await;
+    assert_eq!(cluster.record("db").await.owner, lost.owner);
 }
 
 async fn a_standby_that_has_owned_the_disk_since_starts_over(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     cluster.protect("db", Some("birch"), false).await;
-    let (generation, backup) = generation_and_backup(&cluster).await;
+    let backup = cluster.backup().await;
     cluster.client.promote_standby(&name("db")).await.unwrap();
     let promoted = cluster.record("db").await.owner;
     cluster.disk_until("db", |disk| disk.serving).await;
@@ -288,37 +235,15 @@ async fn a_standby_that_has_owned_the_disk_since_starts_over(mut cluster: Cluste
     cluster.relocate("db", "beech").await;
 
     cluster.restore(Some(&backup)).await;
-    awaits_only(&cluster, "birch").await;
+    cluster.until_served_by("db", "beech").await;
     cluster.agent("birch").start();
-    thawed(&cluster, generation).await;
+    cluster.until_stale("birch", promoted.copy).await;
     let record = cluster.record("db").await;
     assert_eq!(record.role(promoted.copy), Some(Role::Retired));
     assert_eq!(record.standby.unwrap().location.host, promoted.host);
 }
 
-async fn a_move_that_was_aborted_after_the_backup_is_aborted_again(mut cluster: Cluster) {
-    cluster.create("db", "ash").await;
-    let held = StartMove {
-        hold: true,
-        ..move_to("db", "birch")
-    };
-    let id = cluster.client.start_move(&held).await.unwrap().id;
-    let destination = cluster.record("db").await.moving.unwrap().to.copy;
-    let (generation, backup) = generation_and_backup(&cluster).await;
-    cluster.client.abort_move(id).await.unwrap();
-    until_stale(&cluster, "birch", destination).await;
-
-    // An owner that has restarted can't say which moves it had.
-    cluster.agents["ash"].script(|report| report.copies[0].state = agent::CopyState::Closed);
-    cluster.restore(Some(&backup)).await;
-    thawed(&cluster, generation).await;
-    assert_eq!(
-        cluster.client.show_move(id).await.unwrap().state,
-        MoveState::Aborted
-    );
-}
-
-async fn a_promotion_that_is_committed_anew_does_not_revive_its_first_successor(
+async fn a_promotion_that_was_completed_after_the_backup_does_not_revive_its_successor(
     mut cluster: Cluster,
 ) {
     cluster.create("db", "ash").await;
@@ -330,54 +255,59 @@ async fn a_promotion_that_is_committed_anew_does_not_revive_its_first_successor(
         .await
         .unwrap()
         .id;
-    let first = cluster.record("db").await.moving.unwrap().successor;
-    let (_, backup) = generation_and_backup(&cluster).await;
+    let successor = cluster.record("db").await.moving.unwrap().successor;
+    let backup = cluster.backup().await;
     cluster.decline_handoffs(false);
     cluster.move_until(id, MoveState::Completed).await;
-    until(async || {
-        cluster.agents["ash"]
-            .state
-            .lock()
-            .copies
-            .get(&first)
-            .map(drop)
-    })
-    .await;
+    cluster.until_served_by("db", "birch").await;
+    until(async || cluster.agents["ash"].copies().remove(&successor)).await;
 
     cluster.agent("birch").stop().await;
     cluster.restore(Some(&backup)).await;
-    awaits_only(&cluster, "birch").await;
+    cluster.until_waiting("db", "host waive birch").await;
+    cluster.agent("birch").start();
+    cluster.until_stale("ash", successor).await;
     let record = cluster.record("db").await;
-    assert_eq!(record.role(first), Some(Role::Retired));
-    assert_ne!(record.moving.unwrap().successor, first);
+    assert_eq!(
+        (record.owner.host.as_str(), &record.moving),
+        ("birch", &None)
+    );
+    assert_eq!(record.role(successor), Some(Role::Retired));
+    until(async || cluster.alert(AlertKind::StandbyLost).await).await;
 }
 
 async fn no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
-    let (_, backup) = generation_and_backup(&cluster).await;
-    cluster.relocate("db", "birch").await;
-    let between = cluster.record("db").await;
-    cluster.relocate("db", "beech").await;
-    until_stale(&cluster, "birch", between.owner.copy).await;
+    let backup = cluster.backup().await;
+    cluster.hand_over("db", "birch").await;
+    cluster.hand_over("db", "beech").await;
+    let lost = cluster.record("db").await;
     cluster.create("later", "beech").await;
 
     cluster.agent("beech").stop().await;
     cluster.restore(Some(&backup)).await;
-    awaits_only(&cluster, "beech").await;
+    cluster.until_waiting("db", "host waive beech").await;
+    for disk in ["db", "later"] {
+        let located = cluster.agents["ash"].client.locate(&name(disk)).await;
+        assert!(
+            matches!(located, Err(ClientError::Unknown(_))),
+            "{located:?}"
+        );
+    }
+
+    cluster.agent("beech").start();
     let record = cluster.record("db").await;
     assert_eq!(
-        (record.owner_epoch(), record.write_session()),
-        (between.owner_epoch(), between.write_session())
+        (&record.owner, record.epoch, record.write_session()),
+        (&lost.owner, lost.epoch, lost.write_session())
     );
-    let later = cluster.agents["ash"].client.locate(&name("later")).await;
-    assert!(matches!(later, Err(ClientError::Unknown(_))), "{later:?}");
 }
 
 async fn a_disk_that_is_uninitialized_in_the_backup_is_not_made_again(mut cluster: Cluster) {
     cluster.decline_handoffs(true);
     let back_up = async {
         let uninitialized = cluster.record("db").await;
-        let (_, backup) = generation_and_backup(&cluster).await;
+        let backup = cluster.backup().await;
         cluster.decline_handoffs(false);
         (uninitialized, backup)
     };
@@ -387,172 +317,68 @@ async fn a_disk_that_is_uninitialized_in_the_backup_is_not_made_again(mut cluste
 
     // Its first copy has been discarded since.
     cluster.agent("birch").stop().await;
-    cluster.agent("ash").stop().await;
+    cluster.agent("ash").reboot().await;
     cluster.agents["ash"].state.lock().copies.clear();
     cluster.restore(Some(&backup)).await;
     cluster.agent("ash").start();
-    awaits_only(&cluster, "birch").await;
-    let answer = until(async || {
-        cluster.agents["ash"]
-            .compare_and_swap(&uninitialized, claim(&uninitialized), &[])
-            .await
-            .ok()
-    })
-    .await;
-    let record = answer.located.record;
-    assert_eq!(
-        (answer.won, record.role(uninitialized.owner.copy)),
-        (false, Some(Role::Retired))
-    );
-    assert!(
-        record.epoch > Epoch::UNINITIALIZED,
-        "an agent makes an unborn disk's copy"
-    );
-
-    cluster.agent("birch").start();
-    cluster
-        .disk_until("db", |disk| disk.owner == owner.host && disk.serving)
+    cluster.until_waiting("db", "host waive birch").await;
+    cluster.waive("birch").await;
+    let record = cluster.record("db").await;
+    assert!(record.is_written_off(), "{record:?}");
+    let claim = claim(&uninitialized);
+    let answer = cluster.agents["ash"]
+        .compare_and_swap(&uninitialized, claim)
         .await;
-    assert_eq!(cluster.record("db").await.owner, owner);
-}
+    assert!(!answer.is_ok_and(|answer| answer.won));
+    assert!(cluster.agents["ash"].copies().is_empty());
 
-async fn a_move_that_is_under_way_at_the_backup_carries_on_with_a_new_copy(mut cluster: Cluster) {
-    cluster.create("db", "ash").await;
-    let held = StartMove {
-        hold: true,
-        ..move_to("db", "birch")
-    };
-    let id = cluster.client.start_move(&held).await.unwrap().id;
-    cluster.move_until(id, MoveState::Ready).await;
-    let first = cluster.record("db").await.moving.unwrap().to;
-    let (generation, backup) = generation_and_backup(&cluster).await;
-
-    cluster.agent("birch").stop().await;
-    cluster.agents["birch"].state.lock().copies.clear();
-    cluster.restore(Some(&backup)).await;
     cluster.agent("birch").start();
-    thawed(&cluster, generation).await;
-    assert_ne!(cluster.record("db").await.moving.unwrap().to, first);
-    cluster.client.complete_move(id).await.unwrap();
-    cluster.move_until(id, MoveState::Completed).await;
+    cluster.until_served_by("db", "birch").await;
+    assert_eq!(cluster.record("db").await.owner, owner);
 }
 
 async fn a_removed_host_that_returns_with_the_disk_gets_it_if_nobody_has_served_since(
     mut cluster: Cluster,
 ) {
     cluster.create("db", "ash").await;
-    let source = cluster.record("db").await.owner.copy;
-    let (_, backup) = generation_and_backup(&cluster).await;
-    cluster.relocate("db", "birch").await;
-    until_stale(&cluster, "ash", source).await;
+    let backup = cluster.backup().await;
+    cluster.hand_over("db", "birch").await;
     cluster.agent("birch").stop().await;
     cluster.restore(Some(&backup)).await;
     cluster.client.remove_host(&name("birch")).await.unwrap();
+    cluster.until_settled().await;
 
     cluster.agent("birch").start();
-    cluster
-        .disk_until("db", |disk| disk.owner.as_str() == "birch" && disk.serving)
-        .await;
-}
-
-async fn a_second_winner_of_an_epoch_is_kept_though_nobody_tells_of_the_rollback(cluster: Cluster) {
-    cluster.create("db", "ash").await;
-    cluster.protect("db", Some("birch"), false).await;
-    let record = cluster.record("db").await;
-    let standby = record.standby.as_ref().unwrap().location.copy;
-    assert!(
-        cluster.agents["ash"]
-            .compare_and_swap(&record, claim(&record), &[])
-            .await
-            .unwrap()
-            .won
-    );
-    let won = record.epoch.next();
-    cluster.agents["ash"]
-        .state
-        .lock()
-        .copies
-        .get_mut(&record.owner.copy)
-        .unwrap()
-        .epochs
-        .won = won;
-
-    // The standby won the same epoch, before the store was rolled back.
-    until(async || {
-        let mut birch = cluster.agents["birch"].state.lock();
-        birch
-            .copies
-            .get_mut(&standby)
-            .map(|copy| copy.epochs.won = won)
-    })
-    .await;
-    until(async || cluster.alert(AlertKind::CopyKept).await).await;
-    assert!(cluster.record("db").await.keep_reason(standby).is_some());
-}
-
-async fn an_owner_that_no_record_knows_raises_an_alert(cluster: Cluster) {
-    cluster.create("db", "ash").await;
-    let record = cluster.record("db").await;
-    let mut stranger = cluster.agents["ash"].state.lock().copies[&record.owner.copy].clone();
-    stranger.copy = CopyId(1);
-    cluster.agents["birch"]
-        .state
-        .lock()
-        .copies
-        .insert(stranger.copy, stranger);
-    until(async || cluster.alert(AlertKind::CopyUnknown).await).await;
-    assert_eq!(cluster.record("db").await, record);
-
-    cluster.client.new_generation().await.unwrap();
-    until(async || cluster.alert(AlertKind::CopyKept).await).await;
+    cluster.until_served_by("db", "birch").await;
 }
 
 /// Leaves `db` with a stale copy of epoch 1 on `ash` and a standby of epoch 2 on `beech`. Its owner
 /// is gone for good. Returns the standby's copy.
 async fn lose_owner_after_a_move(cluster: &mut Cluster) -> CopyId {
     cluster.create("db", "ash").await;
-    let source = cluster.record("db").await.owner.copy;
-    cluster.relocate("db", "birch").await;
-    until_stale(cluster, "ash", source).await;
+    cluster.hand_over("db", "birch").await;
     cluster.protect("db", Some("beech"), false).await;
     let standby = cluster.record("db").await.standby.unwrap().location.copy;
-    until(async || {
-        let mut beech = cluster.agents["beech"].state.lock();
-        beech
-            .copies
-            .get_mut(&standby)
-            .map(|copy| copy.durable.epoch = Epoch(2))
-    })
-    .await;
+    until(async || cluster.agents["beech"].copies().remove(&standby)).await;
     cluster.agent("birch").stop().await;
-    // A real agent reports an error for a stale copy that the record names as the owner.
-    cluster.agents["ash"].script(|report| report.copies[0].error = Some("stale".to_owned()));
     standby
 }
 
-async fn assert_standby_is_kept_and_offered(cluster: &Cluster, standby: CopyId) {
-    let stale = until(async || cluster.alert(AlertKind::CopyStale).await).await;
-    assert!(stale.message.contains("--from beech"), "{}", stale.message);
-    let kept = until(async || cluster.alert(AlertKind::CopyKept).await).await;
-    assert_eq!(kept.host, Some(name("beech")));
+/// Checks that nothing serves `db` until an operator chooses `standby`, which is on `beech`.
+async fn assert_standby_is_kept_and_offered(cluster: &Cluster, standby: CopyId, epoch: Epoch) {
+    let waiting = cluster
+        .until_waiting("db", "disk force-start db --use beech")
+        .await;
+    let offered = waiting
+        .candidates
+        .iter()
+        .map(|copy| (copy.host.as_str(), copy.epoch));
+    assert_eq!(Vec::from_iter(offered), [("beech", epoch)]);
+    assert!(!cluster.disk_until("db", |_| true).await.serving);
 
-    let disk = cluster.disk_until("db", |_| true).await;
-    let listed = disk.copies.iter().find(|copy| copy.host == name("beech"));
-    assert_eq!(listed.map(|copy| copy.epoch), Some(Epoch(2)));
-
-    let request = RecoverDisk {
-        new_name: name("db-2"),
-        from: Some(name("beech")),
-    };
-    cluster
-        .client
-        .recover_disk(&name("db"), &request)
-        .await
-        .unwrap();
-    assert_eq!(
-        cluster.record("db-2").await.origin,
-        Origin::Recovery { from: standby }
-    );
+    cluster.force_start("db", Some("beech")).await.unwrap();
+    assert!(cluster.until_served_by("db", "beech").await.epoch > epoch);
+    assert_eq!(cluster.record("db").await.owner.copy, standby);
 }
 
 async fn a_standby_that_is_newer_than_a_rebuilt_record_is_kept(mut cluster: Cluster) {
@@ -561,33 +387,124 @@ async fn a_standby_that_is_newer_than_a_rebuilt_record_is_kept(mut cluster: Clus
     cluster.restore(None).await;
     cluster.record("db").await;
     cluster.agent("beech").start();
-    cluster
-        .disk_until("db", |disk| disk.copies.len() == 2)
-        .await;
-    assert_standby_is_kept_and_offered(&cluster, standby).await;
+    assert_standby_is_kept_and_offered(&cluster, standby, Epoch(2)).await;
 }
 
 async fn a_newer_standby_is_kept_though_it_reported_before_the_record_was_rebuilt(
     mut cluster: Cluster,
 ) {
     let standby = lose_owner_after_a_move(&mut cluster).await;
-    let generation = cluster.client.status().await.unwrap().generation;
     cluster.agent("ash").stop().await;
     cluster.restore(None).await;
-    until(async || {
-        cluster
-            .client
-            .hosts(&HostFilter::default())
-            .await
-            .ok()?
-            .into_iter()
-            .find(|host| host.name == name("beech"))
-    })
-    .await;
-    thawed(&cluster, generation).await;
+    cluster.record("db").await;
     cluster.agent("ash").start();
     cluster
         .disk_until("db", |disk| disk.copies.len() == 2)
         .await;
-    assert_standby_is_kept_and_offered(&cluster, standby).await;
+    assert_standby_is_kept_and_offered(&cluster, standby, Epoch(2)).await;
+}
+
+async fn a_sync_standby_is_offered_when_its_owner_is_lost_with_the_registry(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("beech"), true).await;
+    let standby = cluster.record("db").await.standby.unwrap().location.copy;
+    until(async || cluster.agents["beech"].copies().remove(&standby)).await;
+    cluster.kill_controllers().await;
+    cluster.agent("ash").revert(Default::default()).await;
+    cluster.restore(None).await;
+    assert_standby_is_kept_and_offered(&cluster, standby, Epoch(1)).await;
+}
+
+/// Starts a move of `db` to `birch`, and waits until it is ready.
+async fn start_held_move(cluster: &Cluster) -> MoveId {
+    let held = StartMove {
+        hold: true,
+        ..move_to("db", "birch")
+    };
+    let id = cluster.client.start_move(&held).await.unwrap().id;
+    cluster.move_until(id, MoveState::Ready).await;
+    id
+}
+
+/// Waits until the move is forgotten, and checks that it is shown with no ending until then.
+async fn until_forgotten(cluster: &Cluster, id: MoveId) {
+    until(async || match cluster.client.show_move(id).await {
+        Ok(job) if job.state.is_final() => panic!("the move was given an ending: {job:?}"),
+        answer => answer.err().filter(ClientError::is_not_found),
+    })
+    .await;
+}
+
+async fn a_move_that_is_under_way_at_the_backup_carries_on(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let id = start_held_move(&cluster).await;
+    let backup = cluster.backup().await;
+
+    cluster.kill_controllers().await;
+    cluster.agent("birch").revert(Default::default()).await;
+    cluster.restore(Some(&backup)).await;
+    cluster.until_settled().await;
+    cluster.client.complete_move(id).await.unwrap();
+    cluster.move_until(id, MoveState::Completed).await;
+}
+
+async fn a_move_that_was_aborted_after_the_backup_is_forgotten(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let id = start_held_move(&cluster).await;
+    let destination = cluster.record("db").await.moving.unwrap().to.copy;
+    let backup = cluster.backup().await;
+    cluster.client.abort_move(id).await.unwrap();
+    cluster.until_stale("birch", destination).await;
+
+    cluster.restore(Some(&backup)).await;
+    until_forgotten(&cluster, id).await;
+    let record = cluster.record("db").await;
+    assert_eq!((record.owner.host.as_str(), &record.moving), ("ash", &None));
+    assert_eq!(record.role(destination), Some(Role::Retired));
+}
+
+async fn a_move_that_was_completed_after_the_backup_is_forgotten_and_never_aborted(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    let id = start_held_move(&cluster).await;
+    let backup = cluster.backup().await;
+    cluster.client.complete_move(id).await.unwrap();
+    cluster.move_until(id, MoveState::Completed).await;
+    cluster.until_served_by("db", "birch").await;
+    // The disk goes on, so that no copy is left which won it through the first move.
+    cluster.hand_over("db", "beech").await;
+
+    cluster.restore(Some(&backup)).await;
+    until_forgotten(&cluster, id).await;
+    assert_eq!(cluster.until_served_by("db", "beech").await.moving, None);
+}
+
+async fn an_evacuation_completes_though_its_move_is_forgotten(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let source = cluster.record("db").await.owner.copy;
+    cluster.decline_handoffs(true);
+    let order = StartEvacuation {
+        hosts: vec![name("ash")],
+        ..Default::default()
+    };
+    let evacuation = cluster.client.evacuate(&order).await.unwrap();
+    let job = &evacuation.moves[0];
+    let backup = cluster.backup().await;
+    cluster.decline_handoffs(false);
+    cluster.until_served_by("db", job.to.as_str()).await;
+    cluster.until_stale("ash", source).await;
+
+    cluster.restore(Some(&backup)).await;
+    until_forgotten(&cluster, job.id).await;
+    let ended = until(async || {
+        let shown = cluster.client.evacuation(&evacuation.id).await.ok();
+        shown.filter(|shown| shown.state.is_final())
+    })
+    .await;
+    assert_eq!(
+        (ended.state, ended.moves),
+        (EvacuationState::Completed, vec![])
+    );
+    cluster.until_served_by("db", job.to.as_str()).await;
 }
