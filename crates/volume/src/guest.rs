@@ -94,7 +94,7 @@ impl Volume {
         // After a failed write-back the image may return old data. Every later flush fails here, but
         // one would succeed on a replica that has the write and takes the disk over.
         if reply != Reply::Done && self.tracker().is_some() {
-            self.image().check_with_device()?;
+            self.image().check_readable()?;
         }
         let mut flushed_sequence = Sequence::ZERO;
         if durably {
@@ -242,8 +242,9 @@ impl Volume {
         }
     }
 
-    /// Reads the image, and lays the staged writes over the result.
-    async fn read(self: &Arc<Self>, bytes: ByteRange) -> io::Result<Vec<u8>> {
+    /// Reads the image, and lays the staged writes over the result. It passes no gate, so a guest's
+    /// request must go through [`Volume::execute`].
+    pub async fn read(self: &Arc<Self>, bytes: ByteRange) -> io::Result<Vec<u8>> {
         let overlaid = |mut buffer: Vec<u8>, writes: Vec<WriteOp>| {
             writes
                 .iter()

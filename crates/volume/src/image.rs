@@ -380,14 +380,14 @@ impl Image {
         written
     }
 
-    /// Like [`Image::check`], but also asks the kernel for a failed write-back that no sync has
-    /// reported.
-    pub(crate) fn check_with_device(&self) -> io::Result<()> {
+    /// Fails if the image may return old data, because a write-back has failed. It asks the kernel
+    /// too, since no sync may have reported that yet. A failure of the state file does not count.
+    pub(crate) fn check_readable(&self) -> io::Result<()> {
         let nothing = self.size_bytes()..self.size_bytes() + 1;
         self.file
             .await_write_back(nothing)
             .inspect_err(|error| self.fail(error))?;
-        self.check()
+        self.failure.get().map_or(Ok(()), |_| self.check())
     }
 
     fn fail(&self, error: &io::Error) {

@@ -223,7 +223,8 @@ impl PeerTracker {
         }
         writes.extend(self.read_data(copy_batch)?);
         // After a failed write-back, what was read may be older than what was written.
-        self.image.check_with_device().map(|()| writes)
+        self.image.check_readable()?;
+        self.image.check().map(|()| writes)
     }
 
     fn read_data(&self, copy_batch: &CopyBatch) -> io::Result<Vec<WriteOp>> {

@@ -491,6 +491,12 @@ impl World {
         }
         match answer {
             Some(Ok(Reply::Data(data))) => stamps_of(&data),
+            // An image whose sync has failed refuses a guest's read. What it holds is checked anyway.
+            Some(Err(error)) if error.to_string().contains("syncing the image failed") => {
+                let read = volume.read(0..volume.size_bytes());
+                let data = disk.without_faults(|| read.now_or_never());
+                stamps_of(&data.expect("nothing waits").expect("no fault strikes"))
+            }
             other => panic!("an owner answers a read: {other:?}"),
         }
     }
