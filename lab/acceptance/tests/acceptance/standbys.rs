@@ -144,11 +144,15 @@ fn a_promotion_rescues_a_guest_on_the_host_whose_device_has_hung() -> Result<()>
         ash.break_device(DeviceFault::Slow(Operation::Flush, 10 * TIMEOUT))?;
 
         let promoted = cluster.cli().standby_promote("db");
-        let rescued = promoted.map(|_| writing.wait_for_more());
+        let rescued = std::thread::spawn(move || {
+            writing.wait_for_more()?;
+            writing.stop()
+        })
+        .join();
         // The device is repaired even after a failure, because an agent cannot end while it hangs.
         ash.repair_device()?;
-        rescued??;
-        writing.stop()?;
+        promoted?;
+        rescued.expect("every request is answered")?;
         guest.verify(&cluster.node("birch").copy_uri("db"))
     })
 }
