@@ -1,15 +1,19 @@
 //! Backing up a cluster's registry, losing it, and replacing one of its etcd members.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, net::SocketAddr, path::Path, process::Command};
 
 use anyhow::{Result, ensure};
 
 use crate::{
+    cli::Cli,
     cluster::Cluster,
     node::{Node, Role},
     process::Run,
     wait::{TIMEOUT, wait_for},
 };
+
+/// The port of a controller that only the rig knows of.
+const READER_PORT: u16 = 17404;
 
 impl Cluster {
     /// Saves the registry in `file`, in place of an earlier backup.
@@ -46,6 +50,28 @@ impl Cluster {
             })?;
         }
         Ok(())
+    }
+
+    /// Lets `read` ask what the registry holds while its controllers are stopped. The answers come
+    /// from one more controller, on a port that no agent knows. It may take a moment to listen.
+    pub fn read_stopped_registry<T>(&self, read: impl FnOnce(&Cli) -> Result<T>) -> Result<T> {
+        let controller = self.node("controller-0");
+        controller.restore_power()?;
+        self.with_role(Role::Etcd).try_for_each(Node::start)?;
+        let usual_address = controller.listen_address().to_string();
+        let address = SocketAddr::from((controller.place().address(), READER_PORT));
+        let mut launch = controller.launch();
+        for argument in launch
+            .args
+            .iter_mut()
+            .filter(|argument| **argument == *usual_address)
+        {
+            *argument = address.to_string().into();
+        }
+        let mut command = controller.place().command(&launch.program);
+        command.args(&launch.args).envs(launch.env);
+        let _reader = self.sandbox.spawn("registry-reader", &mut command)?;
+        read(&self.cli.through(address))
     }
 
     /// Whether the etcd member `name` answers a read, which it can only do as part of a majority.

@@ -2,7 +2,7 @@
 //! phase of the round.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     path::PathBuf,
     sync::{
@@ -19,9 +19,13 @@ use rustls::ClientConfig;
 use tidewater_rig::{Cli, CliError, Disk, Move};
 
 use crate::{
-    history::{DiskHistory, History, Seen, Span, Time},
+    history::{Command, DiskHistory, History, Order, Seen, Span, Time},
+    operator::outcome,
     sector::Layout,
 };
+
+/// How long an operator waits for a command, before it takes the outcome for unknown.
+pub(crate) const COMMAND_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Makes a guest's certificates for a disk, or none in an insecure cluster.
 pub(crate) type Issuer<'a> = &'a (dyn Fn(&str) -> Result<Option<PathBuf>> + Sync);
@@ -39,6 +43,8 @@ pub(crate) struct Harness<'a> {
     pub(crate) phase: Mutex<Phase>,
     /// The disks that are in use now.
     pub(crate) subjects: Mutex<Vec<Arc<Subject>>>,
+    /// An image that the nemesis wants a disk to be made of. The first operator to see it takes it.
+    pub(crate) image_to_import: Mutex<Option<Image>>,
     /// Operators hold this for reading while they give commands, so that the nemesis can wait for
     /// them.
     operating: RwLock<()>,
@@ -56,11 +62,33 @@ pub(crate) enum Phase {
     Working,
     /// Operators give no commands until the recovery, but guests carry on.
     OperatorsStopped,
-    /// The faults ended at `since`, and each operator must show that its disk has recovered,
-    /// unless its owner is among the `destroyed`.
-    Recovering { since: Time, destroyed: Vec<String> },
+    /// The faults have ended, and each operator must show that its disk has recovered.
+    Recovering(Aftermath),
     /// The run has ended, and operators delete their disks.
     Over,
+}
+
+/// What a round of faults leaves behind.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Aftermath {
+    /// When its last fault ended. Recovery is timed from then.
+    pub(crate) ended: Time,
+    /// The hosts whose storage was emptied or rolled back, if the round does not know which disks
+    /// that has lost. Any disk that one of them owns may stay unavailable.
+    pub(crate) destroyed: Vec<String>,
+    /// The disks that may stay unavailable, because their owner's storage was destroyed while they
+    /// had no current sync standby.
+    pub(crate) lost_disks: BTreeSet<String>,
+    /// Whether any storage was lost or rolled back. Otherwise no disk may wait for an operator.
+    pub(crate) may_need_operator: bool,
+}
+
+/// An empty raw image in a host's import directory.
+#[derive(Clone, Debug)]
+pub(crate) struct Image {
+    pub(crate) host: String,
+    pub(crate) path: PathBuf,
+    pub(crate) size_bytes: u64,
 }
 
 /// A handoff or promotion that an operator is about to start, at which a fault can be aimed.
@@ -98,6 +126,8 @@ pub(crate) struct Subject {
     pub(crate) quiet: RwLock<()>,
     /// Set when the disk is about to be deleted, which tells its guests to stop.
     pub(crate) retired: AtomicBool,
+    /// Set while the disk must stay on the image that it was imported from.
+    pub(crate) is_pinned: AtomicBool,
     /// Held during each command about its attachments, so that those never overlap.
     pub(crate) attaching: Mutex<()>,
     /// The honest guests on this host hang up, so that it can be detached.
@@ -121,12 +151,13 @@ pub(crate) fn sleep_ms(milliseconds: u64) {
 impl<'a> Harness<'a> {
     pub(crate) fn new(cli: &Cli, hosts: BTreeMap<String, SocketAddr>, issuer: Issuer<'a>) -> Self {
         Self {
-            cli: cli.with_timeout(Duration::from_secs(15)),
+            cli: cli.with_timeout(COMMAND_TIMEOUT),
             hosts,
             issuer,
             history: Mutex::default(),
             phase: Mutex::new(Phase::Working),
             subjects: Mutex::default(),
+            image_to_import: Mutex::default(),
             operating: RwLock::default(),
             began_at: SystemTime::now(),
             began: Instant::now(),
@@ -175,6 +206,11 @@ impl<'a> Harness<'a> {
 
     pub(crate) fn subjects(&self) -> Vec<Arc<Subject>> {
         self.subjects.lock().clone()
+    }
+
+    /// Takes a disk off the list of those that are in use.
+    pub(crate) fn forget(&self, disk: &str) {
+        self.subjects.lock().retain(|subject| subject.name != disk);
     }
 
     pub(crate) fn last_view(&self, disk: &str) -> Option<Disk> {
@@ -234,13 +270,39 @@ impl<'a> Harness<'a> {
     pub(crate) fn view(&self, disk: &str) -> Result<Disk, CliError> {
         let Seen { span, value } = self.ask(|cli| cli.disk(disk));
         let view = value?;
+        self.saw_disk(span, &view);
+        Ok(view)
+    }
+
+    /// Records a view of a disk under test, unless the disk has been written off.
+    pub(crate) fn saw_disk(&self, span: Span, view: &Disk) {
+        self.record(&view.name, |history| {
+            if history.written_off.is_none() {
+                history.views.push(Seen {
+                    span,
+                    value: view.clone(),
+                });
+            }
+        });
+    }
+
+    /// Gives a command about `disk`, and records how it ended.
+    pub(crate) fn order<T>(
+        &self,
+        disk: &str,
+        order: Order,
+        give: impl FnOnce(&Cli) -> Result<T, CliError>,
+    ) -> Result<T> {
+        let Seen { span, value } = self.ask(give);
+        let outcome = outcome(&value);
         self.record(disk, |history| {
-            history.views.push(Seen {
+            history.commands.push(Command {
                 span,
-                value: view.clone(),
+                order,
+                outcome,
             })
         });
-        Ok(view)
+        Ok(value?)
     }
 
     /// Records a sighting of a move of a disk under test, unless the move is already known to have

@@ -25,6 +25,10 @@ pub const NEVER: Time = Time::MAX;
 /// How soon after the last fault everything must work again.
 pub const RECOVERY: Duration = Duration::from_secs(30);
 
+/// The longest that a guest may go without an answer because of a host that it does not need. The
+/// promises give no figure. This one is several times the product's timeouts, for a busy machine.
+pub const GUEST_WAIT_MAX: Time = 10 * SECOND;
+
 /// The number of sectors that guests use of each disk, whatever its size.
 pub const SECTORS: u32 = 8192;
 
@@ -72,6 +76,9 @@ pub struct History {
     pub recoveries: Vec<Recovery>,
     /// Processes that ended by themselves, and answers that the interface doesn't allow.
     pub surprises: Vec<Seen<String>>,
+    /// The controllers and etcd members, and the agents that share a machine with one.
+    #[serde(default)]
+    pub registry_hosts: BTreeSet<String>,
     /// What happened to each disk, by its name. Names are never reused.
     pub disks: BTreeMap<String, DiskHistory>,
 }
@@ -142,6 +149,25 @@ pub enum FaultKind {
     FullFileSystem,
     /// The wall clock of an agent or a controller jumps by minutes.
     ClockJump,
+    /// A machine is shut down in good order, and started again.
+    Reboot,
+    /// A machine loses power, and boots from a snapshot with its agent, controller and etcd member.
+    MachineRolledBack,
+    /// A machine loses power, and boots with empty devices.
+    MachineEmptied,
+    /// The volume that holds an agent's imported images is reverted, and its data directory is not.
+    ImportVolumeRolledBack,
+    /// A machine stays down until an operator has done without it. An empty one then takes its name.
+    HostGone,
+    /// The files of one etcd member go back in time.
+    EtcdMemberRolledBack,
+    /// One etcd member loses its files.
+    EtcdMemberEmptied,
+    /// One of the faults above has taken the whole registry back, and nobody has announced it. This
+    /// lasts until the hosts have corrected the registry, and is not counted as a fault of its own.
+    RegistryRolledBack,
+    /// A file system that holds the registry has no free space.
+    FullRegistry,
 }
 
 impl FaultKind {
@@ -154,7 +180,13 @@ impl FaultKind {
     pub fn destroys_storage(self) -> bool {
         matches!(
             self,
-            Self::Emptied | Self::RolledBack | Self::DeviceRolledBack
+            Self::Emptied
+                | Self::RolledBack
+                | Self::DeviceRolledBack
+                | Self::MachineRolledBack
+                | Self::MachineEmptied
+                | Self::ImportVolumeRolledBack
+                | Self::HostGone
         )
     }
 
@@ -162,13 +194,30 @@ impl FaultKind {
     pub fn may_lose_unflushed_writes(self) -> bool {
         matches!(
             self,
-            Self::PowerCut | Self::DeviceRolledBack | Self::FailingSyncs | Self::FailingDevice
+            Self::PowerCut
+                | Self::DeviceRolledBack
+                | Self::FailingSyncs
+                | Self::FailingDevice
+                | Self::MachineRolledBack
+                | Self::MachineEmptied
+                | Self::ImportVolumeRolledBack
+                | Self::HostGone
         )
     }
 
     /// Whether controllers' answers may be stale while it lasts, and moves may be forgotten.
     pub fn replaces_registry(self) -> bool {
-        matches!(self, Self::RegistryRestored | Self::RegistryLost)
+        matches!(
+            self,
+            Self::RegistryRestored | Self::RegistryLost | Self::RegistryRolledBack
+        )
+    }
+
+    /// Whether any storage is lost or goes back in time, be it an agent's or the registry's.
+    pub fn is_rollback(self) -> bool {
+        self.destroys_storage()
+            || self.replaces_registry()
+            || matches!(self, Self::EtcdMemberRolledBack | Self::EtcdMemberEmptied)
     }
 
     /// Whether its node does nothing at all while it lasts.
@@ -186,6 +235,7 @@ impl FaultKind {
                 | Self::FailingSyncs
                 | Self::FailingDevice
                 | Self::DeviceRolledBack
+                | Self::MachineRolledBack
         )
     }
 }
@@ -233,6 +283,10 @@ pub struct DiskHistory {
     /// Only the registry still knows of that epoch.
     #[serde(default)]
     pub destroyed_epoch: Option<u64>,
+    /// When the operator gave up the disk, because its owner's storage had been destroyed. It may
+    /// then be started with an older copy, so no later view or answer is recorded.
+    #[serde(default)]
+    pub written_off: Option<Time>,
 }
 
 /// One command of an operator.
@@ -259,6 +313,10 @@ pub enum Order {
     Promote,
     /// `disk verify`.
     Verify,
+    /// `host waive`, as an alert about this disk gave it.
+    Waive,
+    /// `disk force-start`, as an alert about this disk gave it.
+    ForceStart,
     /// Any other command, described by its words.
     Other(String),
 }
@@ -405,12 +463,27 @@ impl Connection {
 }
 
 impl DiskHistory {
-    /// When a promotion may have taken effect. One whose outcome is unknown may land late.
+    /// Adds a connection that has ended. Whatever was answered after the disk had been written off
+    /// counts as never answered.
+    pub fn add_connection(&mut self, mut connection: Connection) {
+        let written_off = self.written_off.unwrap_or(NEVER);
+        let requests = connection.requests.iter_mut();
+        for request in requests.filter(|request| request.span.end > written_off) {
+            request.answer = Answer::Abandoned;
+            if let Action::Read { found, .. } = &mut request.action {
+                found.clear();
+            }
+        }
+        self.connections.push(connection);
+    }
+
+    /// When a promotion, or a forced start that may have chosen another copy, may have taken effect.
+    /// One whose outcome is unknown may land late.
     pub fn promotions(&self) -> impl Iterator<Item = Span> {
         let promotions = self
             .commands
             .iter()
-            .filter(|command| command.order == Order::Promote);
+            .filter(|command| matches!(command.order, Order::Promote | Order::ForceStart));
         promotions.filter_map(|command| match command.outcome {
             Outcome::Done => Some(command.span),
             Outcome::Unknown(_) => Some(command.span.extended(60 * SECOND)),

@@ -8,6 +8,7 @@ use tidewater_rig::built_binary;
 use tidewater_torture::{
     check::{Counts, check},
     history::FaultKind,
+    mix::Mix,
     outside::Outside,
     run::{Plan, Registry, Report, Saved, run},
 };
@@ -30,7 +31,10 @@ enum Command {
         /// Where to keep the nodes' devices, and the logs. Many clusters need a fast one.
         #[arg(long, value_name = "DIR", default_value_os_t = env::temp_dir())]
         under: PathBuf,
-        /// Make only these kinds of fault. The summary counts each as `faults:KIND`.
+        /// Which faults to make, and how often.
+        #[arg(long, default_value = "usual")]
+        mix: Mix,
+        /// Make only these of the mix's kinds of fault. The summary counts each as `faults:KIND`.
         #[arg(long, value_delimiter = ',', value_name = "KIND", ignore_case = true)]
         faults: Vec<FaultKind>,
         /// Make none of these kinds of fault.
@@ -92,6 +96,7 @@ fn main() -> Result<ExitCode> {
             registry,
             tls,
             under,
+            mix,
             faults,
             except,
             crash_at,
@@ -104,7 +109,9 @@ fn main() -> Result<ExitCode> {
             tls,
             under,
             disks: load.disks,
-            faults: FaultKind::all()
+            mix,
+            faults: mix
+                .kinds()
                 .into_iter()
                 .filter(|kind| {
                     (faults.is_empty() || faults.contains(kind)) && !except.contains(kind)

@@ -8,9 +8,8 @@ use tidewater_rig::{Authority, Cli};
 
 use crate::{
     check::Counts,
-    harness::Harness,
+    harness::{Aftermath, Harness},
     history::{Fault, FaultKind, NEVER, Span},
-    nemesis::Aftermath,
     run::{Report, await_recovery, with_operators},
 };
 
@@ -95,6 +94,8 @@ impl Outside {
             let aftermath = Aftermath {
                 ended: harness.now(),
                 destroyed: self.destroyed.clone(),
+                may_need_operator: !self.destroyed.is_empty(),
+                ..Aftermath::default()
             };
             await_recovery(&harness, disks, aftermath, || Ok(()));
             Ok(())

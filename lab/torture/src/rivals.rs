@@ -61,6 +61,11 @@ pub(crate) fn open_for_writing<'a>(
     Session::open(harness, subject, host, Export::Attached(command), timeout)
 }
 
+/// Whether `view` lists an attachment, which keeps the plain exports from writing.
+pub(crate) fn is_attached(view: &Disk) -> bool {
+    !listed_hosts(view, "attached").is_empty()
+}
+
 /// The hosts in the field `attached` or `fenced` of what `disk show` printed.
 fn listed_hosts<'a>(view: &'a Disk, field: &str) -> Vec<&'a str> {
     let hosts = view.other.get(field).and_then(|hosts| hosts.as_array());

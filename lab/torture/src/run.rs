@@ -18,9 +18,10 @@ use tidewater_rig::{Cluster, FileSystem, Role, Store, wait_for, wait_until};
 
 use crate::{
     check::{Counts, Violation, check},
-    harness::{Harness, Phase, sleep_ms},
+    harness::{Aftermath, Harness, Phase, sleep_ms},
     history::{FaultKind, History, RECOVERY, Recovery},
-    nemesis::{Aftermath, Nemesis},
+    mix::Mix,
+    nemesis::Nemesis,
     operator::operate,
 };
 
@@ -50,7 +51,9 @@ pub struct Plan {
     pub tls: bool,
     /// The number of disks that each cluster has at any one time.
     pub disks: usize,
-    /// The kinds of fault to make. Rollbacks of a device and restores bring along the kills,
+    /// Decides the layout of the clusters, and how often each kind of round is chosen.
+    pub mix: Mix,
+    /// The kinds of fault to make, out of those of the mix. Rollbacks and restores bring along the kills,
     /// pauses, partitions and power cuts that they need.
     pub faults: BTreeSet<FaultKind>,
     /// The points of `docs/crash-points.md` at which agents may be made to crash or stall.
@@ -189,7 +192,14 @@ fn torture(
         .collect();
     let issuer = |disk: &str| plan.tls.then(|| cluster.issue("guest", disk)).transpose();
     let harness = Harness::new(cluster.cli(), hosts, &issuer);
-    let nemesis = Nemesis::new(&cluster, &harness, &plan.faults, &plan.crash_points);
+    harness.history.lock().registry_hosts = registry_hosts(&cluster);
+    let nemesis = Nemesis::new(
+        &cluster,
+        &harness,
+        plan.mix,
+        &plan.faults,
+        &plan.crash_points,
+    );
 
     let performed = with_operators(&harness, "disk", plan.disks, random.fork(), || {
         loop {
@@ -244,6 +254,14 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
         .controllers(controllers)
         .tls(plan.tls)
         .file_systems(file_system, 1 << 30);
+    if plan.mix == Mix::Rollbacks {
+        // This is the guide's layout. Names of nodes that the cluster lacks are ignored.
+        builder = builder
+            .machine("ash", &["controller-0", "etcd-0"])
+            .machine("birch", &["controller-1", "etcd-1"])
+            .machine("cedar", &["etcd-2"])
+            .import_volumes();
+    }
     // Stalls are aimed at handoffs with the help of slow flushes.
     if plan
         .faults
@@ -256,6 +274,17 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
         builder = builder.adjustable_clocks();
     }
     builder.start()
+}
+
+/// The controllers and etcd members, and the agents that share a machine with one.
+fn registry_hosts(cluster: &Cluster) -> BTreeSet<String> {
+    let nodes = cluster
+        .nodes()
+        .iter()
+        .filter(|node| node.role() != Role::Agent);
+    nodes
+        .flat_map(|node| [node.name().into(), node.machine_name().into()])
+        .collect()
 }
 
 /// Keeps `disks` disks under load for as long as `make_faults` runs. The first of every three disks
@@ -293,11 +322,8 @@ pub(crate) fn await_recovery(
     aftermath: Aftermath,
     revive: impl Fn() -> Result<()>,
 ) -> bool {
-    let Aftermath {
-        ended: since,
-        destroyed,
-    } = aftermath;
-    *harness.phase.lock() = Phase::Recovering { since, destroyed };
+    let since = aftermath.ended;
+    *harness.phase.lock() = Phase::Recovering(aftermath);
     let hosts = wait_for("the hosts", RECOVERY, || {
         revive()?;
         harness.ensure_hosts_are_up()
@@ -326,5 +352,9 @@ pub(crate) fn await_recovery(
         still_wrong,
     });
     *harness.phase.lock() = Phase::Working;
-    of_this_round().iter().all(|one| one.still_wrong.is_none())
+    let history = harness.history.lock();
+    history
+        .recoveries
+        .iter()
+        .all(|one| one.still_wrong.is_none())
 }

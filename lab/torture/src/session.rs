@@ -238,9 +238,8 @@ impl Drop for Session<'_> {
     fn drop(&mut self) {
         let record = self.take_record();
         if !record.requests.is_empty() {
-            self.harness.record(&self.subject.name, |history| {
-                history.connections.push(record)
-            });
+            self.harness
+                .record(&self.subject.name, |history| history.add_connection(record));
         }
     }
 }

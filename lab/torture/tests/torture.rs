@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_rig::{built_binary, have_root};
 use tidewater_torture::{
-    history::FaultKind,
+    mix::Mix,
     run::{Plan, Registry, run},
 };
 
@@ -26,7 +26,8 @@ fn promises_hold(registry: Registry, tls: bool) -> anyhow::Result<()> {
         tls,
         under: std::env::temp_dir(),
         disks: 3,
-        faults: FaultKind::all(),
+        mix: Mix::Usual,
+        faults: Mix::Usual.kinds(),
         crash_points: Vec::new(),
         duration: Duration::from_secs(900),
         targets: Some(TARGETS.parse()?),

@@ -116,6 +116,10 @@ impl Node {
         *self.launch.lock() = launch;
     }
 
+    pub(crate) fn launch(&self) -> Launch {
+        self.launch.lock().clone()
+    }
+
     /// The name of the node's machine: that of the agent that shares it, or else the node's own.
     pub fn machine_name(&self) -> &str {
         &self.machine.name
@@ -145,8 +149,8 @@ impl Node {
     /// cluster has `Builder::import_volumes`.
     pub fn import_dir(&self) -> PathBuf {
         match &self.machine.import_volume {
-            Some(volume) => volume.mount_point.join("images"),
-            None => self.directory.join("import"),
+            Some(volume) if self.role == Role::Agent => volume.mount_point.join("images"),
+            _ => self.directory.join("import"),
         }
     }
 

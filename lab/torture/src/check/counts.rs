@@ -52,8 +52,11 @@ impl Counts {
                 fault.kind,
                 FaultKind::PowerCut | FaultKind::RegistryPowerCut
             );
-            counts.add("faults", 1);
             counts.add(&format!("faults:{:?}", fault.kind), 1);
+            if fault.kind == FaultKind::RegistryRolledBack {
+                continue;
+            }
+            counts.add("faults", 1);
             counts.add("faults:aimed", fault.detail.contains("aimed").into());
             counts.add(
                 "faults:at-crash-points",
@@ -73,12 +76,14 @@ impl Counts {
                     .any(|other| other.span.overlaps(fault.span));
                 counts.add("faults:losses-during-others", is_combined.into());
             }
+            counts.add("rollbacks", fault.kind.is_rollback().into());
             counts.add("power-cuts", is_cut.into());
         }
         let restores = Restores::new(history);
         for disk in history.disks.values() {
             counts.add("disks", 1);
             counts.add("disks:2TiB", (disk.size_bytes >= 2 << 40).into());
+            counts.add("disks:written-off", disk.written_off.is_some().into());
             counts.add_commands(disk, &faults);
             counts.add_attachments(disk, &faults, &restores);
             disk.connections
@@ -131,7 +136,8 @@ impl Counts {
                 }
                 Order::Verify => self.add("verifies", 1),
                 Order::Other(what) if what.starts_with("evacuate") => self.add("evacuations", 1),
-                Order::Other(what) if what == "force-start" => self.add("forced-starts", 1),
+                Order::ForceStart => self.add("forced-starts", 1),
+                Order::Waive => self.add("waivers", 1),
                 _ => {}
             }
         }

@@ -15,7 +15,6 @@ pub(super) struct Handoffs<'a> {
     promotions: Vec<Span>,
     /// Each host that was ordered emptied, and when that may have taken effect.
     evacuations: Vec<(&'a str, Span)>,
-    calms: &'a [Span],
 }
 
 impl<'a> Handoffs<'a> {
@@ -37,7 +36,6 @@ impl<'a> Handoffs<'a> {
             move_sightings: move_sightings.into_values().collect(),
             promotions: disk.promotions().collect(),
             evacuations: evacuations(history).collect(),
-            calms: &history.calms,
         }
     }
 
@@ -48,26 +46,6 @@ impl<'a> Handoffs<'a> {
             .iter()
             .filter(|(of, at)| *of == host && at.overlaps(within));
         fitting.map(|(_, at)| at.start.max(within.start)).min()
-    }
-
-    /// Whether an evacuation that was ordered during `tenure`, a period in which `host` may have
-    /// been the owner, may have moved the disk without leaving a record. The controller starts such
-    /// a move itself, so a restore in the same round of faults can erase it before it is listed.
-    pub(super) fn may_have_evacuated_unseen(&self, host: &str, tenure: Span) -> bool {
-        let Some(ordered) = self.first_evacuation(host, tenure) else {
-            return false;
-        };
-        let calms = self.calms.iter().map(|calm| calm.start);
-        let next_calm = calms.filter(|start| *start > tenure.end).min();
-        let until_moved = Span {
-            start: ordered,
-            end: tenure.end,
-        };
-        let rest_of_round = Span {
-            start: tenure.end,
-            end: next_calm.unwrap_or(NEVER),
-        };
-        !self.restores.overlap(until_moved) && self.restores.overlap(rest_of_round)
     }
 
     pub(super) fn may_have_promoted(&self, within: Span) -> bool {

@@ -49,6 +49,10 @@ impl Write<'_> {
         }
     }
 
+    pub(super) fn is_ever_at_risk(&self) -> bool {
+        self.at_risk_since != NEVER
+    }
+
     pub(super) fn is_at_risk_by(&self, time: Time) -> bool {
         self.at_risk_since <= time
     }
@@ -113,6 +117,25 @@ impl<'a> Observer<'a> {
     fn answers_for(self, write: &Write) -> bool {
         std::ptr::eq(self.connection, write.connection)
             || (self.connection.export.follows_the_disk() && self.since < write.sent)
+    }
+}
+
+/// One read of the live disk, and the connection that sent it.
+#[derive(Clone, Copy)]
+pub(super) struct Sighting<'a> {
+    pub(super) connection: &'a Connection,
+    pub(super) span: Span,
+}
+
+impl Sighting<'_> {
+    /// Whether the server may have dropped this connection before it served `later`. A guest that is
+    /// idle notices that only at its next request.
+    fn had_ended_before(self, later: Self) -> bool {
+        let mut requests = self.connection.requests.iter();
+        !std::ptr::eq(self.connection, later.connection)
+            && !requests.any(|request| {
+                request.answer == Answer::Done && request.span.start > later.span.end
+            })
     }
 }
 
@@ -299,12 +322,14 @@ impl<'a> Ledger<'a> {
     /// Whether failing syncs may have lost `content` between a read that saw it and a read that did
     /// not. The page cache goes on showing such a write until the agent reopens the copy, which may
     /// be after the device has recovered, but is before any flush succeeds. The write's connection
-    /// must have ended, because that is how its guest learns of the loss.
+    /// must have ended, and so must those of all its `readers`, because that is how their guests
+    /// learn of the loss.
     pub(super) fn may_be_lost_on_reopening(
         &self,
         content: Content,
+        readers: &[Sighting],
         seen: Span,
-        gone: Span,
+        gone: Sighting,
     ) -> bool {
         self.write_of(content).is_some_and(|write| {
             let unflushed = Span {
@@ -313,12 +338,35 @@ impl<'a> Ledger<'a> {
             };
             seen.end < write.flushed
                 && write.is_at_risk_by(seen.start)
-                && write.connection.span.end < gone.end
+                && write.connection.span.end < gone.span.end
+                && readers.iter().all(|reader| reader.had_ended_before(gone))
                 && self
                     .failing_syncs
                     .iter()
                     .any(|fault| fault.overlaps(unflushed))
         })
+    }
+
+    /// Finds one of the `readers` of `content` whose connection has had a flush succeed since, which
+    /// must have made the write durable.
+    pub(super) fn reader_that_flushed<'b>(
+        &self,
+        content: Content,
+        readers: &[Sighting<'b>],
+    ) -> Option<&'b Connection> {
+        let write = self.write_of(content)?;
+        let has_flushed = |reader: &&Sighting| {
+            reader.connection.requests.iter().any(|request| {
+                matches!(
+                    (&request.action, request.answer),
+                    (Action::Flush, Answer::Done)
+                ) && request.span.start > reader.span.end.max(write.acknowledged)
+            })
+        };
+        readers
+            .iter()
+            .find(has_flushed)
+            .map(|reader| reader.connection)
     }
 
     pub(super) fn describe(&self, content: Content) -> String {

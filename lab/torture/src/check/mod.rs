@@ -14,6 +14,7 @@ mod moves;
 mod ownership;
 mod reads;
 mod restores;
+mod stalls;
 mod standby;
 #[cfg(test)]
 mod tests;
@@ -54,11 +55,12 @@ pub fn check(history: &History) -> Vec<Violation> {
         let handoffs = Handoffs::new(disk, history, &restores);
         let ledger = Ledger::new(disk, &history.faults, &owners);
         ownership::check(disk, &owners, &handoffs, &mut findings);
-        moves::check(disk, &history.faults, &owners, &handoffs, &mut findings);
+        moves::check(disk, history, &owners, &handoffs, &mut findings);
         let points = standby::check(disk, &history.faults, &restores, &ledger, &mut findings);
         reads::check(disk, &ledger, points, &mut findings);
         let attachments = Attachments::new(disk, &restores);
         fences::check(disk, &attachments, &restores, &ledger, &mut findings);
+        stalls::check(history, disk, &owners, &mut findings);
         check_calms(history, disk, &attachments, &handoffs, &mut findings);
     }
     findings.into_violations()

@@ -10,16 +10,17 @@ use super::{
     verdict::{Breach, Findings},
 };
 use crate::history::{
-    Command, DiskHistory, Fault, FaultKind, NEVER, Order, Outcome, SECOND, Seen, Span,
+    Command, DiskHistory, Fault, FaultKind, History, NEVER, Order, Outcome, SECOND, Seen, Span,
 };
 
 pub(super) fn check(
     disk: &DiskHistory,
-    faults: &[Fault],
+    history: &History,
     owners: &Owners,
     handoffs: &Handoffs,
     findings: &mut Findings,
 ) {
+    let faults = &history.faults;
     for sightings in &handoffs.move_sightings {
         if let Some((seen, contradiction)) =
             find_contradiction(sightings, disk, faults, owners, handoffs.restores)
@@ -43,23 +44,11 @@ pub(super) fn check(
             end: view.span.end,
         };
         let goes_there = |job: &Move| job.to.as_ref() == Some(&view.value.owner);
-        let is_erased_evacuation = || {
-            let earlier = owners.by_start.iter().rfind(|seen| {
-                seen.span.end < last.span.start && seen.value.epoch != last.value.epoch
-            });
-            let tenure = Span {
-                start: earlier.map_or(0, |seen| seen.span.start),
-                end: view.span.end,
-            };
-            view.value.epoch == last.value.epoch + 1
-                && handoffs.may_have_evacuated_unseen(&last.value.owner, tenure)
-        };
         if last.value.owner != view.value.owner
             // A restore erases the history of moves.
             && !handoffs.restores.overlap(between)
             && !handoffs.may_have_promoted(between)
             && !handoffs.may_have_moved(between, goes_there)
-            && !is_erased_evacuation()
         {
             let evidence = || format!("from {:?} to {:?}", last.value, view.value);
             findings.add(Breach::OwnerChanged, view.span.end, evidence);
@@ -71,7 +60,9 @@ pub(super) fn check(
             (Order::Verify, Outcome::Refused(why)) if why.contains("differ") => {
                 Breach::VerifyFailed
             }
-            (Order::Promote, Outcome::Refused(_)) if must_promote(command.span, faults, owners) => {
+            (Order::Promote, Outcome::Refused(_))
+                if must_promote(command.span, history, owners) =>
+            {
                 Breach::PromotionRefused
             }
             _ => continue,
@@ -181,7 +172,7 @@ fn is_of_a_refused_promotion(
 }
 
 /// Whether the standby had just been shown as in sync, with only its owner in any trouble.
-fn must_promote(span: Span, faults: &[Fault], owners: &Owners) -> bool {
+fn must_promote(span: Span, history: &History, owners: &Owners) -> bool {
     let Some(Seen {
         span: shown,
         value: view,
@@ -201,13 +192,17 @@ fn must_promote(span: Span, faults: &[Fault], owners: &Owners) -> bool {
         end: span.end,
     };
     // No promise rests on a clock, so a clock's jump is no trouble.
-    let faults = faults
+    let faults = history
+        .faults
         .iter()
         .filter(|fault| fault.kind != FaultKind::ClockJump);
     let faults: Vec<_> = faults.filter(|fault| fault.span.overlaps(lately)).collect();
     // An owner that is only slow, or cut off from some, may still drop its standby.
     let silences_the_owner = |fault: &Fault| {
+        let spares_registry = matches!(fault.kind, FaultKind::Kill | FaultKind::Pause)
+            || !history.registry_hosts.contains(&view.owner);
         fault.node.as_ref() == Some(&view.owner)
+            && spares_registry
             && fault.kind.silences_node()
             && fault.span.contains(Span {
                 start: shown.start,

@@ -85,24 +85,6 @@ impl<'a> Owners<'a> {
         }) {
             return true;
         }
-        // An evacuation may have sent the standby there, and a restore may then have forgotten that
-        // before the next view.
-        if let Some(before) = self.before(opening)
-            && let Some(standby) = &before.value.standby
-            && let until_served = (Span {
-                start: before.span.start,
-                end: opening.end,
-            })
-            && handoffs
-                .first_evacuation(&standby.host, until_served)
-                .is_some()
-            && handoffs.restores.overlap(Span {
-                start: opening.end,
-                end: after.span.start,
-            })
-        {
-            return true;
-        }
         // Between two views, the owner may have exchanged roles with its standby and then been
         // replaced.
         if let Some(Seen {

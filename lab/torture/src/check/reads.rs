@@ -1,7 +1,7 @@
 //! Checks promises 1, 3 and 4: every read shows the writes that it must see, and nothing else.
 
 use super::{
-    ledger::{Expectation, Ledger, Observer},
+    ledger::{Expectation, Ledger, Observer, Sighting, Write},
     verdict::{Breach, Findings},
 };
 use crate::history::{Connection, Content, DiskHistory, Request, SECTORS, Span};
@@ -54,6 +54,8 @@ pub(super) fn check<'a>(
     readings.sort_by_key(|reading| reading.span.start);
 
     let mut previous: Vec<Option<(&Reading, Content)>> = vec![None; SECTORS as usize];
+    // For each sector, the reads that saw its previous content, if a fault may have lost that.
+    let mut readers: Vec<Vec<Sighting>> = vec![Vec::new(); SECTORS as usize];
     for reading in &readings {
         let Span { start, end } = reading.span;
         let is_live = reading.observer.connection.export.is_live();
@@ -64,16 +66,18 @@ pub(super) fn check<'a>(
             answered: end,
             observer,
         };
+        let sighting = Sighting {
+            connection: reading.observer.connection,
+            span: reading.span,
+        };
         for (sector, content) in reading.request.found() {
             let found = || reading.describe(sector, content, ledger);
             let Some(origin) = ledger.origin(sector, content, end) else {
                 findings.add(Breach::Corruption, end, found);
                 continue;
             };
-            if ledger
-                .write_of(content)
-                .is_some_and(|write| write.is_refused)
-            {
+            let write = ledger.write_of(content);
+            if write.is_some_and(|write| write.is_refused) {
                 findings.add(Breach::RefusedWriteLanded, end, found);
             }
             if is_live && let Some(write) = ledger.missing(sector, origin, expectation) {
@@ -86,25 +90,49 @@ pub(super) fn check<'a>(
                 findings.add(breach, end, || format!("{}, not {write}", found()));
                 continue;
             }
+            let readers = &mut readers[sector as usize];
             // This content could no longer land by the time that another was seen in its place.
             if let Some((earlier, other)) = previous[sector as usize]
                 && other != content
                 && origin.lands_by < earlier.span.start
                 && earlier.span.end < start
-                && !ledger.may_be_lost_on_reopening(other, earlier.span, reading.span)
-                && !ledger.possible_losses.iter().any(|loss| {
-                    loss.overlaps(Span {
-                        start: earlier.span.start,
-                        end,
-                    })
-                })
             {
-                let before = || earlier.describe(sector, other, ledger);
-                findings.add(Breach::Diverged, end, || {
-                    format!("{}, but {}", found(), before())
-                });
+                let change = || {
+                    format!(
+                        "{}, but {}",
+                        found(),
+                        earlier.describe(sector, other, ledger)
+                    )
+                };
+                let between = Span {
+                    start: earlier.span.start,
+                    end,
+                };
+                if is_live && let Some(reader) = ledger.reader_that_flushed(other, readers) {
+                    let Connection { host, span, .. } = reader;
+                    let evidence = || {
+                        format!(
+                            "{}; a reader on {host} ({span:?}) flushed afterwards",
+                            change()
+                        )
+                    };
+                    findings.add(Breach::HiddenLoss, end, evidence);
+                } else if !ledger.may_be_lost_on_reopening(other, readers, earlier.span, sighting)
+                    && !ledger
+                        .possible_losses
+                        .iter()
+                        .any(|loss| loss.overlaps(between))
+                {
+                    findings.add(Breach::Diverged, end, change);
+                }
             }
             if is_live {
+                if previous[sector as usize].is_some_and(|(_, other)| other != content) {
+                    readers.clear();
+                }
+                if write.is_some_and(Write::is_ever_at_risk) {
+                    readers.push(sighting);
+                }
                 previous[sector as usize] = Some((reading, content));
             }
         }

@@ -53,6 +53,8 @@ pub enum Breach {
     DeletedWhileAttached,
     /// A guest saw an error or lost its connection while there was no fault.
     GuestDisturbed,
+    /// A guest waited too long for a host that it does not need.
+    GuestStalled,
     /// Something did not work again in time after the last fault.
     NoRecovery,
     /// A process ended by itself, or a command or a server did what the interface does not allow.

@@ -3,15 +3,21 @@
 //! Faults come in rounds, and each kind of round has a module of its own. To add a kind of fault,
 //! name it in [`FaultKind`], make it in one of those modules, and say in `check` what it excuses.
 
+mod hang;
+mod machine;
 mod outage;
 mod restore;
 mod rollback;
+mod site;
 mod stall;
 mod storage;
+mod store;
 mod storm;
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
+    fs::File,
+    io::Write,
     sync::atomic::{AtomicBool, Ordering},
     thread,
 };
@@ -19,11 +25,12 @@ use std::{
 use anyhow::Result;
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tidewater_rig::{Cluster, Node, Role, Snapshot};
+use tidewater_rig::{Cluster, DeviceSnapshot, Node, Role, Snapshot};
 
 use crate::{
-    harness::{Harness, sleep_ms},
+    harness::{Aftermath, Harness, sleep_ms},
     history::{Fault, FaultKind, Time},
+    mix::Mix,
 };
 
 /// Makes one cluster's faults. The name is Jepsen's for this part of a test.
@@ -33,10 +40,11 @@ use crate::{
 pub(crate) struct Nemesis<'a> {
     cluster: &'a Cluster,
     harness: &'a Harness<'a>,
+    mix: Mix,
     /// The kinds of fault that this run asked for.
     kinds: &'a BTreeSet<FaultKind>,
     crash_points: &'a [String],
-    /// The nodes that are under a storm's fault now.
+    /// The machines that are under a storm's fault now.
     victims: Mutex<HashSet<&'a str>>,
     /// Healing ends every partition, so a storm has one at a time.
     network: Mutex<()>,
@@ -44,39 +52,106 @@ pub(crate) struct Nemesis<'a> {
     /// epoch before any later write, so the registry can tell that going back to the copy is a
     /// rollback.
     snapshots: Mutex<HashMap<&'a str, Snapshot>>,
+    /// A snapshot of one machine's devices, taken since the last loss of any storage.
+    machine_snapshot: Mutex<Option<(&'a Node, DeviceSnapshot)>>,
 }
 
-/// What a round leaves behind.
-pub(crate) struct Aftermath {
-    /// When its last fault ended. Recovery is timed from then.
-    pub(crate) ended: Time,
-    /// The hosts whose storage was emptied or rolled back.
-    pub(crate) destroyed: Vec<String>,
-}
-
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 enum Round {
     Storm,
     StallHandoffs,
+    HangReplica,
     RollBackDevice,
     ReplaceRegistry(FaultKind),
+    RollBackMachine,
+    EmptyMachine,
+    RollBackImportVolume,
+    LoseEtcdMember(FaultKind),
+    RollBackEtcdMajority(FaultKind),
+    FillRegistry,
+    RebootInTurn,
+    CutAllPower,
+    LoseHostForGood,
 }
+
+/// Each kind of round, the kind of fault that it is there for, and its weights in the usual mix and
+/// in the mix of rollbacks. `journal/torture-faults.md` explains the weights.
+const ROUNDS: [(Round, Option<FaultKind>, usize, usize); 17] = {
+    use FaultKind::*;
+    [
+        (Round::Storm, None, 20, 16),
+        (Round::StallHandoffs, Some(ThreadStall), 9, 1),
+        (Round::HangReplica, Some(Pause), 3, 1),
+        (Round::RollBackDevice, Some(DeviceRolledBack), 5, 0),
+        (
+            Round::ReplaceRegistry(RegistryRestored),
+            Some(RegistryRestored),
+            3,
+            2,
+        ),
+        (
+            Round::ReplaceRegistry(RegistryLost),
+            Some(RegistryLost),
+            3,
+            1,
+        ),
+        (Round::RollBackMachine, Some(MachineRolledBack), 0, 12),
+        (Round::EmptyMachine, Some(MachineEmptied), 0, 3),
+        (
+            Round::RollBackImportVolume,
+            Some(ImportVolumeRolledBack),
+            0,
+            4,
+        ),
+        (
+            Round::LoseEtcdMember(EtcdMemberRolledBack),
+            Some(EtcdMemberRolledBack),
+            0,
+            1,
+        ),
+        (
+            Round::LoseEtcdMember(EtcdMemberEmptied),
+            Some(EtcdMemberEmptied),
+            0,
+            1,
+        ),
+        (
+            Round::RollBackEtcdMajority(EtcdMemberRolledBack),
+            Some(EtcdMemberRolledBack),
+            0,
+            4,
+        ),
+        (
+            Round::RollBackEtcdMajority(EtcdMemberEmptied),
+            Some(EtcdMemberEmptied),
+            0,
+            2,
+        ),
+        (Round::FillRegistry, Some(FullRegistry), 0, 3),
+        (Round::RebootInTurn, Some(Reboot), 0, 2),
+        (Round::CutAllPower, Some(PowerCut), 0, 2),
+        (Round::LoseHostForGood, Some(HostGone), 0, 3),
+    ]
+};
 
 impl<'a> Nemesis<'a> {
     pub(crate) fn new(
         cluster: &'a Cluster,
         harness: &'a Harness,
+        mix: Mix,
         kinds: &'a BTreeSet<FaultKind>,
         crash_points: &'a [String],
     ) -> Self {
         Self {
             cluster,
             harness,
+            mix,
             kinds,
             crash_points,
             victims: Mutex::default(),
             network: Mutex::default(),
             snapshots: Mutex::default(),
+            machine_snapshot: Mutex::default(),
         }
     }
 
@@ -88,48 +163,89 @@ impl<'a> Nemesis<'a> {
         thread::scope(|scope| {
             let clocks =
                 has_clock_jumps.then(|| scope.spawn(|| self.jump_clocks(&is_over, clock_random)));
-            let aftermath = match self.choose_round(random) {
-                Round::Storm => self.storm(random),
-                Round::StallHandoffs => self.stall_handoffs(random),
-                Round::RollBackDevice => self.roll_back_device(random),
-                Round::ReplaceRegistry(kind) => self.replace_registry(kind, random),
-            };
+            let aftermath = self.perform(self.choose_round(random), random);
             is_over.store(true, Ordering::Relaxed);
             clocks.map_or(Ok(()), |clocks| clocks.join().expect("faults don't panic"))?;
             aftermath
         })
     }
 
-    /// Starts any process that ended by itself, which none may do.
+    fn perform(&self, round: Round, random: &mut Rng) -> Result<Aftermath> {
+        self.log(&format!("{round:?} begins"))?;
+        let aftermath = match round {
+            Round::Storm => self
+                .keep_machine_snapshot(random)
+                .and_then(|()| self.storm(random)),
+            Round::StallHandoffs => self.stall_handoffs(random),
+            Round::HangReplica => self.hang_replica(random),
+            Round::RollBackDevice => self.roll_back_device(random),
+            Round::ReplaceRegistry(kind) => self.replace_registry(kind, random),
+            Round::RollBackMachine => self.roll_back_machine(random),
+            Round::EmptyMachine => self.empty_machine(random),
+            Round::RollBackImportVolume => self.roll_back_import_volume(random),
+            Round::LoseEtcdMember(kind) => self.lose_etcd_member(kind, random),
+            Round::RollBackEtcdMajority(kind) => self.roll_back_etcd_majority(kind, random),
+            Round::FillRegistry => self.fill_registry(random),
+            Round::RebootInTurn => self.reboot_in_turn(random),
+            Round::CutAllPower => self.cut_all_power(random),
+            Round::LoseHostForGood => self.lose_host_for_good(random),
+        }?;
+        self.log(&format!("{round:?} leaves {aftermath:?}"))?;
+        if aftermath.may_need_operator {
+            // Going back to before this loss would undo its settlement, and so make two at a time.
+            *self.machine_snapshot.lock() = None;
+        }
+        Ok(aftermath)
+    }
+
+    /// Adds a line to the log of rounds, which lies beside the nodes' logs.
+    fn log(&self, line: &str) -> Result<()> {
+        let path = self.cluster.sandbox().log_path("rounds");
+        let mut log = File::options().create(true).append(true).open(path)?;
+        Ok(writeln!(log, "{:>12} µs: {line}", self.harness.now())?)
+    }
+
+    /// Ends a round that could not prepare its fault. The proof of recovery judges whatever was in
+    /// the way.
+    fn call_off(&self, why: &anyhow::Error) -> Result<Aftermath> {
+        self.log(&format!("called off: {why:#}"))?;
+        Ok(self.aftermath(None))
+    }
+
+    /// Starts a process that ended by itself, which none of Tidewater's may do. An etcd member that
+    /// shares an agent's device does so when that device is full or fails.
     pub(crate) fn revive(&self, node: &Node) -> Result<()> {
         if let Some(status) = node.exit_status() {
-            self.harness
-                .surprise(format!("{} ended by itself: {status}", node.name()));
+            if node.role() != Role::Etcd || self.mix == Mix::Usual {
+                self.harness
+                    .surprise(format!("{} ended by itself: {status}", node.name()));
+            }
             node.start()?;
         }
         Ok(())
     }
 
-    /// The weights are explained in `journal/torture-faults.md`.
+    fn revive_machine(&self, node: &Node) -> Result<()> {
+        self.cluster
+            .machine(node.name())
+            .try_for_each(|node| self.revive(node))
+    }
+
     fn choose_round(&self, random: &mut Rng) -> Round {
-        use FaultKind::{DeviceRolledBack, RegistryLost, RegistryRestored, ThreadStall};
-        let rounds = [
-            (Round::Storm, 20, self.wants_storms()),
-            (Round::StallHandoffs, 9, self.wants(ThreadStall)),
-            (Round::RollBackDevice, 5, self.wants(DeviceRolledBack)),
-            (
-                Round::ReplaceRegistry(RegistryRestored),
-                3,
-                self.wants(RegistryRestored),
-            ),
-            (
-                Round::ReplaceRegistry(RegistryLost),
-                3,
-                self.wants(RegistryLost),
-            ),
-        ];
-        let wanted = rounds.into_iter().filter(|(_, _, is_wanted)| *is_wanted);
-        weighted(wanted.map(|(round, weight, _)| (round, weight)), random).unwrap_or(Round::Storm)
+        let has_etcd = self.cluster.with_role(Role::Etcd).next().is_some();
+        let wanted = ROUNDS.into_iter().filter(|(round, kind, ..)| {
+            let needs_etcd = matches!(
+                round,
+                Round::LoseEtcdMember(_) | Round::RollBackEtcdMajority(_)
+            );
+            (has_etcd || !needs_etcd)
+                && kind.map_or_else(|| self.wants_storms(), |kind| self.wants(kind))
+        });
+        let weights = wanted.map(|(round, _, usual, rollbacks)| match self.mix {
+            Mix::Usual => (round, usual),
+            Mix::Rollbacks => (round, rollbacks),
+        });
+        weighted(weights, random).unwrap_or(Round::Storm)
     }
 
     /// Keeps moving the wall clocks of single processes, on top of whatever else goes wrong.
@@ -193,13 +309,11 @@ impl<'a> Nemesis<'a> {
 
     /// The aftermath of a round whose last fault has just ended.
     fn aftermath(&self, destroyed: Option<&Node>) -> Aftermath {
-        let destroyed = destroyed
-            .map(|node| node.name().into())
-            .into_iter()
-            .collect();
         Aftermath {
             ended: self.harness.now(),
-            destroyed,
+            destroyed: destroyed.iter().map(|node| node.name().into()).collect(),
+            may_need_operator: destroyed.is_some(),
+            ..Aftermath::default()
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The faults that silence a whole node: a kill, a pause, a power cut, or a partition.
+//! The faults that silence a whole node: a kill, a pause, a power cut, a reboot or a partition.
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -26,14 +26,20 @@ impl Outage<'_> {
 }
 
 impl<'a> Nemesis<'a> {
-    /// `kind` is a kill, a pause, a power cut, or a partition from every other node.
+    /// `kind` is a kill, a pause, a power cut, a reboot, or a partition from every other node. The
+    /// power cut of a machine that has an agent is recorded as that agent's, whichever node is named.
     pub(super) fn begin_outage(
         &self,
         node: &'a Node,
         kind: FaultKind,
         random: &mut Rng,
     ) -> Result<Outage<'a>> {
-        self.revive(node)?;
+        let first_node = self.cluster.node(node.machine_name());
+        let (node, kind) = match (kind, first_node.role()) {
+            (FaultKind::RegistryPowerCut, Role::Agent) => (first_node, FaultKind::PowerCut),
+            _ => (node, kind),
+        };
+        self.revive_machine(node)?;
         let start = self.harness.now();
         let mut detail = String::new();
         match kind {
@@ -44,6 +50,7 @@ impl<'a> Nemesis<'a> {
                 node.cut_power(loss)?;
                 detail = format!("{loss:?}");
             }
+            FaultKind::Reboot => self.cluster.shut_down_machine(node.name())?,
             FaultKind::Partition => {
                 let everyone: Vec<_> = self.cluster.nodes().iter().map(Node::name).collect();
                 self.cluster.partition(&[node.name()], &everyone)?;
@@ -72,7 +79,8 @@ impl<'a> Nemesis<'a> {
         match kind {
             FaultKind::Pause => node.resume()?,
             FaultKind::Partition => self.cluster.heal()?,
-            _ => node.start()?,
+            FaultKind::Kill => node.start()?,
+            _ => self.cluster.start_machine(node.name())?,
         }
         self.record(kind, node, start, off_since, detail);
         Ok(())
@@ -86,7 +94,8 @@ impl<'a> Nemesis<'a> {
             .collect()
     }
 
-    /// Silences a host that knows what the others have forgotten, for it to return after them.
+    /// Silences a host that knows what the others have forgotten, for it to return after them. A
+    /// machine that holds part of the registry keeps its power, so that etcd loses no second member.
     pub(super) fn delay_peer(&self, node: &'a Node, random: &mut Rng) -> Result<Outage<'a>> {
         let kinds = [
             FaultKind::Partition,
@@ -94,7 +103,9 @@ impl<'a> Nemesis<'a> {
             FaultKind::Kill,
             FaultKind::PowerCut,
         ];
-        let mut outage = self.begin_outage(node, kinds[random.usize(..kinds.len())], random)?;
+        let is_shared = self.cluster.machine(node.name()).count() > 1;
+        let kind = kinds[random.usize(..kinds.len() - usize::from(is_shared))];
+        let mut outage = self.begin_outage(node, kind, random)?;
         outage.detail += " of a late peer";
         Ok(outage)
     }

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use tidewater_rig::{CopyRole, Node, wait_for};
+use tidewater_rig::{Cli, CopyRole, Node, wait_for};
 
-use super::{Aftermath, Nemesis, weighted};
+use super::{Nemesis, outage::Outage, weighted};
 use crate::{
-    harness::{Aim, sleep_ms},
+    harness::{Aftermath, Aim, COMMAND_TIMEOUT, may_fail, sleep_ms},
     history::{Command, Fault, FaultKind, Order, RECOVERY, Recovery, SECOND, Span, Time},
     operator::outcome,
-    replicas,
+    replicas, waits,
 };
 
 impl<'a> Nemesis<'a> {
@@ -34,21 +34,61 @@ impl<'a> Nemesis<'a> {
             self.cluster.back_up_registry(backup)?;
             sleep_ms(random.u64(..3000));
         }
-        let promotion = self.await_promotion();
-        let first = promotion
-            .as_ref()
-            .map_or_else(|| self.any_agent(random), |(_, owner)| owner);
         let outages = [
             (FaultKind::Kill, 3),
             (FaultKind::PowerCut, 3),
             (FaultKind::Pause, 1),
         ];
-        let outage = weighted(outages, random).expect("there is a choice");
-        let first_outage = self.begin_outage(first, outage, random)?;
+        let (first_outage, late) = self.overtake_an_owner(&outages, random)?;
+        let late = self.delay_peer(late, random)?;
+
+        let controllers = self.stop_controllers_and_read_registry(random)?;
+        let start = self.harness.now();
+        self.cluster.replace_registry(backup.as_deref())?;
+        let replaced = self.harness.now();
+        controllers
+            .into_iter()
+            .try_for_each(|outage| self.end_outage(outage))?;
+        // Only the lost registry could have told that these snapshots are old.
+        self.snapshots.lock().clear();
+        self.end_outage(first_outage)?;
+        sleep_ms(random.u64(2000..6000));
+        self.end_outage(late)?;
+
+        let aftermath = Aftermath {
+            may_need_operator: true,
+            ..self.aftermath(None)
+        };
+        // While the registry is frozen, a host may have a newer copy that `disk show` does not list.
+        if kind == FaultKind::RegistryLost && self.await_thaw() {
+            self.force_start_waiting_owners(Span {
+                start: calm_began,
+                end: replaced,
+            });
+        }
+        self.await_corrected_registry(kind, start, &aftermath);
+        self.delete_resurrected_disks();
+        Ok(aftermath)
+    }
+
+    /// Silences one host with one of the weighted `outages`, preferably an owner whose standby is
+    /// about to be promoted, and then stops the operators. Returns that outage, and another host
+    /// that should return later: the disk's new owner, if it has one.
+    pub(super) fn overtake_an_owner(
+        &self,
+        outages: &[(FaultKind, usize)],
+        random: &mut Rng,
+    ) -> Result<(Outage<'a>, &'a Node)> {
+        let promotion = self.await_promotion();
+        let first = promotion
+            .as_ref()
+            .map_or_else(|| self.any_agent(random), |(_, owner)| owner);
+        let kind = weighted(outages.iter().copied(), random).expect("there is a choice");
+        let outage = self.begin_outage(first, kind, random)?;
         let new_owner = promotion.and_then(|(disk, _)| self.await_new_owner(&disk, first));
         sleep_ms(random.u64(100..1500));
 
-        // The documents tell operators to wait until the registry has thawed.
+        // A command to a registry that has gone back might be about a disk as it once was.
         self.harness.stop_operators();
         let others = self
             .harness
@@ -56,44 +96,39 @@ impl<'a> Nemesis<'a> {
             .keys()
             .filter(|host| *host != first.name());
         let late = new_owner.or_else(|| random.choice(others.cloned().collect::<Vec<_>>()));
-        let late = self
-            .cluster
-            .node(&late.expect("a cluster has more than one host"));
-        let late = self.delay_peer(late, random)?;
+        let late = late.expect("a cluster has more than one host");
+        Ok((outage, self.cluster.node(&late)))
+    }
 
+    /// Kills the controllers, and records what their store holds. The history then has every move
+    /// and every standby that a host can have acted on, although the store is about to forget them.
+    pub(super) fn stop_controllers_and_read_registry(
+        &self,
+        random: &mut Rng,
+    ) -> Result<Vec<Outage<'a>>> {
+        let outages = self.kill_controllers(random)?;
         self.cluster
-            .nodes()
-            .iter()
-            .try_for_each(|node| self.revive(node))?;
-        let start = self.harness.now();
-        self.cluster.replace_registry(backup.as_deref())?;
-        let replaced = self.harness.now();
-        // Only the lost registry could have told that these snapshots are old.
-        self.snapshots.lock().clear();
-        self.end_outage(first_outage)?;
-        sleep_ms(random.u64(2000..6000));
-        self.end_outage(late)?;
+            .read_stopped_registry(|cli| self.read_registry(cli))?;
+        Ok(outages)
+    }
 
-        let aftermath = self.aftermath(None);
-        let has_thawed = self.await_thaw(aftermath.ended);
-        // While the registry is frozen, a host may have a newer copy that `disk show` does not list.
-        if has_thawed && kind == FaultKind::RegistryLost {
-            self.force_start_waiting_owners(Span {
-                start: calm_began,
-                end: replaced,
-            });
-        }
-        let span = self.harness.since(start);
-        let fault = Fault {
-            span,
-            kind,
-            off_since: span.end,
-            node: None,
-            detail: String::new(),
-        };
-        self.harness.history.lock().faults.push(fault);
-        self.delete_resurrected_disks();
-        Ok(aftermath)
+    /// Records a sighting of every move, and then a view of every disk under test.
+    pub(super) fn read_registry(&self, cli: &Cli) -> Result<()> {
+        let cli = cli.with_timeout(COMMAND_TIMEOUT);
+        wait_for("the registry to be read", RECOVERY, || {
+            let moves = self.harness.ask(|_| cli.moves());
+            for job in moves.value? {
+                self.harness.saw_move(moves.span, &job);
+            }
+            let disks = self.harness.ask(|_| cli.disks());
+            let subjects = self.harness.subjects();
+            for disk in disks.value? {
+                if subjects.iter().any(|subject| subject.name == disk.name) {
+                    self.harness.saw_disk(disks.span, &disk);
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Waits a few seconds for an operator who is about to promote a standby that is in sync.
@@ -126,32 +161,63 @@ impl<'a> Nemesis<'a> {
         None
     }
 
-    /// Waits until the hosts have corrected the registry. Its answers are judged from then on.
-    /// Returns false, and records a failed recovery, if that does not happen in time.
-    fn await_thaw(&self, faults_ended: Time) -> bool {
-        let has_thawed = || {
-            self.harness.ensure_hosts_are_up()?;
-            let alerts = self.harness.ask(|cli| cli.alerts()).value?;
-            let frozen = alerts.iter().find(|alert| alert.kind == "registry_frozen");
-            ensure!(frozen.is_none(), "{frozen:?}");
+    /// Waits until every host is up and no disk waits any more, apart from the lost ones, and gives
+    /// the alerts' commands meanwhile. Then it records the fault `kind`, from `start` until now. The
+    /// registry's answers are judged again from here on.
+    pub(super) fn await_corrected_registry(
+        &self,
+        kind: FaultKind,
+        start: Time,
+        aftermath: &Aftermath,
+    ) {
+        let is_corrected = || {
+            self.ensure_thawed()?;
+            for subject in self.harness.subjects() {
+                let name = &subject.name;
+                if !aftermath.lost_disks.contains(name) {
+                    waits::ensure_no_wait(self.harness, &self.harness.view(name)?, None)?;
+                }
+            }
             Ok(())
         };
-        // The registry can't be frozen for a host that it has never heard of, and a host that is
-        // up has made the first of the two reports that correct it.
-        let thawed = wait_for("the registry to thaw", RECOVERY, || {
-            has_thawed()?;
+        // A host that is up has made one report, and it may take a second to correct the registry.
+        let corrected = wait_for("the registry to be corrected", RECOVERY, || {
+            is_corrected()?;
             sleep_ms(1500);
-            has_thawed()
+            is_corrected()
         });
-        if let Err(error) = &thawed {
-            let span = self.harness.since(faults_ended);
-            let still_wrong = Some(format!("{error:#}"));
-            self.harness.history.lock().recoveries.push(Recovery {
-                span,
+        let span = self.harness.since(start);
+        let mut history = self.harness.history.lock();
+        if let Err(error) = corrected {
+            history.recoveries.push(Recovery {
+                span: self.harness.since(aftermath.ended),
                 disk: None,
-                still_wrong,
+                still_wrong: Some(format!("{error:#}")),
             });
         }
+        history.faults.push(Fault {
+            span,
+            kind,
+            off_since: span.end,
+            node: None,
+            detail: String::new(),
+        });
+    }
+
+    fn ensure_thawed(&self) -> Result<()> {
+        self.harness.ensure_hosts_are_up()?;
+        let alerts = self.harness.ask(|cli| cli.alerts()).value?;
+        let frozen = alerts.iter().find(|alert| alert.kind == "registry_frozen");
+        ensure!(frozen.is_none(), "{frozen:?}");
+        Ok(())
+    }
+
+    fn await_thaw(&self) -> bool {
+        let thawed = wait_for("the registry to thaw", RECOVERY, || {
+            self.ensure_thawed()?;
+            sleep_ms(1500);
+            self.ensure_thawed()
+        });
         thawed.is_ok()
     }
 
@@ -185,7 +251,7 @@ impl<'a> Nemesis<'a> {
                 let answer = self
                     .harness
                     .ask(|cli| cli.run(&["disk", "force-start", &view.name]));
-                let order = Order::Other("force-start".into());
+                let order = Order::ForceStart;
                 let command = Command {
                     span: answer.span,
                     order,
@@ -200,7 +266,7 @@ impl<'a> Nemesis<'a> {
     /// Disks that had been deleted may be listed again. No operator tends them, and they would be
     /// in the way of evacuations. One that can't be deleted now is tried again after the next time.
     /// The deletion is forced, because the backup may list the disk as attached.
-    fn delete_resurrected_disks(&self) {
+    pub(super) fn delete_resurrected_disks(&self) {
         let listed = self
             .harness
             .ask(|cli| cli.disks())
@@ -209,8 +275,14 @@ impl<'a> Nemesis<'a> {
         let subjects = self.harness.subjects();
         for disk in listed {
             if subjects.iter().all(|subject| subject.name != disk.name) {
-                self.harness
-                    .ask(|cli| cli.run(&["disk", "delete", &disk.name, "--force"]));
+                let delete = || {
+                    self.harness
+                        .ask(|cli| cli.run(&["disk", "delete", &disk.name, "--force"]))
+                };
+                if delete().value.is_err() && disk.waiting.is_some() {
+                    may_fail(waits::end_wait(self.harness, &disk.name, None));
+                    delete();
+                }
             }
         }
     }

@@ -13,16 +13,20 @@ use anyhow::Result;
 use fastrand::Rng;
 use tidewater_rig::{MoveState, Node, StandbyState};
 
-use super::{Aftermath, Nemesis};
+use super::Nemesis;
 use crate::{
-    harness::{Subject, sleep_ms},
-    history::{Action, FaultKind, SECTORS},
-    rivals, session,
+    harness::{Aftermath, Subject, sleep_ms},
+    history::{Action, Export, FaultKind, SECTORS},
+    rivals,
+    session::{self, Session},
 };
 
 /// How long the witnesses are given to hear of a flush. Hosts report, and standbys make a point,
 /// about once a second. The rest is for a busy machine.
-const WITNESS_TIME_MS: u64 = 3500;
+pub(super) const WITNESS_TIME_MS: u64 = 3500;
+
+/// How long the nemesis waits for the answer to a request of its own.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A disk whose owner is about to be rolled back.
 struct DiskAtRisk {
@@ -160,10 +164,14 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Sends one request, as a guest that is recorded like any other.
-    fn submit(&self, node: &Node, subject: &Subject, action: Action) -> Result<()> {
+    pub(super) fn submit(&self, node: &Node, subject: &Subject, action: Action) -> Result<()> {
         let view = self.harness.view(&subject.name)?;
-        let timeout = Duration::from_secs(5);
-        rivals::open_for_writing(self.harness, subject, &view, node.name(), timeout)?
+        rivals::open_for_writing(self.harness, subject, &view, node.name(), REQUEST_TIMEOUT)?
             .submit(vec![action])
+    }
+
+    /// Connects to the plain `follow/` export on `host`, as a guest that is recorded like any other.
+    pub(super) fn follow<'b>(&'b self, host: &str, subject: &'b Subject) -> Result<Session<'b>> {
+        Session::open(self.harness, subject, host, Export::Follow, REQUEST_TIMEOUT)
     }
 }

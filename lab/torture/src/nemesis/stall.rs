@@ -17,9 +17,9 @@ use rustix::{
 };
 use tidewater_rig::{DeviceFault, Node, Operation, Role, StoppedThread, Thread};
 
-use super::{Aftermath, Nemesis};
+use super::Nemesis;
 use crate::{
-    harness::{Aim, sleep_ms},
+    harness::{Aftermath, Aim, sleep_ms},
     history::{Export, FaultKind, SECOND},
     session::{self, Session},
 };

@@ -52,7 +52,7 @@ impl<'a> Nemesis<'a> {
             // The file system has probably shut itself down, and only a reboot repairs that.
             node.cut_power(any_power_loss(random))?;
             let off_since = self.harness.now();
-            node.start()?;
+            self.cluster.start_machine(node.name())?;
             self.record(kind, node, start, Some(off_since), format!("{what}{note}"));
             return Ok(());
         }
@@ -99,12 +99,13 @@ impl<'a> Nemesis<'a> {
             self.repeat_for(1000, || node.fill_file_system())?;
         }
         node.free_file_system()?;
+        self.revive_machine(node)?;
         self.record(FaultKind::FullFileSystem, node, start, None, note.into());
         Ok(())
     }
 
     /// Does `action` at once, and again ten times a second until the time is up.
-    fn repeat_for(&self, hold_ms: u64, action: impl Fn() -> Result<()>) -> Result<()> {
+    pub(super) fn repeat_for(&self, hold_ms: u64, action: impl Fn() -> Result<()>) -> Result<()> {
         let until = self.harness.now() + hold_ms * SECOND / 1000;
         loop {
             action()?;

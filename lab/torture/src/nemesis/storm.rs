@@ -6,14 +6,14 @@ use anyhow::{Context, Result};
 use fastrand::Rng;
 use tidewater_rig::{Node, Role, Snapshot, wait_until};
 
-use super::{Aftermath, Nemesis, weighted};
+use super::{Nemesis, weighted};
 use crate::{
-    harness::{Aim, sleep_ms},
+    harness::{Aftermath, Aim, sleep_ms},
     history::{FaultKind, SECOND, Time},
 };
 
 /// The faults of a storm, with their weights on an agent and on a controller or an etcd member.
-const WEIGHTS: [(FaultKind, usize, usize); 12] = [
+const WEIGHTS: [(FaultKind, usize, usize); 13] = [
     (FaultKind::Partition, 8, 5),
     (FaultKind::Pause, 4, 3),
     (FaultKind::Kill, 7, 4),
@@ -26,6 +26,7 @@ const WEIGHTS: [(FaultKind, usize, usize); 12] = [
     (FaultKind::FailingSyncs, 3, 0),
     (FaultKind::FailingDevice, 2, 0),
     (FaultKind::FullFileSystem, 3, 0),
+    (FaultKind::Reboot, 5, 0),
 ];
 
 /// The loss of one agent's data directory in the middle of a storm.
@@ -88,14 +89,14 @@ impl<'a> Nemesis<'a> {
                 _ if spares_registry => self.any_agent(random),
                 _ => self.any_registry_node(random),
             };
-            if self.victims.lock().insert(node.name()) {
+            if self.victims.lock().insert(node.machine_name()) {
                 let scale_ms = 8 << random.u32(..5);
                 sleep_ms(random.u64(..scale_ms));
                 let note = aim
                     .map(|aim| format!(" aimed at {aim:?}"))
                     .unwrap_or_default();
                 let struck = self.strike(node, hold_ms, &note, random);
-                self.victims.lock().remove(node.name());
+                self.victims.lock().remove(node.machine_name());
                 struck.with_context(|| format!("in a fault of {}", node.name()))?;
             }
         }
@@ -246,7 +247,7 @@ impl<'a> Nemesis<'a> {
             }
             (_, None) => self.any_agent(random),
         };
-        while !self.victims.lock().insert(node.name()) {
+        while !self.victims.lock().insert(node.machine_name()) {
             sleep_ms(10);
         }
         sleep_ms(random.u64(..50));
@@ -266,7 +267,7 @@ impl<'a> Nemesis<'a> {
             .map(|aim| format!("aimed at {aim:?}"))
             .unwrap_or_default();
         self.record(kind, node, start, None, detail);
-        self.victims.lock().remove(node.name());
+        self.victims.lock().remove(node.machine_name());
         Ok(node)
     }
 }

@@ -8,7 +8,8 @@ use crate::{
 };
 
 #[test]
-fn no_fault_may_lose_a_flushed_write_and_only_four_may_lose_an_unflushed_one() {
+fn no_fault_may_lose_a_flushed_write_and_only_a_power_cut_or_a_failed_sync_may_lose_an_unflushed_one()
+ {
     for kind in FaultKind::all() {
         let lose = |is_flushed| {
             breaches(|scenario| {
@@ -20,8 +21,17 @@ fn no_fault_may_lose_a_flushed_write_and_only_four_may_lose_an_unflushed_one() {
                 scenario.read_afresh("ash", Follow, &[Zero]);
             })
         };
-        let is_like_a_cut =
-            [PowerCut, DeviceRolledBack, FailingSyncs, FailingDevice].contains(&kind);
+        let is_like_a_cut = [
+            PowerCut,
+            DeviceRolledBack,
+            FailingSyncs,
+            FailingDevice,
+            MachineRolledBack,
+            MachineEmptied,
+            ImportVolumeRolledBack,
+            HostGone,
+        ]
+        .contains(&kind);
         assert_eq!(lose(true), [LostWrite], "{kind:?}");
         assert_eq!(lose(false).is_empty(), is_like_a_cut, "{kind:?}");
     }
@@ -91,28 +101,20 @@ fn a_move_that_a_restore_erased_explains_no_later_change_of_owner() {
 }
 
 #[test]
-fn an_unlisted_move_is_believed_only_if_its_source_was_evacuated_and_a_restore_then_erased_it() {
-    let change_owner = |evacuated, epoch, then: fn(&mut Scenario)| {
-        breaches(|scenario| {
-            scenario.evacuate(evacuated);
-            scenario.show(1, "ash", 0.0);
-            scenario.show(epoch, "birch", 0.0);
-            then(scenario);
-        })
-    };
-    fn restore(scenario: &mut Scenario) {
+fn an_evacuation_before_a_restore_explains_neither_an_unlisted_move_nor_an_unlisted_standby() {
+    let change_owner = breaches(|scenario| {
+        scenario.evacuate("ash");
+        scenario.show(2, "birch", 0.0);
         scenario.fault(RegistryRestored);
-    }
-    fn restore_after_a_calm(scenario: &mut Scenario) {
-        let calm = scenario.tick();
-        scenario.history.calms.push(calm);
-        restore(scenario);
-    }
-    assert_eq!(change_owner("ash", 2, restore), []);
-    assert_eq!(change_owner("ash", 2, |_| {}), [OwnerChanged]);
-    assert_eq!(change_owner("ash", 2, restore_after_a_calm), [OwnerChanged]);
-    assert_eq!(change_owner("ash", 3, restore), [OwnerChanged]);
-    assert_eq!(change_owner("cedar", 2, restore), [OwnerChanged]);
+    });
+    assert_eq!(change_owner, [OwnerChanged]);
+    let read_elsewhere = breaches(|scenario| {
+        scenario.evacuate("cedar");
+        scenario.read_afresh("dogwood", Frozen, &[Zero]);
+        scenario.fault(RegistryRestored);
+        scenario.show(1, "ash", 0.0);
+    });
+    assert_eq!(read_elsewhere, [StaleCopyRead]);
 }
 
 #[test]
@@ -188,20 +190,64 @@ fn an_epoch_may_fall_only_if_both_its_owner_and_the_registry_were_lost() {
 }
 
 #[test]
-fn a_restore_may_forget_a_standby_that_an_evacuation_sent_elsewhere_before_any_view_showed_it() {
-    let read_then_restore = |evacuated: &str, is_viewed_in_between| {
+fn a_lost_write_is_excused_only_if_every_connection_that_read_it_ended_first() {
+    let lose = |fault, reader_goes_on: fn(&mut Scenario, usize)| {
         breaches(|scenario| {
-            scenario.show(1, "ash", 0.0);
-            scenario.evacuate(evacuated);
-            scenario.read_afresh("dogwood", Frozen, &[Zero]);
-            if is_viewed_in_between {
-                scenario.show(1, "ash", 0.0);
+            scenario.write(0, 0, Stamp(1));
+            if fault == FailingSyncs {
+                scenario.fault(fault);
             }
-            scenario.fault(RegistryRestored);
+            let reader = scenario.open("ash", Follow);
+            scenario.read(reader, &[Stamp(1)]);
+            scenario.read_afresh("ash", Copy, &[Stamp(1)]);
+            if fault == PowerCut {
+                scenario.fault(fault);
+            }
+            reader_goes_on(scenario, reader);
+        })
+    };
+    fn end(scenario: &mut Scenario, _: usize) {
+        scenario.read_afresh("ash", Follow, &[Zero]);
+    }
+    let flush_and_read = |scenario: &mut Scenario, reader| {
+        scenario.flush(reader);
+        scenario.read(reader, &[Zero]);
+    };
+    let read = |scenario: &mut Scenario, reader| scenario.read(reader, &[Zero]);
+    let write_later = |scenario: &mut Scenario, reader| {
+        end(scenario, reader);
+        scenario.write(reader, 1, Stamp(2));
+    };
+    assert_eq!(lose(FailingSyncs, end), []);
+    assert_eq!(lose(FailingSyncs, flush_and_read), [HiddenLoss]);
+    assert_eq!(lose(FailingSyncs, read), [Diverged]);
+    assert_eq!(lose(FailingSyncs, write_later), [Diverged]);
+    assert_eq!(lose(PowerCut, end), []);
+    assert_eq!(lose(PowerCut, flush_and_read), [HiddenLoss]);
+}
+
+#[test]
+fn a_guest_may_wait_long_only_for_its_own_host_the_owner_the_network_or_the_registry() {
+    let wait = |seconds, kind, node: &str| {
+        breaches(|scenario| {
+            let calm = scenario.tick();
+            scenario.history.calms.push(calm);
+            scenario
+                .history
+                .registry_hosts
+                .insert("controller-0".into());
+            scenario.fault(kind);
+            scenario.history.faults[0].node = Some(node.into());
+            scenario.write(0, 0, Stamp(1)).span.end += seconds * SECOND;
+            scenario.now += seconds * SECOND;
             scenario.show(1, "ash", 0.0);
         })
     };
-    assert_eq!(read_then_restore("cedar", false), []);
-    assert_eq!(read_then_restore("cedar", true), [StaleCopyRead]);
-    assert_eq!(read_then_restore("birch", false), [StaleCopyRead]);
+    assert_eq!(wait(9, Pause, "cedar"), []);
+    assert_eq!(wait(11, Pause, "cedar"), [GuestStalled]);
+    assert_eq!(wait(11, ClockJump, "ash"), [GuestStalled]);
+    assert_eq!(wait(11, Partition, "cedar"), []);
+    for needed in ["ash", "birch", "controller-0"] {
+        assert_eq!(wait(11, Pause, needed), []);
+    }
 }

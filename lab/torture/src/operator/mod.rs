@@ -1,5 +1,7 @@
 //! An operator who keeps one disk busy with random commands, and proves that it recovers.
 
+mod recovery;
+
 use std::{
     collections::HashSet,
     sync::{
@@ -10,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use fastrand::Rng;
 use parking_lot::{Mutex, RwLock};
 use tidewater_rig::{
@@ -19,11 +21,11 @@ use tidewater_rig::{
 
 use crate::{
     guest,
-    harness::{Aim, Harness, Phase, Subject, may_fail, sleep_ms},
-    history::{Action, Command, Export, Order, Outcome, RECOVERY, Recovery, Seen, Time},
+    harness::{Aim, Harness, Image, Phase, Subject, may_fail, sleep_ms},
+    history::{Command, Export, Order, Outcome, RECOVERY, Seen, Time},
     nbd, rivals,
     sector::{Layout, SMALLEST_DISK_BYTES},
-    session::{self, Session},
+    session::Session,
 };
 
 /// How long an operator waits for an NBD response, or watches a move. This is a judgement that was
@@ -31,7 +33,7 @@ use crate::{
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The sizes of disks. The largest is the size that Tidewater is meant for.
-const SIZES: [u64; 4] = [SMALLEST_DISK_BYTES, 64 << 20, 1 << 30, 2 << 40];
+pub(crate) const SIZES: [u64; 4] = [SMALLEST_DISK_BYTES, 64 << 20, 1 << 30, 2 << 40];
 
 /// Creates a disk and works on it until it is deleted, then the next, until the run is over.
 /// With `has_rivals`, a second operator keeps attaching each of those disks to rival hosts.
@@ -42,28 +44,33 @@ pub(crate) fn operate(
     mut random: Rng,
 ) -> Result<()> {
     let mut recovered_since = None;
+    let mut next_image: Option<Image> = None;
     for number in 0.. {
         let (phase, permit) = harness.await_permit();
         if phase == Phase::Over {
             break;
         }
-        let size_bytes = SIZES[random.usize(..SIZES.len())];
+        let image = next_image.take();
+        let any_size = SIZES[random.usize(..SIZES.len())];
+        let size_bytes = image.as_ref().map_or(any_size, |image| image.size_bytes);
         let layout = Layout {
             size_bytes,
             salt: random.u64(..),
         };
         let subject = Arc::new(subject(harness, format!("{prefix}-{number}"), layout)?);
-        let host = harness.any_host(&mut random);
+        let any_host = harness.any_host(&mut random);
+        let host = image.as_ref().map_or(any_host, |image| &image.host);
         uncordon(harness, host);
-        if harness
-            .ask(|cli| cli.disk_create(&subject.name, size_bytes, host))
-            .value
-            .is_err()
-        {
+        let made = harness.ask(|cli| match &image {
+            Some(image) => cli.disk_import(&subject.name, &image.path, host),
+            None => cli.disk_create(&subject.name, size_bytes, host),
+        });
+        if made.value.is_err() {
             sleep_ms(300);
             continue;
         }
         harness.record(&subject.name, |history| history.size_bytes = size_bytes);
+        subject.is_pinned.store(image.is_some(), Ordering::Relaxed);
         harness.subjects.lock().push(Arc::clone(&subject));
         drop(permit);
         let mut operator = Operator {
@@ -77,15 +84,12 @@ pub(crate) fn operate(
                 let rival_random = random.fork();
                 scope.spawn(|| rivals::contest(harness, &subject, rival_random));
             }
-            operator.work(&mut recovered_since);
+            next_image = operator.work(&mut recovered_since);
             subject.retired.store(true, Ordering::Relaxed);
         });
         let _permit = harness.await_permit();
         operator.wind_up();
-        harness
-            .subjects
-            .lock()
-            .retain(|other| other.name != subject.name);
+        harness.forget(&subject.name);
     }
     Ok(())
 }
@@ -108,6 +112,7 @@ fn subject(harness: &Harness, name: String, layout: Layout) -> Result<Subject> {
         next_stamp: AtomicU32::new(0),
         quiet: RwLock::default(),
         retired: AtomicBool::new(false),
+        is_pinned: AtomicBool::new(false),
         attaching: Mutex::default(),
         host_being_detached: Mutex::default(),
     })
@@ -120,21 +125,22 @@ struct Operator<'a> {
 }
 
 impl Operator<'_> {
-    /// Gives random commands, and returns when the disk should be deleted.
-    fn work(&mut self, recovered_since: &mut Option<Time>) {
+    /// Gives random commands, and returns when the disk should be deleted. If that is to make way
+    /// for an imported image, it returns the image.
+    fn work(&mut self, recovered_since: &mut Option<Time>) -> Option<Image> {
         loop {
             let (phase, _permit) = self.harness.await_permit();
             match phase {
-                Phase::Over => return,
-                Phase::Recovering { since, destroyed } if *recovered_since != Some(since) => {
-                    *recovered_since = Some(since);
-                    if !self.prove_recovery(since, &destroyed) {
-                        return;
-                    }
+                Phase::Over => return None,
+                Phase::Recovering(aftermath) if *recovered_since != Some(aftermath.ended) => {
+                    *recovered_since = Some(aftermath.ended);
                     // Now and then a healthy disk makes way, so that new ones meet faults too.
-                    if self.random.u8(..12) == 0 {
-                        return;
+                    if !self.prove_recovery(&aftermath) || self.random.u8(..12) == 0 {
+                        return None;
                     }
+                }
+                Phase::Working if let Some(image) = self.harness.image_to_import.lock().take() => {
+                    return Some(image);
                 }
                 // Any command may fail under faults. Its outcome is in the history.
                 _ => {
@@ -160,6 +166,7 @@ impl Operator<'_> {
                 arguments.extend(["--to", host].iter().filter(|_| host != view.owner));
                 self.run(&arguments)
             }
+            _ if self.subject.is_pinned.load(Ordering::Relaxed) => Ok(()),
             (0..4, Some(_)) => self.run(&["standby", "remove", name]),
             (4..30, Some(standby)) => {
                 let owner = view.owner.clone();
@@ -320,80 +327,23 @@ impl Operator<'_> {
         Session::open(self.harness, self.subject, &owner, Export::Follow, TIMEOUT)?.read_all()
     }
 
-    /// Records whether the disk works again in time after the faults that ended at `since`. Returns
-    /// false if it does not, or if its owner's storage was destroyed.
-    fn prove_recovery(&self, since: Time, destroyed: &[String]) -> bool {
-        let left = RECOVERY.saturating_sub(Duration::from_micros(self.harness.now() - since));
-        let result = wait_for("recovery", left, || {
-            let view = self.harness.view(&self.subject.name)?;
-            if destroyed.contains(&view.owner) {
-                self.harness.record(&view.name, |history| {
-                    history.destroyed_epoch = Some(view.epoch)
-                });
-                return Ok(false);
-            }
-            self.ensure_healthy(&view).map(|()| true)
-        });
-        let still_wrong = result.as_ref().err().map(|error| format!("{error:#}"));
-        let span = self.harness.since(since);
-        let disk = Some(self.subject.name.clone());
-        self.harness.history.lock().recoveries.push(Recovery {
-            span,
-            disk,
-            still_wrong,
-        });
-        if let Ok(false) = result {
-            // The disk may be unavailable for good. If a promotion brings it back, it must not have
-            // older data.
-            sleep_ms(2000);
-            may_fail(self.order(Order::Promote, |cli| {
-                cli.standby_promote(&self.subject.name)
-            }));
-        }
-        result.unwrap_or(false)
-    }
-
-    fn ensure_healthy(&self, view: &Disk) -> Result<()> {
-        self.list_moves()?;
-        for id in self.open_moves() {
-            let job = self.show_move(&id)?;
-            if job.state == MoveState::Ready {
-                self.complete(&id)?;
-            }
-            ensure!(job.state.is_final(), "a move is stuck: {job:?} of {view:?}");
-        }
-        if view
-            .standby
-            .as_ref()
-            .is_some_and(|standby| standby.state != StandbyState::Current)
-        {
-            bail!("the standby is stuck: {view:?}");
-        }
-        for host in self.harness.hosts.keys() {
-            let mut guest =
-                rivals::open_for_writing(self.harness, self.subject, view, host, TIMEOUT)?;
-            guest.submit(vec![
-                session::write(self.subject, 0..1, false),
-                Action::Flush,
-            ])?;
-            // Only one host can write to a disk that is attached, but all can read it.
-            Session::open(self.harness, self.subject, host, Export::Follow, TIMEOUT)?
-                .submit(vec![session::read(0..1)])?;
-        }
-        self.audit()
-    }
-
     /// Reads the disk for the last time, after its guests have stopped, and deletes it.
     fn wind_up(&self) {
-        may_fail(self.audit());
+        let name = &self.subject.name;
+        if self
+            .harness
+            .record(name, |history| history.written_off.is_none())
+        {
+            may_fail(self.audit());
+        }
         may_fail(wait_for("the list of moves", RECOVERY, || {
             self.list_moves()
         }));
         for id in self.open_moves() {
             may_fail(self.order(Order::Abort(id.clone()), |cli| cli.move_abort(&id)));
         }
-        may_fail(self.run(&["standby", "remove", &self.subject.name]));
-        may_fail(self.delete(&self.subject.name));
+        may_fail(self.run(&["standby", "remove", name]));
+        may_fail(self.delete(name));
     }
 
     /// Deletes a disk whose guests have all disconnected. That takes `--force` if it is attached,
@@ -450,13 +400,7 @@ impl Operator<'_> {
     }
 
     fn order<T>(&self, order: Order, give: impl FnOnce(&Cli) -> Result<T, CliError>) -> Result<T> {
-        let Seen { span, value } = self.harness.ask(give);
-        self.file(Command {
-            span,
-            order,
-            outcome: outcome(&value),
-        });
-        Ok(value?)
+        self.harness.order(&self.subject.name, order, give)
     }
 
     fn file(&self, command: Command) {

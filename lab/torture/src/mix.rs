@@ -1,0 +1,42 @@
+//! The mixes of faults that a run can be asked for.
+
+use std::collections::BTreeSet;
+
+use crate::history::FaultKind::{self, *};
+
+/// The faults that a run makes, and the layout of its clusters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mix {
+    /// Every node has a machine to itself, and rollbacks are rare.
+    Usual,
+    /// The controllers and etcd members share the agents' machines, and rollbacks are common.
+    Rollbacks,
+}
+
+/// These assume that an agent's storage holds no part of the registry.
+const ONLY_USUAL: [FaultKind; 3] = [Emptied, RolledBack, DeviceRolledBack];
+
+const ONLY_ROLLBACKS: [FaultKind; 9] = [
+    Reboot,
+    MachineRolledBack,
+    MachineEmptied,
+    ImportVolumeRolledBack,
+    HostGone,
+    EtcdMemberRolledBack,
+    EtcdMemberEmptied,
+    RegistryRolledBack,
+    FullRegistry,
+];
+
+impl Mix {
+    /// Every kind of fault that this mix makes.
+    pub fn kinds(self) -> BTreeSet<FaultKind> {
+        let left_out: &[FaultKind] = match self {
+            Self::Usual => &ONLY_ROLLBACKS,
+            Self::Rollbacks => &ONLY_USUAL,
+        };
+        let mut kinds = FaultKind::all();
+        kinds.retain(|kind| !left_out.contains(kind));
+        kinds
+    }
+}

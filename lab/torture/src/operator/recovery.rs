@@ -1,0 +1,154 @@
+//! An operator's proof that its disk works again after a round of faults, with no restart.
+
+use std::{sync::atomic::Ordering, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use tidewater_rig::{Disk, MoveState, StandbyState, wait_for};
+
+use super::{Operator, TIMEOUT};
+use crate::{
+    harness::{Aftermath, may_fail, sleep_ms},
+    history::{Action, Export, Order, RECOVERY, Recovery},
+    rivals,
+    session::{self, Session},
+    waits,
+};
+
+/// What became of a disk in a round of faults.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    /// It works again.
+    Recovered,
+    /// Its owner's storage was destroyed, and it may have had writes that no other device held.
+    Lost,
+}
+
+impl Operator<'_> {
+    /// Records whether the disk works again in time. Returns false if it does not, or if it was
+    /// lost with its owner's storage.
+    pub(super) fn prove_recovery(&self, aftermath: &Aftermath) -> bool {
+        let name = &self.subject.name;
+        let elapsed = Duration::from_micros(self.harness.now() - aftermath.ended);
+        let fate = wait_for("recovery", RECOVERY.saturating_sub(elapsed), || {
+            self.learn_fate(aftermath)
+        });
+        let span = self.harness.since(aftermath.ended);
+        let fate = fate.and_then(|fate| match fate {
+            Fate::Recovered => Ok(fate),
+            Fate::Lost => self.write_off().map(|()| fate),
+        });
+        self.harness.history.lock().recoveries.push(Recovery {
+            span,
+            disk: Some(name.clone()),
+            still_wrong: fate.as_ref().err().map(|error| format!("{error:#}")),
+        });
+        matches!(fate, Ok(Fate::Recovered))
+    }
+
+    /// Fails for as long as the disk has neither recovered nor been reported as lost.
+    fn learn_fate(&self, aftermath: &Aftermath) -> Result<Fate> {
+        let name = &self.subject.name;
+        if !aftermath.lost_disks.contains(name) {
+            let view = self.harness.view(name)?;
+            if !aftermath.destroyed.contains(&view.owner) {
+                if aftermath.may_need_operator {
+                    waits::ensure_no_wait(self.harness, &view, None)?;
+                }
+                ensure!(view.waiting.is_none(), "it still waits: {:?}", view.waiting);
+                return self.ensure_healthy(&view).map(|()| Fate::Recovered);
+            }
+            self.harness
+                .record(name, |history| history.destroyed_epoch = Some(view.epoch));
+        }
+        self.ensure_loss_is_not_silent().map(|()| Fate::Lost)
+    }
+
+    fn ensure_healthy(&self, view: &Disk) -> Result<()> {
+        self.list_moves()?;
+        for id in self.open_moves() {
+            let job = self.show_move(&id)?;
+            if job.state == MoveState::Ready {
+                self.complete(&id)?;
+            }
+            ensure!(job.state.is_final(), "a move is stuck: {job:?} of {view:?}");
+        }
+        if view
+            .standby
+            .as_ref()
+            .is_some_and(|standby| standby.state != StandbyState::Current)
+        {
+            bail!("the standby is stuck: {view:?}");
+        }
+        for host in self.harness.hosts.keys() {
+            let mut guest =
+                rivals::open_for_writing(self.harness, self.subject, view, host, TIMEOUT)?;
+            guest.submit(vec![
+                session::write(self.subject, 0..1, false),
+                Action::Flush,
+            ])?;
+            // Only one host can write to a disk that is attached, but all can read it.
+            Session::open(self.harness, self.subject, host, Export::Follow, TIMEOUT)?
+                .submit(vec![session::read(0..1)])?;
+        }
+        let command = waits::alerted_command(self.harness, &view.name)?;
+        ensure!(command.is_none(), "an alert still asks for {command:?}");
+        self.audit()
+    }
+
+    /// A disk whose owner's storage was destroyed may stay unavailable, but an alert must say so.
+    fn ensure_loss_is_not_silent(&self) -> Result<()> {
+        let alerts = self.harness.ask(|cli| cli.alerts()).value?;
+        let is_reported = alerts.iter().any(|alert| {
+            alert.disk.as_ref() == Some(&self.subject.name) && !alert.kind.starts_with("standby_")
+        });
+        if !is_reported && let Err(error) = self.audit() {
+            bail!("it is unavailable ({error:#}), and no alert says so: {alerts:?}");
+        }
+        Ok(())
+    }
+
+    /// Shows that a lost disk serves no older data by itself, or after a promotion. Then it ends the
+    /// disk's history, and gives any command that an alert names, after which the disk must serve.
+    fn write_off(&self) -> Result<()> {
+        let name = &self.subject.name;
+        sleep_ms(2000);
+        may_fail(self.order(Order::Promote, |cli| cli.standby_promote(name)));
+        may_fail(self.audit());
+        let standby = self.harness.last_view(name).and_then(|view| view.standby);
+        self.harness.record(name, |history| {
+            history.written_off = Some(self.harness.now())
+        });
+        self.subject.retired.store(true, Ordering::Relaxed);
+        // Its guests may take long to hang up, and the next round must not depend on it meanwhile.
+        self.harness.forget(name);
+        if waits::alerted_command(self.harness, name)?.is_none() {
+            return Ok(());
+        }
+        let chosen = waits::end_wait(self.harness, name, None)?;
+        let image = wait_for(
+            "the disk to serve after the alert's command",
+            RECOVERY,
+            || {
+                let owner = self.harness.view(name)?.owner;
+                let mut session = Session::open(
+                    self.harness,
+                    self.subject,
+                    &owner,
+                    Export::Recovered,
+                    TIMEOUT,
+                )?;
+                let read = session.read_all();
+                let image = session.take_record();
+                read.map(|()| image)
+            },
+        )?;
+        // Only a standby is promised to be a point that respects flush order.
+        if standby.is_some_and(|standby| {
+            standby.state != StandbyState::Seeding && chosen == Some(standby.host)
+        }) {
+            self.harness
+                .record(name, |history| history.connections.push(image));
+        }
+        Ok(())
+    }
+}
