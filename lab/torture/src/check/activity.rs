@@ -9,6 +9,8 @@ pub(super) struct Activity {
     pub(super) writes: Vec<Span>,
     /// When each successful write was sent and acknowledged.
     pub(super) acknowledged_writes: Vec<Span>,
+    /// When each write that the owner refused was sent and answered.
+    pub(super) refused_writes: Vec<Span>,
     /// From when a read beyond the disk's first 4 KiB was first sent, until one first succeeded.
     pub(super) first_full_read: Span,
 }
@@ -18,6 +20,7 @@ impl Default for Activity {
         Self {
             writes: Vec::new(),
             acknowledged_writes: Vec::new(),
+            refused_writes: Vec::new(),
             first_full_read: Span {
                 start: NEVER,
                 end: NEVER,
@@ -35,7 +38,10 @@ impl Activity {
                     self.writes.push(span);
                     self.acknowledged_writes.push(span);
                 }
-                (Action::Write { .. }, Answer::Error(EPERM)) => self.writes.push(span),
+                (Action::Write { .. }, Answer::Error(EPERM)) => {
+                    self.writes.push(span);
+                    self.refused_writes.push(span);
+                }
                 (Action::Write { .. }, _) => self.writes.push(span.extended(NEVER)),
                 (Action::Read { sectors, .. }, answer) if sectors.end > HEADER_SECTORS => {
                     let first = &mut self.first_full_read;

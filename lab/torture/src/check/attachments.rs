@@ -22,6 +22,9 @@ pub(super) struct Attachment<'a> {
     made_after: Time,
     /// What its guests did.
     activity: Activity,
+    /// From the proof that its guest is a second boot, until a command may have changed what
+    /// follows from that.
+    pub(super) second_boot: Option<Span>,
     /// The earliest proof that it had been fenced.
     pub(super) fence: Option<Fence>,
     /// The positions of the attachments that are known to have come after it.
@@ -46,6 +49,8 @@ pub(super) enum FenceCause {
     NewcomerWrote,
     /// `disk attach` made a new attachment with no flag.
     Replaced,
+    /// It was refused a write as a second boot.
+    SecondBoot,
 }
 
 impl Attachment<'_> {
@@ -63,6 +68,17 @@ impl Attachment<'_> {
     pub(super) fn is_made_exclusively(&self) -> bool {
         self.is_made_by_first_command()
             && self.first_command.attach() == Some((self.host, AttachMode::Exclusive))
+    }
+
+    /// The fence that is proved by the first write that it was refused as a second boot.
+    fn fence_as_second_boot(&self) -> Option<Fence> {
+        let second_boot = self.second_boot?;
+        let refusals = self.activity.refused_writes.iter();
+        let as_second_boot = refusals.filter(|write| second_boot.contains(**write));
+        Some(Fence {
+            since: as_second_boot.map(|write| write.end).min()?,
+            cause: FenceCause::SecondBoot,
+        })
     }
 
     /// Whether `command` is a `disk attach --force` that did not print this attachment.
@@ -130,6 +146,7 @@ impl<'a> Attachments<'a> {
                 attachments.all[position].activity.add(connection);
             }
         }
+        attachments.find_second_boots();
         attachments.find_fences();
         attachments.find_live_times();
         attachments.find_attached_times();
@@ -184,6 +201,7 @@ impl<'a> Attachments<'a> {
                     first_command: command,
                     made_after: self.earliest_making(index, host),
                     activity: Activity::default(),
+                    second_boot: None,
                     fence: None,
                     successors: Vec::new(),
                     live: Vec::new(),
@@ -205,6 +223,41 @@ impl<'a> Attachments<'a> {
             .find(|effect| effect.end > since)
             .unwrap_or(self.commands[index].span)
             .start
+    }
+
+    /// A guest is a second boot if an older attachment's write was sent after the guest had read
+    /// beyond the disk's first 4 KiB, and was acknowledged. The interface does not say what it may
+    /// do once that older attachment has ended, or once its own host has been attached again.
+    fn find_second_boots(&mut self) {
+        for position in 0..self.all.len() {
+            let newcomer = &self.all[position];
+            let older = self
+                .all
+                .iter()
+                .filter(|other| other.is_older_than(newcomer));
+            let proof = older
+                .flat_map(|other| &other.activity.acknowledged_writes)
+                .filter(|write| write.start > newcomer.activity.first_full_read.end)
+                .min_by_key(|write| write.end);
+            let Some(proof) = proof else { continue };
+            let may_matter = |command: &&AttachmentCommand| match &command.order {
+                AttachmentOrder::Attach(host, mode) => {
+                    host == newcomer.host || *mode == AttachMode::Force
+                }
+                AttachmentOrder::Detach(_) => true,
+                AttachmentOrder::Delete => false,
+            };
+            let mut effects = self
+                .commands
+                .iter()
+                .filter(may_matter)
+                .filter_map(AttachmentCommand::effect);
+            let change = effects.find(|effect| effect.end >= proof.start);
+            self.all[position].second_boot = Some(Span {
+                start: proof.end,
+                end: change.map_or(NEVER, |change| change.start),
+            });
+        }
     }
 
     fn find_fences(&mut self) {
@@ -241,9 +294,32 @@ impl<'a> Attachments<'a> {
                     });
                 }
             }
+            fences.extend(attachment.fence_as_second_boot());
+            fences.extend(self.fences_by_migrations_back(position));
             self.all[position].fence = fences.into_iter().min();
             self.all[position].successors = successors;
         }
+    }
+
+    /// A migration to a host that has a leftover attachment may print that attachment again. Its
+    /// guest is a newcomer all the same, and fences the attachment at `position` by writing.
+    fn fences_by_migrations_back(&self, position: usize) -> impl Iterator<Item = Fence> {
+        let attached = self.all[position].first_command.span.end;
+        self.by_command.iter().filter_map(move |(&index, &other)| {
+            let command = &self.commands[index];
+            if other == position
+                || !command.has_mode(AttachMode::Migrating)
+                || command.span.start < attached
+            {
+                return None;
+            }
+            let writes = self.all[other].activity.acknowledged_writes.iter();
+            let later = writes.filter(|write| write.start > command.span.end);
+            Some(Fence {
+                since: later.map(|write| write.end).min()?,
+                cause: FenceCause::NewcomerWrote,
+            })
+        })
     }
 
     /// An attachment is known to be live once it has been made or forced, since no attachment from
@@ -280,8 +356,13 @@ impl<'a> Attachments<'a> {
             let (command, newcomer) = (&self.commands[index], &self.all[other]);
             let is_new = std::ptr::eq(command, newcomer.first_command);
             let is_arrival = is_new || command.has_mode(AttachMode::Migrating);
+            // A second boot's writes fence nobody else.
+            let harmless_until = newcomer
+                .second_boot
+                .map_or(0, |second_boot| second_boot.end);
+            let first_write = newcomer.activity.first_write_sent_after(command.span.start);
             (other != position && is_arrival && command.span.start > since)
-                .then(|| newcomer.activity.first_write_sent_after(command.span.start))
+                .then_some(first_write.max(harmless_until))
         });
         takeovers.min().unwrap_or(NEVER)
     }

@@ -155,6 +155,7 @@ impl Counts {
             let name = match fence.cause {
                 FenceCause::Forced => "fences:forced",
                 FenceCause::NewcomerWrote => "fences:by-first-write",
+                FenceCause::SecondBoot => "fences:of-second-boots",
                 FenceCause::Replaced => continue,
             };
             let moment = Span {

@@ -101,6 +101,14 @@ fn check_answer(
         let evidence = || format!("{}, after {fence:?} of {}", describe(), attachment.name);
         findings.add(Breach::FencedGuestServed, span.end, evidence);
     }
+    if *answer == Answer::Done
+        && matches!(action, Action::Write { .. })
+        && let Some(second_boot) = attachment.second_boot
+        && (second_boot.start..second_boot.end).contains(&span.end)
+    {
+        let evidence = || format!("{}, a second boot during {second_boot:?}", describe());
+        findings.add(Breach::SecondBootServed, span.end, evidence);
+    }
     if *answer == Answer::Error(EPERM) && attachment.is_live(*span) {
         findings.add(Breach::WronglyFenced, span.end, describe);
     }
@@ -135,6 +143,12 @@ fn check_contents(
                 .flatten()
         };
         if let Some(attachment) = attachments.of(write.connection) {
+            if attachment
+                .second_boot
+                .is_some_and(|second_boot| second_boot.contains(read.span))
+            {
+                findings.add(Breach::SecondBootServed, end, found);
+            }
             let Some(fence) = attachment.fence else {
                 continue;
             };

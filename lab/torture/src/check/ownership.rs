@@ -63,7 +63,8 @@ impl<'a> Owners<'a> {
         let Some((before, after)) = self.before(span).zip(self.after(span)) else {
             return true;
         };
-        let mut epochs = before.value.epoch..=after.value.epoch;
+        // An epoch that falls is judged by itself.
+        let mut epochs = before.value.epoch..=after.value.epoch.max(before.value.epoch);
         epochs.any(|epoch| self.of_epoch.get(&epoch).is_none_or(|owner| *owner == host))
     }
 

@@ -202,6 +202,56 @@ fn a_newcomer_may_be_fenced_only_if_the_other_guest_wrote_after_it_had_read_past
 }
 
 #[test]
+fn a_second_boot_is_fenced_for_good_and_the_running_guest_is_not() {
+    let after_second_boot = |then: fn(&mut Scenario, usize, usize)| {
+        breaches(|scenario| {
+            let running = scenario.attach("ash", Exclusive, 1);
+            let newcomer = scenario.attach("birch", Migrating, 2);
+            scenario.read_zeroes(newcomer, HEADER_SECTORS + 1);
+            scenario.write(running, 100, Stamp(1));
+            then(scenario, running, newcomer);
+        })
+    };
+    let served = after_second_boot(|scenario, _, newcomer| {
+        scenario.write(newcomer, 0, Stamp(2));
+    });
+    assert_eq!(served, [SecondBootServed]);
+    let landed = after_second_boot(|scenario, running, newcomer| {
+        scenario.write(newcomer, 0, Stamp(2)).answer = Answer::Error(EIO);
+        scenario.read(running, &[Stamp(2)]);
+    });
+    assert_eq!(landed, [SecondBootServed]);
+    let running_guest_refused = after_second_boot(|scenario, running, newcomer| {
+        scenario.write(newcomer, 0, Stamp(2)).answer = Answer::Error(EPERM);
+        scenario.write(running, 0, Stamp(3)).answer = Answer::Error(EPERM);
+    });
+    assert_eq!(running_guest_refused, [WronglyFenced]);
+    let revived = after_second_boot(|scenario, _, newcomer| {
+        scenario.write(newcomer, 0, Stamp(2)).answer = Answer::Error(EPERM);
+        scenario.detach("ash", Outcome::Done);
+        scenario.write(newcomer, 0, Stamp(3));
+    });
+    assert_eq!(revived, [WronglyFenced, FencedGuestServed]);
+    let forced = after_second_boot(|scenario, _, _| {
+        let guest = scenario.attach("birch", Force, 2);
+        scenario.write(guest, 0, Stamp(2));
+    });
+    assert_eq!(forced, []);
+}
+
+#[test]
+fn a_migration_back_to_a_leftover_attachment_fences_the_guest_that_it_leaves() {
+    let found = breaches(|scenario| {
+        scenario.attach("ash", Exclusive, 1);
+        let left = scenario.attach("birch", Migrating, 2);
+        let returned = scenario.attach("ash", Migrating, 1);
+        scenario.write(returned, 0, Stamp(1));
+        scenario.write(left, 0, Stamp(2));
+    });
+    assert_eq!(found, [FencedGuestServed]);
+}
+
+#[test]
 fn an_earlier_write_may_land_but_not_over_the_successors_data() {
     for mode in [Force, Migrating] {
         let find = |found: [_; 2]| {
