@@ -63,7 +63,8 @@ impl<'a> Owners<'a> {
         let Some((before, after)) = self.before(span).zip(self.after(span)) else {
             return true;
         };
-        let mut epochs = before.value.epoch..=after.value.epoch;
+        // An epoch that falls is judged by itself.
+        let mut epochs = before.value.epoch..=after.value.epoch.max(before.value.epoch);
         epochs.any(|epoch| self.of_epoch.get(&epoch).is_none_or(|owner| *owner == host))
     }
 
@@ -83,24 +84,6 @@ impl<'a> Owners<'a> {
             start: since_last_view,
             end: opening.end,
         }) {
-            return true;
-        }
-        // An evacuation may have sent the standby there, and a restore may then have forgotten that
-        // before the next view.
-        if let Some(before) = self.before(opening)
-            && let Some(standby) = &before.value.standby
-            && let until_served = (Span {
-                start: before.span.start,
-                end: opening.end,
-            })
-            && handoffs
-                .first_evacuation(&standby.host, until_served)
-                .is_some()
-            && handoffs.restores.overlap(Span {
-                start: opening.end,
-                end: after.span.start,
-            })
-        {
             return true;
         }
         // Between two views, the owner may have exchanged roles with its standby and then been

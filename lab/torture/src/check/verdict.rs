@@ -47,12 +47,17 @@ pub enum Breach {
     FencedGuestServed,
     /// A fenced attachment's write landed after the fence, or over its successor's data.
     FencedWriteLanded,
+    /// A newcomer's write succeeded or landed, although the other guest had written since the
+    /// newcomer first read beyond the disk's first 4 KiB.
+    SecondBootServed,
     /// An attachment that nothing can have fenced was refused, or replaced by another.
     WronglyFenced,
     /// `disk delete` without `--force` succeeded while the disk was attached.
     DeletedWhileAttached,
     /// A guest saw an error or lost its connection while there was no fault.
     GuestDisturbed,
+    /// A guest waited too long for a host that it does not need.
+    GuestStalled,
     /// Something did not work again in time after the last fault.
     NoRecovery,
     /// A process ended by itself, or a command or a server did what the interface does not allow.
