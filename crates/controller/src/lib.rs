@@ -6,13 +6,11 @@
 //! those that are listed before it.
 //!
 //! - `store` reads and writes the registry's entries, and caches them in the *catalog*.
-//! - `fleet` is soft state: what the hosts have reported to the leader. It also collects the
-//!   evidence of a restore, which is its one use of a later module.
+//! - `fleet` is soft state: what the hosts have reported to the leader.
 //! - `cluster` joins the two into a read-only view at one instant.
 //! - `assess` derives facts from that view, such as the state of a move or the lag of a standby.
 //! - `changes` has the building blocks for changing a disk record.
-//! - `restore` repairs the records after the registry has been restored or lost. Its header tells
-//!   the whole story.
+//! - `roll_call` settles disks after their owners or the registry have rebooted.
 //! - [`planner`] places disks and orders moves. It works on plain data of its own.
 //! - `decide` checks changes and builds the registry updates for them.
 //! - `render` builds responses, alerts and the agents' orders.
@@ -46,7 +44,7 @@ use std::sync::Arc;
 pub use config::Config;
 use controller::Controller;
 pub use http::openapi_json;
-use store::Store;
+use store::{Generation, Store};
 pub use store::{RestoreError, restore};
 use tidewater_registry::Registry;
 use tidewater_transport::{Role, Security};
@@ -65,6 +63,13 @@ pub enum StartError {
     /// The registry could not be opened.
     #[error(transparent)]
     Store(#[from] tidewater_registry::OpenError),
+    /// The registry was written by a version with another format, which is given.
+    #[error(
+        "the registry has format {0}, and this version needs format {needed}. Run the version that \
+         wrote it, or start with an empty --store",
+        needed = Generation::FORMAT
+    )]
+    Format(u32),
     /// The TLS certificate was issued to the named holder, which is not a controller.
     #[error(
         "the certificate is that of {0}. Issue one with `tidewater tls issue --role controller`"
@@ -116,6 +121,7 @@ pub async fn run_on(
     tokio::select! {
         () = tasks::run(&controller) => {}
         () = http::serve(listener, controller.clone()) => {}
+        Some(format) = controller.store.other_format() => return Err(StartError::Format(format)),
         () = shutdown => {}
     }
     Ok(())

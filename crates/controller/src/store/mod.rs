@@ -14,6 +14,7 @@ mod edit;
 mod entries;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(crate) use backup::Backup;
 pub use backup::{RestoreError, restore};
@@ -28,6 +29,9 @@ use crate::failure::{ApiError, ApiResult};
 /// Generations are numbered by the clock, in milliseconds. A host that names one more than ten years
 /// ahead is not trusted, because it could otherwise use up the numbers. The margin is a judgement.
 const GENERATION_LEAP_MAX: u64 = 10 * 365 * 24 * 3600 * 1000;
+
+/// The delay after a failed read of the registry. The value is a judgement, and was not measured.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Typed access to the registry itself, which bypasses the [`Catalog`].
 #[derive(Clone, Debug)]
@@ -115,6 +119,16 @@ impl Store {
         Err(ApiError::unavailable(
             "the registry has restarted, and is being read again",
         ))
+    }
+
+    /// Waits until the store answers, and returns the registry's format if this version cannot use it.
+    pub(crate) async fn other_format(&self) -> Option<u32> {
+        loop {
+            if let Ok(generation) = self.get::<Generation>(Generation::ID).await {
+                return Some(generation?.format).filter(|format| *format != Generation::FORMAT);
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
     }
 
     /// Makes sure that the registry has a generation, and that the generation began in the store's

@@ -10,13 +10,11 @@ use tokio::time::{Instant, sleep};
 
 use crate::controller::Controller;
 use crate::failure::{ApiError, ApiResult};
-use crate::store::{Catalog, CatalogChange};
+use crate::store::{Catalog, CatalogChange, RETRY_DELAY};
 
 /// How often the registry is asked whether it has started cold, which costs two small reads. The
 /// value is a judgement, and was not measured.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The delay after a failed load. The value is a judgement, and was not measured.
-const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Runs for as long as the controller does.
 pub(super) async fn run(controller: &Controller) {
