@@ -78,9 +78,10 @@ impl HostStatus {
         let base = previous.filter(|_| report.changed_since.is_some());
         let mut copies = base.map(|base| base.copies).unwrap_or_default();
         copies.extend(report.copies.into_iter().map(|copy| (copy.copy, copy)));
+        // A stale copy stays in doubt for good once its host has rebooted, and that does not matter.
         let troubled = copies.values().filter(|copy| {
             copy.error.is_some()
-                || copy.is_in_doubt
+                || (copy.is_in_doubt && copy.state != CopyState::Stale)
                 || matches!(copy.state, CopyState::Quarantined | CopyState::Missing)
         });
         Self {

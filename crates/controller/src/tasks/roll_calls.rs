@@ -35,15 +35,8 @@ pub(super) async fn run(controller: &Controller) {
 }
 
 async fn run_round(controller: &Controller) -> ApiResult<()> {
-    let (seen, unaccounted) = {
-        let calls = &mut controller.state.write().fleet.roll_calls;
-        (
-            std::mem::take(&mut calls.latest_seen),
-            std::mem::take(&mut calls.unaccounted),
-        )
-    };
-    let (mark, due) =
-        controller.read(|cluster| (cluster.catalog.mark(), due(cluster, unaccounted)));
+    let seen = std::mem::take(&mut controller.state.write().fleet.roll_calls.latest_seen);
+    let (mark, due) = controller.read(|cluster| (cluster.catalog.mark(), due(cluster)));
     if due.is_empty() && seen <= mark {
         return Ok(());
     }
@@ -73,18 +66,19 @@ async fn run_round(controller: &Controller) -> ApiResult<()> {
     controller.commit_all(updates, "controller").await
 }
 
-/// Returns the disks that may need a roll call, beside those that are `unaccounted` for.
-fn due(cluster: &Cluster, mut unaccounted: BTreeSet<DiskId>) -> Vec<DiskId> {
+/// Returns the disks that may need a roll call.
+fn due(cluster: &Cluster) -> Vec<DiskId> {
     let Cluster { catalog, fleet, .. } = cluster;
     let troubled = fleet.hosts.values().flat_map(|host| {
         let copies = host.troubled.iter();
         copies.filter_map(|copy| Some(host.copies.get(copy)?.disk))
     });
-    unaccounted.extend(troubled);
-    unaccounted.extend(catalog.unsettled());
-    unaccounted.extend(&catalog.index.ownerless);
-    unaccounted.extend(fleet.roll_calls.open.keys());
-    Vec::from_iter(unaccounted)
+    let mut due = BTreeSet::from_iter(troubled);
+    due.extend(&fleet.roll_calls.unaccounted);
+    due.extend(catalog.unsettled());
+    due.extend(&catalog.index.ownerless);
+    due.extend(fleet.roll_calls.open.keys());
+    Vec::from_iter(due)
 }
 
 /// Holds the roll call of each of `disks` once, and returns the updates that follow.
@@ -93,14 +87,16 @@ fn settle_disks(state: &mut State, absentees: &Absentees, disks: &[DiskId]) -> V
     let mut settled = None;
     for &disk in disks {
         let earlier = state.fleet.roll_calls.open.remove(&disk);
+        state.fleet.roll_calls.unaccounted.remove(&disk);
         let cluster = &state.current();
         let Some(record) = cluster.catalog.disks.get(&disk) else {
-            updates.extend(roll_call::record_unknown_disk(cluster, disk));
-            // That may have to wait for another disk of the same name, so it is tried again.
+            let update = roll_call::record_unknown_disk(cluster, disk);
+            // The update may conflict, or wait for another disk of the same name. So it is tried again.
             let is_reported = roll_call::reported_copies(cluster, disk).next().is_some();
-            if is_reported && cluster.catalog.unsettled().next().is_some() {
+            if update.is_some() || (is_reported && cluster.catalog.unsettled().next().is_some()) {
                 state.fleet.roll_calls.unaccounted.insert(disk);
             }
+            updates.extend(update);
             continue;
         };
         let mut call = continue_or_open(cluster, record, earlier);
