@@ -11,7 +11,7 @@ use tidewater_ownership as ownership;
 use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, HostName, MoveId, Position};
 
 use crate::failure::{ApiError, ApiResult};
-use crate::fleet::{Fleet, HostStatus, Seconds};
+use crate::fleet::{Fleet, HostStatus, Seconds, UP_SECONDS};
 use crate::store::{Catalog, EvacuationEntry, HostEntry, MoveEntry, RegistryUpdate, Versioned};
 
 /// Everything that a controller knows. It lives behind one lock, and is read through [`State::at`].
@@ -159,6 +159,14 @@ impl Cluster<'_> {
         self.fleet.roll_calls.open.get(&record.id)?.waiting.as_ref()
     }
 
+    /// Whether a host may yet report a disk that the registry has forgotten. A guest is dropped if its
+    /// disk is said not to exist, so that is not said until the hosts have had time to report and no
+    /// record waits for any of them.
+    pub(crate) fn may_have_forgotten_disks(&self) -> bool {
+        self.now - self.fleet.generation_since < UP_SECONDS
+            || self.catalog.unsettled().next().is_some()
+    }
+
     /// Whether `host` has a part in a disk whose record is not settled, or may have.
     pub(crate) fn has_unsettled_disks(&self, host: &HostName) -> bool {
         if self.catalog.unsettled().next().is_none() {
@@ -181,10 +189,7 @@ impl Cluster<'_> {
             matches!(owner.state, CopyState::Missing | CopyState::Quarantined)
                 || !record.approves_owner(owner.is_in_doubt.then_some(owner.open_id))
         };
-        // The report of a copy that has only just won the disk may be from before it did.
-        let is_settling = self.fleet.roll_calls.open.contains_key(&record.id);
-        record.is_written_off()
-            || (is_settling && self.copy_report(&record.owner).is_some_and(is_unfit))
+        record.is_written_off() || self.copy_report(&record.owner).is_some_and(is_unfit)
     }
 
     /// Whether the owner's host is down, or its copy is missing, quarantined or outdated.

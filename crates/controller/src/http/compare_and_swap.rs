@@ -14,10 +14,9 @@ use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::changes;
-use crate::cluster::{Cluster, no_such_disk};
+use crate::cluster::no_such_disk;
 use crate::controller::{CONFLICTS_MAX, Controller};
 use crate::failure::{ApiError, ApiResult};
-use crate::fleet::UP_SECONDS;
 use crate::store::{Generation, NameEntry, RegistryUpdate, Tombstone, Versioned};
 
 /// How long a claim waits for a permit. It is less than the second after which an agent asks
@@ -142,12 +141,10 @@ async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<
         None => None,
     };
     controller.expect_run(&generation).await?;
-    // A guest is dropped if its disk is said not to exist, so the hosts first get time to report the
-    // disks that the registry has forgotten.
-    let is_early = |cluster: &Cluster| cluster.now - cluster.fleet.generation_since < UP_SECONDS;
+    let is_early = controller.read(|cluster| cluster.may_have_forgotten_disks());
     let record = match record.filter(|record| !record.deleted) {
         Some(record) if record.generation == generation.number => record,
-        None if !controller.read(is_early) => return Err(no_such_disk(&disk)),
+        None if !is_early => return Err(no_such_disk(&disk)),
         _ => return Err(unsettled()),
     };
     let revision = head.max(record.version);

@@ -9,7 +9,6 @@ use tidewater_ownership::{CopyId, HostName, Position};
 
 use crate::cluster::Cluster;
 use crate::decide;
-use crate::fleet::UP_SECONDS;
 
 /// The current orders of `host`.
 ///
@@ -29,7 +28,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
     });
     let forgotten = reported.filter(|name| match cluster.catalog.named(name) {
         Some(record) => !cluster.catalog.is_settled(record),
-        None => cluster.seconds_in_generation() < UP_SECONDS,
+        None => cluster.may_have_forgotten_disks(),
     });
     let unsettled = withheld.iter().map(|record| &record.name).chain(forgotten);
     let peers = cluster.catalog.peers(&records);

@@ -161,7 +161,10 @@ fn why_promotion_fails(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Op
 /// contact for its `--give-up` time. A held move's destination can still be repaired.
 fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
     // Without its destination the owner would stop waiting, and only an operator may decide that.
-    if cluster.waiting(record).is_some() {
+    // The wait of an owner in doubt is shown only after some seconds, but it begins at once.
+    let owner = cluster.copy_report(&record.owner);
+    let is_in_doubt = cluster.is_up(&record.owner.host) && owner.is_some_and(|own| own.is_in_doubt);
+    if is_in_doubt || cluster.waiting(record).is_some() {
         return None;
     }
     if !job.held && assess::differs(cluster, record, &job.to) {
