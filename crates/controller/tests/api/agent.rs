@@ -469,12 +469,15 @@ impl State {
 fn follow_record(copy: &mut CopyReport, record: &DiskRecord, role: Role) {
     copy.kept = copy.kept.or(record.keep_reason(copy.copy));
     copy.notes.seen = copy.notes.seen.max(record.mark());
-    let has_claimed = record.approved.is_none() && record.provisional.is_none();
+    // An owner streams once it has claimed its epoch, but never over writes that it may lack.
+    let gets_stream = record.approved.is_none()
+        && record.provisional.is_none()
+        && !record.overlooks(copy.copy, copy.epochs.won, copy.furthest);
     match role {
         Role::Owner if copy.state == CopyState::Serving => {
             copy.notes.replicas = record.replicas().cloned().collect();
         }
-        Role::Standby | Role::Incoming if has_claimed && copy.furthest.epoch < record.epoch => {
+        Role::Standby | Role::Incoming if gets_stream && copy.furthest.epoch < record.epoch => {
             enter_epoch(copy, record.epoch);
         }
         Role::Retired if record.epoch >= copy.epochs.won => {

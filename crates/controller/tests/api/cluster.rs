@@ -150,19 +150,11 @@ impl Cluster {
     /// Starts the controllers in order, so that the first becomes the leader.
     pub(crate) async fn start_controllers(&mut self) {
         for (address, slot) in self.addresses.iter().zip(&mut self.controllers) {
-            let arguments = [
-                "controller",
-                "--store=given",
-                &format!("--listen={address}"),
-            ]
-            .map(str::to_owned);
-            let command = Config::augment_args(clap::Command::new("controller"));
-            let matches = command.get_matches_from(arguments.iter().chain(&self.flags));
             let run = tidewater_controller::run_on(
                 // A child that another test is spawning holds the old socket until its exec.
                 until(async || TcpListener::bind(address).await.ok()).await,
                 self.registry.clone(),
-                Config::from_arg_matches(&matches).unwrap(),
+                config(*address, &self.flags),
                 self.security.clone(),
                 std::future::pending(),
             );
@@ -395,6 +387,14 @@ impl Cluster {
         let base = wire::base_url(&self.addresses[0].to_string(), &self.security);
         wire::http_client(&self.security).request(method, format!("{base}{path}"))
     }
+}
+
+/// The options of a controller that listens at `address`, and is given its registry.
+pub(crate) fn config(address: SocketAddr, flags: &[String]) -> Config {
+    let listen = format!("--listen={address}");
+    let arguments = ["controller", "--store=given", &listen].map(str::to_owned);
+    let command = Config::augment_args(clap::Command::new("controller"));
+    Config::from_arg_matches(&command.get_matches_from(arguments.iter().chain(flags))).unwrap()
 }
 
 async fn new_store(kind: Kind, directory: &TempDir) -> (Option<Etcd>, String) {

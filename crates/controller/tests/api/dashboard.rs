@@ -105,6 +105,27 @@ async fn an_evacuation_is_followed_live_and_no_message_becomes_markup() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_waiting_disk_is_marked_and_its_alert_gives_the_command() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        cluster.create("db", "ash").await;
+        cluster.protect("db", Some("birch"), false).await;
+        cluster.agent("birch").stop().await;
+        cluster.agent("ash").reboot().await;
+        cluster.agent("ash").start();
+
+        let browser = watch(&cluster).await;
+        browser
+            .see("#disks td[title*='host waive birch']", "waiting")
+            .await;
+        browser
+            .see("#alerts tr:has(.bad)", "tidewater host waive birch")
+            .await;
+    })
+    .await;
+}
+
 const HOSTS: u64 = 2000;
 const DISKS: u64 = 40_000;
 const STANDBYS: u64 = 5000;
@@ -153,6 +174,7 @@ async fn the_page_stays_small_with_40_000_disks_and_finds_any_of_them() {
         browser
             .see("#alerts", "more, which tidewater alerts lists")
             .await;
+        browser.see("#alerts", "each of 40000 disks").await;
         browser.see("#standbys", "disk-").await;
         browser.see("#hosts", "rack-49").await;
         browser.see("#disks", "disk-00000").await;

@@ -31,3 +31,4 @@ mod monitoring;
 mod moves;
 mod restores;
 mod standbys;
+mod waits;

@@ -3,9 +3,10 @@
 use tidewater_api::*;
 use tidewater_ownership::{CopyId, Epoch, MoveId, Position, Role, Sequence};
 use tidewater_registry::Transaction;
+use tokio::net::TcpListener;
 
 use crate::agent::claim;
-use crate::cluster::{Cluster, assert_refused, move_to, name, until};
+use crate::cluster::{Cluster, assert_refused, config, move_to, name, until};
 
 on_both_registries! {
     a_former_owner_wins_nothing_from_a_restored_registry,
@@ -27,6 +28,7 @@ on_both_registries! {
     a_move_that_was_aborted_after_the_backup_is_forgotten,
     a_move_that_was_completed_after_the_backup_is_forgotten_and_never_aborted,
     an_evacuation_completes_though_its_move_is_forgotten,
+    a_registry_or_a_backup_of_the_old_format_is_refused_and_left_alone,
 }
 
 async fn a_former_owner_wins_nothing_from_a_restored_registry(mut cluster: Cluster) {
@@ -507,4 +509,31 @@ async fn an_evacuation_completes_though_its_move_is_forgotten(mut cluster: Clust
         (EvacuationState::Completed, vec![])
     );
     cluster.until_served_by("db", job.to.as_str()).await;
+}
+
+async fn a_registry_or_a_backup_of_the_old_format_is_refused_and_left_alone(mut cluster: Cluster) {
+    let mut backup = cluster.backup().await;
+    cluster.kill_controllers().await;
+    let old = r#"{"number": 1, "identity": "an earlier run"}"#;
+    let downgrade = Transaction::new().put("generation/current", old);
+    let _ = cluster.registry.commit(downgrade).await.unwrap();
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = config(listener.local_addr().unwrap(), &[]);
+    let (registry, security) = (cluster.registry.clone(), cluster.security.clone());
+    let run =
+        tidewater_controller::run_on(listener, registry, config, security, std::future::pending());
+    let refusal = run.await.unwrap_err().to_string();
+    assert!(refusal.contains("the registry has format 0"), "{refusal}");
+    let stored = cluster.registry.get("generation/current").await.unwrap();
+    assert_eq!(stored.unwrap().value, old.as_bytes());
+
+    backup["format"] = 1.into();
+    let store = cluster.directory.path().join("restored");
+    let json = serde_json::to_vec(&backup).unwrap();
+    let restored =
+        tidewater_controller::restore(store.to_str().unwrap(), &cluster.security, &json).await;
+    let refusal = restored.unwrap_err().to_string();
+    assert!(refusal.contains("its format is 1"), "{refusal}");
+    assert!(!store.exists());
 }
