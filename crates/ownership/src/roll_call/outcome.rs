@@ -233,8 +233,12 @@ impl DiskRecord {
             let won = answer.epochs.won;
             let is_replica = matches!(role, Some(Role::Standby | Role::Incoming));
             let is_newest = matches!(role, None | Some(Role::Retired))
-                && answer.furthest.epoch >= self.epoch
-                && left.is_some_and(|left| answer.furthest > left);
+                && left.is_some_and(|left| {
+                    // A move's destination holds data before it has stored any position.
+                    let is_all_that_is_left = left.max(answer.furthest) == Position::default();
+                    is_all_that_is_left
+                        || (answer.furthest.epoch >= self.epoch && answer.furthest > left)
+                });
             let reason = self.why_keep(answer);
             if let Some(reason) = reason.or(is_newest.then_some(KeepReason::AheadOfOwner)) {
                 self.keep_copy(location, won.max(answer.furthest.epoch), reason, call);
