@@ -17,7 +17,7 @@ use crate::controller::{CONFLICTS_MAX, Caller};
 use crate::failure::{ApiError, ApiResult};
 use crate::inbox::IngestResult;
 use crate::render;
-use crate::store::{HostEntry, RegistryUpdate, Waiver};
+use crate::store::{HostEntry, RegistryUpdate, Waiver, generation_after};
 
 /// How long a long poll for orders lasts. It is random, so that agents which started together do
 /// not keep polling together.
@@ -41,6 +41,13 @@ async fn report(
     body: Bytes,
 ) -> Reply<Receipt> {
     let mut report = parse(&host, &body)?;
+    // A generation that cannot be followed would fail every round of roll calls. The clock clears
+    // nearly every report, so that the lock need not be taken.
+    let seen = report.seen.generation;
+    generation_after(0, seen).or_else(|_| {
+        let last = controller.read(|cluster| cluster.catalog.mark().generation);
+        generation_after(last, seen)
+    })?;
     for _ in 0..CONFLICTS_MAX {
         report = match controller.inbox.submit(&host, report).await? {
             IngestResult::Answered(receipt) => return Ok(Json(receipt)),

@@ -166,13 +166,7 @@ impl Store {
             if last > spoiled && current.as_ref().is_some_and(is_of_this_run) {
                 return Ok(());
             }
-            let now = jiff::Timestamp::now().as_millisecond().unsigned_abs();
-            if spoiled.saturating_sub(last.max(now)) > GENERATION_LEAP_MAX {
-                return Err(ApiError::invalid(format!(
-                    "no registry has had generation {spoiled}. Check the controllers' clocks"
-                )));
-            }
-            let number = last.max(spoiled).saturating_add(1).max(now);
+            let number = generation_after(last, spoiled)?;
             let next = Generation {
                 format: Generation::FORMAT,
                 number,
@@ -190,4 +184,16 @@ impl Store {
             self.commit(edit, "controller").await?;
         }
     }
+}
+
+/// Returns the number of a generation that follows both the store's `last` and the one that a host
+/// has `seen`. It fails if no registry can have had the latter.
+pub(crate) fn generation_after(last: u64, seen: u64) -> ApiResult<u64> {
+    let now = jiff::Timestamp::now().as_millisecond().unsigned_abs();
+    if seen.saturating_sub(last.max(now)) > GENERATION_LEAP_MAX {
+        return Err(ApiError::invalid(format!(
+            "no registry has had generation {seen}. Check the controllers' clocks"
+        )));
+    }
+    Ok(last.max(seen).saturating_add(1).max(now))
 }
