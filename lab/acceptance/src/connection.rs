@@ -1,5 +1,7 @@
 //! One NBD connection, one request at a time.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use tidewater_device::{Reply, Request};
@@ -43,15 +45,29 @@ impl Connection {
 
     /// Reads `length` bytes at a byte offset.
     pub fn read(&self, offset: u64, length: u32) -> Result<Bytes> {
-        match self.execute(Request::Read { offset, length })? {
-            Reply::Data(data) => Ok(data),
-            other => bail!("a read was answered with {other:?}"),
-        }
+        into_data(self.execute(Request::Read { offset, length })?)
+    }
+
+    /// As [`Connection::read`], but it fails after `limit`. An owner that may not serve yet holds
+    /// its requests, and does not refuse them.
+    pub fn read_within(&self, offset: u64, length: u32, limit: Duration) -> Result<Bytes> {
+        let read = self.client.execute(Request::Read { offset, length });
+        into_data(
+            self.runtime
+                .block_on(async { timeout(limit, read).await })??,
+        )
     }
 
     /// Sends any request, and waits for its reply.
     pub fn execute(&self, request: Request) -> Result<Reply> {
         Ok(self.runtime.block_on(execute(&self.client, request))?)
+    }
+}
+
+fn into_data(reply: Reply) -> Result<Bytes> {
+    match reply {
+        Reply::Data(data) => Ok(data),
+        other => bail!("a read was answered with {other:?}"),
     }
 }
 

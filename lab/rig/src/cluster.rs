@@ -123,16 +123,25 @@ impl Cluster {
 
     /// Drops what `senders` send to `receivers`, but not the reverse. Faults add up until `heal`.
     pub fn block(&self, senders: &[&str], receivers: &[&str]) -> Result<()> {
-        let places = |names: &[&str]| -> Vec<_> {
-            names.iter().map(|name| self.node(name).place()).collect()
-        };
-        self.network.block(&places(senders), &places(receivers))
+        self.network
+            .block(&self.places(senders), &self.places(receivers))
     }
 
     /// Drops all packets between the two groups of nodes, in both directions.
     pub fn partition(&self, left: &[&str], right: &[&str]) -> Result<()> {
         self.block(left, right)?;
         self.block(right, left)
+    }
+
+    /// Ends the partition between the two groups of nodes, and leaves all others in force.
+    pub fn rejoin(&self, left: &[&str], right: &[&str]) -> Result<()> {
+        let (left, right) = (self.places(left), self.places(right));
+        self.network.unblock(&left, &right)?;
+        self.network.unblock(&right, &left)
+    }
+
+    fn places(&self, names: &[&str]) -> Vec<&Place> {
+        names.iter().map(|name| self.node(name).place()).collect()
     }
 
     /// Ends every partition and every one-way block.

@@ -149,6 +149,18 @@ impl Network {
         Ok(())
     }
 
+    /// Ends the blocks from `senders` to `receivers`, and leaves all others in force.
+    pub fn unblock(&self, senders: &[&Place], receivers: &[&Place]) -> Result<()> {
+        let mut wiring = self.wiring.lock();
+        for receiver in receivers {
+            wiring.blocked.retain(|(from, to)| {
+                *to != receiver.address() || senders.iter().all(|sender| sender.address() != *from)
+            });
+            wiring.filter(receiver)?;
+        }
+        Ok(())
+    }
+
     /// Ends every block.
     pub fn heal(&self) -> Result<()> {
         let mut wiring = self.wiring.lock();

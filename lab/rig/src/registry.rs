@@ -74,6 +74,32 @@ impl Cluster {
         read(&self.cli.through(address))
     }
 
+    /// Saves etcd's data in `file`, with `etcdctl snapshot save`.
+    pub fn save_etcd_snapshot(&self, file: &Path) -> Result<()> {
+        let mut etcdctl = self.etcdctl(self.with_role(Role::Etcd).take(1))?;
+        etcdctl.args(["snapshot", "save"]).arg(file).run().map(drop)
+    }
+
+    /// Kills every etcd member, and starts it again on what `etcdctl snapshot restore` makes of
+    /// `file`. The members keep their usual settings, and so the cluster keeps its id.
+    pub fn restore_etcd_snapshot(&self, file: &Path) -> Result<()> {
+        let peer_url = |member: &Node| format!("http://{}", member.etcd_peer_address());
+        let members = self.with_role(Role::Etcd);
+        let peers = Vec::from_iter(members.map(|it| format!("{}={}", it.name(), peer_url(it))));
+        for member in self.with_role(Role::Etcd) {
+            member.wipe()?;
+            fs::remove_dir(member.data_dir())?;
+            let mut etcdctl = self.client().command("etcdctl");
+            etcdctl.args(["snapshot", "restore"]).arg(file);
+            etcdctl.arg("--data-dir").arg(member.data_dir());
+            etcdctl.args(["--name", member.name()]);
+            etcdctl.args(["--initial-cluster", &peers.join(",")]);
+            etcdctl.args(["--initial-advertise-peer-urls", &peer_url(member)]);
+            etcdctl.run()?;
+        }
+        self.with_role(Role::Etcd).try_for_each(Node::start)
+    }
+
     /// Whether the etcd member `name` answers a read, which it can only do as part of a majority.
     pub fn is_etcd_member_healthy(&self, name: &str) -> bool {
         self.etcdctl([self.node(name)])

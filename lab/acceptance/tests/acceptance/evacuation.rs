@@ -249,6 +249,9 @@ fn a_dead_host_is_reported_with_its_disks_even_by_a_controller_that_never_heard_
         assert_eq!(code, Some(1), "{plan}");
         assert_eq!(plan["blocked"][0]["reason"], "ash is down");
         assert_eq!(plan["bytes_remaining"], 2 * GIB);
+        // The restarted registry lets no standby take over until it has been told not to wait.
+        await_alert(cluster, "disk_waiting", "host waive ash")?;
+        cluster.operate("host waive ash")?;
         await_alert(
             cluster,
             "host_down",

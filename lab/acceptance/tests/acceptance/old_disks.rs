@@ -1,10 +1,13 @@
 //! Owners that come back with an old or an empty directory.
 
-use anyhow::{Context, Result, ensure};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Pattern};
 use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, finish, with_cluster};
+use crate::waits::Wait;
 
 fn write(cluster: &Cluster, guest: &Guest) -> Result<()> {
     let uri = cluster.node("ash").copy_uri("db");
@@ -26,16 +29,6 @@ fn write_in_sync(cluster: &Cluster, guest: &Guest) -> Result<()> {
         .cli()
         .wait_for_standby("db", StandbyState::Current)
         .map(drop)
-}
-
-fn alert(cluster: &Cluster, kind: &str) -> Result<String> {
-    wait_for(kind, TIMEOUT, || {
-        let mut alerts = cluster.cli().alerts()?.into_iter();
-        Ok(alerts
-            .find(|alert| alert.kind == kind)
-            .context("it does not fire")?
-            .message)
-    })
 }
 
 #[test]
@@ -69,7 +62,7 @@ fn rebuilding_waits_for_the_standby_and_survives_crashes() -> Result<()> {
         ash.wipe()?;
         cluster.node("birch").kill();
         ash.start()?;
-        ensure!(alert(cluster, "copy_missing")?.contains("rebuilt from the standby on birch"));
+        Wait::for_hosts(&["birch"], &[]).await_shown(cluster)?;
         ensure!(
             Connection::open(&ash.copy_uri("db")).is_err(),
             "an empty owner answered"
@@ -96,13 +89,20 @@ fn a_promotion_that_races_with_rebuilding_succeeds_and_loses_nothing() -> Result
     with_cluster(|cluster| {
         let guest = synchronized(cluster)?;
         let birch = cluster.node("birch");
-        cluster.node("ash").wipe()?;
+        let ash = cluster.node("ash");
+        ash.wipe()?;
+        ash.stall_at("rebuilt-before-point", Duration::from_secs(5))?;
+        ash.start()?;
+        wait_until("the rebuilding to begin", TIMEOUT, || {
+            Ok(!ash.is_stall_pending("rebuilt-before-point"))
+        })?;
+        ash.pause()?;
         birch.pause()?;
-        cluster.node("ash").start()?;
         let promotion = cluster.begin("standby promote db")?;
         wait_until("both to be under way", TIMEOUT, || {
             Ok(cluster.cli().disk("db")?.copies.len() == 3 && !cluster.cli().moves()?.is_empty())
         })?;
+        ash.resume()?;
         birch.resume()?;
         assert_eq!(finish(promotion)?.0, Some(0));
         cluster.ensure_owner("db", "birch", &guest)
@@ -110,7 +110,7 @@ fn a_promotion_that_races_with_rebuilding_succeeds_and_loses_nothing() -> Result
 }
 
 #[test]
-fn with_no_better_copy_a_quarantined_one_serves_nothing_but_can_be_recovered() -> Result<()> {
+fn with_no_better_copy_an_old_one_serves_nothing_until_an_operator_chooses_it() -> Result<()> {
     with_cluster(|cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let ash = cluster.node("ash");
@@ -124,14 +124,8 @@ fn with_no_better_copy_a_quarantined_one_serves_nothing_but_can_be_recovered() -
         ash.roll_back(&old)?;
         ash.start()?;
 
-        ensure!(alert(cluster, "copy_quarantined")?.contains("recover db --as NEW --from ash"));
-        cluster.operate("disk recover db --as rescued --from ash")?;
-        ensure!(
-            Connection::open(&uri)
-                .and_then(|connection| connection.read(0, 512))
-                .is_err(),
-            "it served"
-        );
-        cluster.ensure_owner("rescued", "ash", &guest)
+        let wait = Wait::for_choice(&["ash"]).await_shown(cluster)?;
+        wait.run_command(cluster.cli())?;
+        cluster.ensure_owner("db", "ash", &guest)
     })
 }

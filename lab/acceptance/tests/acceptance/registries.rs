@@ -10,6 +10,7 @@ use tidewater_rig::{Cluster, Node, Role, StandbyState, Store, TIMEOUT, wait_for,
 
 use crate::harness::{ClusterExt, run_scenario, three_hosts, with_cluster};
 use crate::kept_copies::{await_alert, await_no_alerts};
+use crate::waits::Wait;
 
 #[test]
 fn a_member_of_etcd_that_is_down_raises_an_alert_until_it_is_back() -> Result<()> {
@@ -172,23 +173,12 @@ pub(crate) fn back_up(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> 
 /// Returns a step that takes the store back to now and leaves no trace, as a snapshot of the file
 /// system would. The controller must be stopped at both moments.
 pub(crate) fn snapshot_store(cluster: &Cluster) -> Result<impl FnOnce() -> Result<()>> {
-    let store = cluster.node("controller-0").data_dir();
-    let database = store.join("registry.redb");
-    let find_marker = move || {
-        let entries: Result<Vec<_>, _> = fs::read_dir(&store)?.collect();
-        let marker = entries?
-            .into_iter()
-            .find(|entry| entry.file_name() != "registry.redb");
-        anyhow::Ok(marker.map(|entry| entry.path()))
-    };
-    let old_marker = find_marker()?;
+    let database = cluster
+        .node("controller-0")
+        .data_dir()
+        .join("registry.redb");
     let old_bytes = fs::read(&database)?;
-    Ok(move || {
-        if let Some((present, old)) = find_marker()?.zip(old_marker) {
-            fs::rename(present, old)?;
-        }
-        Ok(fs::write(database, old_bytes)?)
-    })
+    Ok(move || Ok(fs::write(database, old_bytes)?))
 }
 
 #[test]
@@ -210,7 +200,7 @@ fn so_does_an_old_store_directory_that_is_put_back_without_a_word() -> Result<()
     })
 }
 
-/// The files stay the same files, so only the hosts can tell.
+/// The files stay the same files, so nothing shows that they have gone back.
 #[test]
 fn and_a_store_that_is_rolled_back_in_place() -> Result<()> {
     with_cluster(|cluster| {
@@ -224,9 +214,7 @@ fn and_a_store_that_is_rolled_back_in_place() -> Result<()> {
                 controller.kill();
                 revert()
             })
-        })?;
-        ensure!(controller.log()?.contains("knows more than it"));
-        Ok(())
+        })
     })
 }
 
@@ -274,54 +262,57 @@ fn lose_a_verdict(
     Ok(guest)
 }
 
-fn the_winner_serves(cluster: &Cluster, is_promotion: bool) -> Result<()> {
-    let guest = lose_a_verdict(cluster, is_promotion, || Ok(()))?;
-    wait_for("the winner to be named", TIMEOUT, || {
-        ensure!(cluster.cli().disk("db")?.owner == "birch" && cluster.cli().alerts()?.is_empty());
-        Ok(())
-    })?;
-    cluster.ensure_owner("db", "birch", &guest)
-}
-
-#[test]
-fn a_move_whose_verdict_was_lost_with_the_registry_completes_on_its_sources_word() -> Result<()> {
-    with_cluster(|cluster| the_winner_serves(cluster, false))
-}
-
-#[test]
-fn so_does_a_promotion_though_its_source_is_deleted() -> Result<()> {
-    with_cluster(|cluster| the_winner_serves(cluster, true))
-}
-
-fn an_operator_recovers(
+/// No copy says that it owns the disk, so an operator must choose the one that asked to.
+fn the_winner_is_offered(
     cluster: &Cluster,
     is_promotion: bool,
-    kind: &str,
-    from: &str,
+    meanwhile: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
-    let guest = lose_a_verdict(cluster, is_promotion, || cluster.node("ash").restart())?;
-    wait_for("an alert, and no other", TIMEOUT, || {
-        let alerts = cluster.cli().alerts()?;
-        ensure!(
-            matches!(&alerts[..], [it] if it.kind == kind && it.message.contains("recover db"))
-        );
-        Ok(())
-    })?;
-    cluster
-        .cli()
-        .disk_recover("db", "again", &["--from", from])?;
-    cluster.cli().disk_delete("db")?;
-    cluster.ensure_owner("again", from, &guest)
+    let guest = lose_a_verdict(cluster, is_promotion, meanwhile)?;
+    // The source of a promotion has become a standby, which serves its point and is offered too.
+    let candidates = if is_promotion {
+        &["birch", "ash"][..]
+    } else {
+        &["birch"]
+    };
+    let wait = Wait::for_choice(candidates);
+    wait_for("the choice", TIMEOUT, || wait.check(cluster.cli()))?;
+    wait.run_command(cluster.cli())?;
+    cluster.ensure_owner("db", "birch", &guest)?;
+    if is_promotion {
+        await_alert(cluster, "standby_lost", "birch")?;
+        cluster.operate("standby remove db")?;
+    }
+    await_no_alerts(cluster)
+}
+
+#[test]
+fn the_destination_of_a_move_whose_verdict_was_lost_with_the_registry_is_offered() -> Result<()> {
+    with_cluster(|cluster| the_winner_is_offered(cluster, false, || Ok(())))
+}
+
+#[test]
+fn so_is_that_of_a_promotion_though_its_source_is_deleted() -> Result<()> {
+    with_cluster(|cluster| the_winner_is_offered(cluster, true, || Ok(())))
+}
+
+#[test]
+fn and_also_if_that_source_has_restarted() -> Result<()> {
+    with_cluster(|cluster| the_winner_is_offered(cluster, true, || cluster.node("ash").restart()))
 }
 
 #[test]
 fn a_verdict_that_no_host_remembers_raises_an_alert_and_loses_no_write() -> Result<()> {
-    with_cluster(|cluster| an_operator_recovers(cluster, false, "copy_stale", "ash"))
-}
-
-#[test]
-fn nor_does_that_of_a_promotion() -> Result<()> {
-    with_cluster(|cluster| an_operator_recovers(cluster, true, "copy_missing", "birch"))
+    with_cluster(|cluster| {
+        let guest = lose_a_verdict(cluster, false, || cluster.node("ash").restart())?;
+        Wait::for_choice(&["birch"]).await_shown(cluster)?;
+        await_alert(cluster, "copy_stale", "recover db")?;
+        cluster
+            .cli()
+            .disk_recover("db", "again", &["--from", "ash"])?;
+        cluster.cli().disk_delete("db")?;
+        cluster.ensure_owner("again", "ash", &guest)
+    })
 }
 
 #[test]

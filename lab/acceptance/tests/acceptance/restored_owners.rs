@@ -8,11 +8,12 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for, wait_until};
+use tidewater_rig::{Cluster, Role, Run, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
 use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
 use crate::registries::{back_up, snapshot_store};
+use crate::waits::{Wait, assert_serves_nothing, ensure_kept, ensure_served};
 
 const BEFORE_FAILOVER: u8 = 1;
 const AFTER_FAILOVER: u8 = 2;
@@ -52,6 +53,8 @@ fn fail_over_unseen<T>(cluster: &Cluster, copy: impl FnOnce() -> Result<T>) -> R
     }
     let saved = copy()?;
     controller.start()?;
+    cluster.wait_until_up()?;
+    cluster.operate("host waive ash cedar")?;
     wait_for("the promotion", TIMEOUT, || {
         cluster.operate("standby promote db")
     })?;
@@ -59,7 +62,7 @@ fn fail_over_unseen<T>(cluster: &Cluster, copy: impl FnOnce() -> Result<T>) -> R
     Ok(saved)
 }
 
-/// Starts the controller and `ash`, which must say that it waits for `birch`, and never serve.
+/// Starts the controller and `ash`, which must wait for the hosts that are down, and never serve.
 fn former_owner_waits(cluster: &Cluster) -> Result<()> {
     cluster.node("controller-0").start()?;
     former_owner_is_started_and_waits(cluster)
@@ -68,29 +71,29 @@ fn former_owner_waits(cluster: &Cluster) -> Result<()> {
 /// As [`former_owner_waits`], under a controller that is running already.
 fn former_owner_is_started_and_waits(cluster: &Cluster) -> Result<()> {
     cluster.node("ash").start()?;
-    wait_for("the former owner to say that it waits", TIMEOUT, || {
-        let disk = cluster.operate("disk show db")?;
-        assert_eq!(disk["epoch"], 1, "the former owner won an epoch");
-        ensure!(disk["waiting"]["hosts"][0] == "birch", "{disk}");
-        Ok(())
-    })?;
-    await_alert(cluster, "owner_waiting", "force-start db")
+    let down = cluster
+        .with_role(Role::Agent)
+        .filter(|host| !host.is_running());
+    let down: Vec<_> = down.map(|host| host.name()).collect();
+    Wait::for_hosts(&down, &["ash"]).await_shown(cluster)?;
+    assert_eq!(
+        cluster.cli().disk("db")?.epoch,
+        1,
+        "the former owner won an epoch"
+    );
+    Ok(())
 }
 
+/// Starts `host`, which must get the disk back. The former owner never learnt of it, and is kept.
 fn true_owner_takes_over(cluster: &Cluster, host: &str) -> Result<()> {
     cluster.node(host).start()?;
-    wait_for("the true owner to be named", TIMEOUT, || {
-        ensure!(cluster.cli().disk("db")?.owner == host);
-        Ok(())
-    })?;
-    assert_eq!(read_mark(cluster, "db", host)?, AFTER_FAILOVER);
-    let former = Connection::open(&cluster.node("ash").copy_uri("db"));
-    ensure!(
-        former
-            .and_then(|connection| connection.read(0, 512))
-            .is_err(),
-        "both serve"
-    );
+    ensure_served(cluster, host, AFTER_FAILOVER)?;
+    assert_serves_nothing(cluster, "ash");
+    ensure_kept(cluster, "ash", BEFORE_FAILOVER)?;
+    cluster.operate("disk discard-copy db --host ash")?;
+    if cluster.alert_kinds()?.contains(&"standby_lost".into()) {
+        cluster.operate("standby remove db")?;
+    }
     await_no_alerts(cluster)
 }
 
@@ -158,7 +161,6 @@ fn a_store_that_is_copied_back_in_place_counts_as_restored() -> Result<()> {
         controller.kill();
         copy(&old, &store)?;
         former_owner_waits(cluster)?;
-        await_alert(cluster, "registry_frozen", "")?;
         cluster.node("cedar").start()?;
         true_owner_takes_over(cluster, "birch")
     })
@@ -179,26 +181,16 @@ fn a_killed_owner_waits_for_its_standby_when_a_rollback_of_the_store_leaves_no_t
 }
 
 #[test]
-fn an_owner_that_a_higher_epoch_displaces_is_kept_though_it_is_not_serving() -> Result<()> {
-    displace_owner_that_has_own_writes(|cluster| {
-        // Only `birch` tells of this restore, so the records stay as they are until `ash` reports.
-        cluster.node("birch").start()?;
-        await_alert(cluster, "registry_frozen", "")
-    })
+fn a_forced_owner_keeps_the_disk_if_the_true_owner_returns_while_it_is_down() -> Result<()> {
+    true_owner_returns_while_forced_owner_is_down(|_| Ok(()))
 }
 
 #[test]
-fn an_owner_that_a_higher_epoch_displaces_is_kept_though_its_host_is_down() -> Result<()> {
-    displace_owner_that_has_own_writes(|cluster| {
-        cluster.operate("registry new-generation")?;
-        cluster.node("birch").start()?;
-        wait_until("the higher epoch", TIMEOUT, || {
-            Ok(cluster.cli().disk("db")?.owner == "birch")
-        })
-    })
+fn a_forced_owner_keeps_the_disk_even_if_the_controller_has_restarted_too() -> Result<()> {
+    true_owner_returns_while_forced_owner_is_down(|cluster| cluster.node("controller-0").restart())
 }
 
-/// Takes `birch` to a higher epoch than `ash` will reach, stops it, and has the registry forget all
+/// Takes `birch` to a later epoch, stops it, and has the registry forget all
 /// that with `revert`. `ash` is then forced to start, and takes a write.
 fn force_former_owner(cluster: &Cluster, revert: impl FnOnce() -> Result<()>) -> Result<()> {
     let birch = cluster.node("birch");
@@ -221,12 +213,8 @@ fn force_former_owner(cluster: &Cluster, revert: impl FnOnce() -> Result<()>) ->
 /// Starts `birch`, whose copy must be kept while `ash` goes on serving.
 fn true_owner_is_kept(cluster: &Cluster) -> Result<()> {
     cluster.node("birch").start()?;
-    await_alert(cluster, "copy_kept", "--from birch")?;
-    let recover = || cluster.operate("disk recover db --as other --from birch");
-    wait_for("the recovery", TIMEOUT, recover)?;
-    assert_eq!(read_mark(cluster, "other", "birch")?, AFTER_FAILOVER);
-    assert_eq!(read_mark(cluster, "db", "ash")?, AFTER_FORCING);
-    Ok(())
+    ensure_kept(cluster, "birch", AFTER_FAILOVER)?;
+    ensure_served(cluster, "ash", AFTER_FORCING)
 }
 
 #[test]
@@ -263,10 +251,10 @@ fn a_source_waits_for_a_destination_whose_handoff_was_forgotten_and_that_copy_is
     })
 }
 
-/// `ash` takes a write after the registry has forgotten the failover, and dies. It starts again
-/// after `bring_back_true_owner`.
-fn displace_owner_that_has_own_writes(
-    bring_back_true_owner: impl FnOnce(&Cluster) -> Result<()>,
+/// `ash` is forced to start after the registry has forgotten the failover, takes a write, and dies.
+/// `birch` returns after `meanwhile`, and before `ash` does. Neither host's writes may be lost.
+fn true_owner_returns_while_forced_owner_is_down(
+    meanwhile: impl FnOnce(&Cluster) -> Result<()>,
 ) -> Result<()> {
     with_cluster(|cluster| {
         let ash = cluster.node("ash");
@@ -274,19 +262,13 @@ fn displace_owner_that_has_own_writes(
         force_former_owner(cluster, revert)?;
         ash.kill();
 
-        bring_back_true_owner(cluster)?;
+        meanwhile(cluster)?;
+        cluster.node("cedar").start()?;
+        cluster.node("birch").start()?;
+        cluster.wait_until_up()?;
+        await_alert(cluster, "host_down", "ash")?;
         ash.start()?;
-        wait_until("the true owner to serve", TIMEOUT, || {
-            let disk = cluster.operate("disk show db")?;
-            Ok(disk["owner"] == "birch" && disk["serving"] == true)
-        })?;
-        await_alert(cluster, "copy_kept", "--from ash")?;
-        wait_for("the recovery", TIMEOUT, || {
-            cluster.operate("disk recover db --as other --from ash")
-        })?;
-        assert_eq!(read_mark(cluster, "other", "ash")?, AFTER_FORCING);
-        assert_eq!(read_mark(cluster, "db", "birch")?, AFTER_FAILOVER);
-        Ok(())
+        true_owner_is_kept(cluster)
     })
 }
 
@@ -313,7 +295,6 @@ fn an_owner_waits_on_when_its_standby_has_passed_the_disk_on_and_kept_nothing() 
         restore()?;
 
         former_owner_waits(cluster)?;
-        await_alert(cluster, "owner_waiting", "passed on")?;
         true_owner_takes_over(cluster, "cedar")
     })
 }
@@ -324,7 +305,7 @@ fn the_copy_of_a_second_winner_is_kept_whatever_its_epoch() -> Result<()> {
         create(cluster)?;
         let restore = back_up(cluster)?;
         fail_over(cluster)?;
-        // This takes `birch` to a higher epoch than `ash` will reach.
+        // This takes `birch` to a later epoch.
         cluster.operate("standby remove db")?;
         cluster.node("birch").restart()?;
         read_mark(cluster, "db", "birch")?;
@@ -376,9 +357,9 @@ fn deleting_the_disk_spares_a_newer_copy_that_the_restored_registry_never_knew()
 }
 
 /// The former owner cannot acknowledge a write without its standby, but it does put the write in its
-/// image. That image lacks what was flushed on the new owner before, so it is no point of the disk.
+/// image. So it must never serve again, and only an operator may make a disk of it.
 #[test]
-fn an_owner_that_outlived_a_forgotten_promotion_is_not_recovered_from() -> Result<()> {
+fn an_owner_that_outlived_a_forgotten_promotion_is_displaced_and_kept() -> Result<()> {
     run_scenario(three_hosts()?.namespaces(), |cluster| {
         let others = ["birch", "cedar", "controller-0"];
         create(cluster)?;
@@ -393,7 +374,7 @@ fn an_owner_that_outlived_a_forgotten_promotion_is_not_recovered_from() -> Resul
         lose_registry(cluster)?;
         cluster.heal()?;
         cluster.node("controller-0").start()?;
-        former_owner_is_not_recovered_from(cluster)
+        former_owner_is_kept(cluster)
     })
 }
 
@@ -433,9 +414,9 @@ fn an_owner_that_outlived_a_forgotten_promotion_seeds_no_standby() -> Result<()>
             anyhow::Ok(point[0])
         };
         cluster.node("controller-0").start()?;
-        await_alert(cluster, "owner_waiting", "force-start db")?;
-        wait_until("the former owner to hold back", TIMEOUT, || {
-            Ok(read_standby().is_err() && ash.log()?.contains("no new stream starts"))
+        wait_for("the former owner to wait", TIMEOUT, || {
+            ensure!(read_standby().is_err(), "the standby has a point");
+            Wait::for_hosts(&["birch"], &["ash"]).check(cluster.cli())
         })?;
 
         cluster.node("birch").start()?;
@@ -448,35 +429,26 @@ fn an_owner_that_outlived_a_forgotten_promotion_seeds_no_standby() -> Result<()>
 }
 
 #[test]
-fn an_owner_that_restarted_after_a_forgotten_promotion_is_not_recovered_from() -> Result<()> {
+fn an_owner_that_restarted_after_a_forgotten_promotion_is_displaced_and_kept() -> Result<()> {
     with_cluster(|cluster| {
         create(cluster)?;
         fail_over(cluster)?;
         lose_registry(cluster)?;
         cluster.node("controller-0").start()?;
         cluster.node("ash").start()?;
-        former_owner_is_not_recovered_from(cluster)
+        former_owner_is_kept(cluster)
     })
 }
 
-fn former_owner_is_not_recovered_from(cluster: &Cluster) -> Result<()> {
-    wait_for("the recovery to be refused", TIMEOUT, || {
-        let recovered = cluster.operate("disk recover db --as old --from ash");
-        let Err(refusal) = recovered else {
-            panic!("the overtaken copy was recovered from")
-        };
-        ensure!(
-            format!("{refusal:#}").contains("no point of the disk"),
-            "{refusal:#}"
-        );
-        Ok(())
-    })?;
-    assert_eq!(read_mark(cluster, "db", "birch")?, AFTER_FAILOVER);
+fn former_owner_is_kept(cluster: &Cluster) -> Result<()> {
+    ensure_served(cluster, "birch", AFTER_FAILOVER)?;
+    ensure_kept(cluster, "ash", BEFORE_FAILOVER)?;
+    assert_serves_nothing(cluster, "ash");
     Ok(())
 }
 
 #[test]
-fn a_standby_that_outlives_its_owner_and_the_registry_is_offered_for_recovery() -> Result<()> {
+fn a_standby_that_outlives_its_owner_and_the_registry_is_offered() -> Result<()> {
     const AFTER_MOVE: u8 = 4;
     with_cluster(|cluster| {
         create(cluster)?;
@@ -490,10 +462,8 @@ fn a_standby_that_outlives_its_owner_and_the_registry_is_offered_for_recovery() 
         lose_registry(cluster)?;
         cluster.node("controller-0").start()?;
 
-        await_alert(cluster, "copy_stale", "--from cedar")?;
-        await_alert(cluster, "copy_kept", "--from cedar")?;
-        cluster.operate("disk recover db --as db-2 --from cedar")?;
-        assert_eq!(read_mark(cluster, "db-2", "cedar")?, AFTER_MOVE);
-        Ok(())
+        let wait = Wait::for_choice(&["cedar"]).await_shown(cluster)?;
+        wait.run_command(cluster.cli())?;
+        ensure_served(cluster, "cedar", AFTER_MOVE)
     })
 }

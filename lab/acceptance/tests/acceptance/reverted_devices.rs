@@ -15,6 +15,7 @@ use crate::rollbacks::{
     NEW, OLD, add_standby, alert, connect, create_disk, ensure_owner_waits_for_birch, read, write,
     write_and_flush,
 };
+use crate::waits::{Wait, ensure_served};
 
 /// Runs a scenario on hosts whose devices can lose power, or be reverted to a snapshot.
 fn with_faulty_devices(scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
@@ -28,7 +29,7 @@ fn with_faulty_devices(scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<
 }
 
 #[test]
-fn after_a_power_cut_an_owner_waits_for_a_dead_peer_only_if_no_controller_saw_it() -> Result<()> {
+fn after_a_power_cut_an_owner_waits_for_the_dead_destination_of_its_move() -> Result<()> {
     with_faulty_devices(|cluster| {
         let ash = cluster.node("ash");
         let controller = cluster.node("controller-0");
@@ -39,6 +40,8 @@ fn after_a_power_cut_an_owner_waits_for_a_dead_peer_only_if_no_controller_saw_it
         cluster.node("birch").kill();
         ash.cut_power(PowerLoss::Total)?;
         ash.start()?;
+        ensure_owner_waits_for_birch(cluster)?;
+        cluster.operate("disk force-start db")?;
         write_and_flush(cluster, "ash", 3)?;
 
         ash.cut_power(PowerLoss::Total)?;
@@ -53,8 +56,7 @@ fn after_a_power_cut_an_owner_waits_for_a_dead_peer_only_if_no_controller_saw_it
 }
 
 #[test]
-fn after_a_power_cut_that_a_controller_saw_an_owner_carries_on_without_its_sync_standby()
--> Result<()> {
+fn after_a_power_cut_an_owner_carries_on_once_its_dead_sync_standby_is_waived() -> Result<()> {
     with_faulty_devices(|cluster| {
         create_disk(cluster)?;
         add_standby(cluster, "--sync")?;
@@ -62,6 +64,7 @@ fn after_a_power_cut_that_a_controller_saw_an_owner_carries_on_without_its_sync_
         cluster.node("ash").cut_power(PowerLoss::Total)?;
         cluster.node("birch").kill();
         cluster.node("ash").start()?;
+        ensure_owner_waits_for_birch(cluster)?.run_command(cluster.cli())?;
         assert_eq!(read(cluster, "ash", "db")?, NEW);
         write_and_flush(cluster, "ash", 3)?;
 
@@ -129,11 +132,11 @@ fn lose_a_flushed_write(cluster: &Cluster) -> Result<()> {
 }
 
 #[test]
-fn a_device_reverted_to_between_a_write_and_its_flush_is_quarantined() -> Result<()> {
+fn a_device_reverted_to_between_a_write_and_its_flush_waits_for_an_operator() -> Result<()> {
     with_faulty_devices(|cluster| {
         create_disk(cluster)?;
         lose_a_flushed_write(cluster)?;
-        alert(cluster, "copy_quarantined").map(drop)
+        Wait::for_choice(&["ash"]).await_shown(cluster).map(drop)
     })
 }
 
@@ -198,14 +201,18 @@ fn a_former_owner_is_kept_if_its_standby_was_reverted_before_the_failover() -> R
         birch.roll_back_device(&old)?;
         controller.start()?;
         birch.start()?;
-        // No survivor can know that the standby has gone back.
-        wait_for("the failover", TIMEOUT, || {
-            cluster.operate("standby promote db")
-        })?;
-        assert_eq!(read(cluster, "birch", "db")?, OLD);
+        // No survivor can know whether the standby has gone back, so an operator must choose it.
+        Wait::for_hosts(&["ash"], &["birch"])
+            .await_shown(cluster)?
+            .run_command(cluster.cli())?;
+        let wait = Wait::for_choice(&["birch"]).await_shown(cluster)?;
+        cluster.refusal("standby promote db")?;
+        wait.run_command(cluster.cli())?;
+        ensure_served(cluster, "birch", OLD)?;
 
         ash.start()?;
         ensure!(alert(cluster, "copy_kept")?.contains("--from ash"));
+        cluster.operate("standby add db --to ash --sync")?;
         cluster
             .cli()
             .wait_for_standby("db", StandbyState::Current)?;
@@ -227,11 +234,12 @@ fn a_former_owner_that_is_ahead_only_by_unflushed_writes_seeds_the_new_standby()
         let image = cluster.image("db", "ash")?;
         // The open file keeps its inode number from being used again.
         let former_image = std::fs::File::open(&image)?;
-        cluster.node("controller-0").kill();
         flush_across_reports(cluster, &image, NEW)?;
+        // The owner cannot have its standby dropped.
+        cluster.partition(&["ash"], &["controller-0"])?;
         write(&connect(cluster, "ash", "db")?, 3)?;
-        birch.cut_power(PowerLoss::Total)?;
-        // The standby may have synced that write by chance, but it cannot receive this one.
+        birch.kill();
+        // The standby has that write, but it cannot receive this one.
         let guest = connect(cluster, "ash", "db")?;
         let last_write = std::thread::spawn(move || write(&guest, 4));
         wait_until("the owner to be ahead", TIMEOUT, || {
@@ -245,7 +253,6 @@ fn a_former_owner_that_is_ahead_only_by_unflushed_writes_seeds_the_new_standby()
             reply.is_err(),
             "a write was acknowledged without the standby"
         );
-        cluster.node("controller-0").start()?;
         birch.start()?;
         wait_for("the failover", TIMEOUT, || {
             cluster.operate("standby promote db")
@@ -255,6 +262,7 @@ fn a_former_owner_that_is_ahead_only_by_unflushed_writes_seeds_the_new_standby()
             [NEW, 3].contains(&promoted),
             "the new owner reads {promoted}"
         );
+        cluster.heal()?;
 
         ash.start()?;
         cluster

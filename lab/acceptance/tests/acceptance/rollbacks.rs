@@ -5,13 +5,13 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
 use tidewater_rig::{Cluster, Run, Snapshot, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, MIB, with_cluster};
 use crate::kept_copies::await_alert;
+use crate::waits::{Wait, ensure_kept, ensure_served};
 
 const BLOCK_BYTES: u32 = 4096;
 pub(crate) const OLD: u8 = 1;
@@ -86,18 +86,16 @@ fn start_all_but_birch(cluster: &Cluster) -> Result<()> {
     cluster.node("ash").start()
 }
 
-pub(crate) fn ensure_owner_waits_for_birch(cluster: &Cluster) -> Result<()> {
-    let message = alert(cluster, "owner_waiting")?;
-    ensure!(
-        message.contains("for birch") && message.contains("disk force-start db"),
-        "{message}"
-    );
-    let disk = cluster.operate("disk show db")?;
-    ensure!(
-        disk["waiting"]["hosts"] == json!(["birch"]) && disk["serving"] == false,
-        "{disk}"
-    );
-    Ok(())
+pub(crate) fn ensure_owner_waits_for_birch(cluster: &Cluster) -> Result<Wait> {
+    Wait::for_hosts(&["birch"], &["ash"]).await_shown(cluster)
+}
+
+/// The owner is known to be behind its async standby, which an operator then chooses.
+fn ensure_standby_is_offered(cluster: &Cluster) -> Result<()> {
+    let wait = Wait::for_choice(&["birch", "ash"]).await_shown(cluster)?;
+    assert_eq!(read(cluster, "birch", "db")?, NEW);
+    wait.run_command(cluster.cli())?;
+    ensure_served(cluster, "birch", NEW)
 }
 
 #[test]
@@ -114,7 +112,8 @@ fn a_rolled_back_owner_waits_for_its_late_sync_standby_and_is_rebuilt_from_it() 
         // The owner must still wait after another restart.
         cluster.node("ash").kill();
         wait_until("the owner to be missed", TIMEOUT, || {
-            Ok(cluster.operate("disk show db")?["waiting"].is_null())
+            let waiting = cluster.cli().disk("db")?.waiting;
+            Ok(waiting.is_some_and(|waiting| waiting.hosts == ["ash", "birch"]))
         })?;
         cluster.node("ash").start()?;
         ensure_owner_waits_for_birch(cluster)?;
@@ -158,9 +157,7 @@ fn a_directory_that_is_copied_back_over_the_same_inodes_is_not_taken_for_untouch
             ensure_owner_waits_for_birch(cluster)?;
 
             cluster.node("birch").start()?;
-            alert(cluster, "copy_quarantined")?;
-            assert_eq!(read(cluster, "birch", "db")?, NEW);
-            Ok(())
+            ensure_standby_is_offered(cluster)
         })
     })
 }
@@ -265,14 +262,13 @@ fn a_copy_that_is_put_back_without_its_intent_log_does_not_pass_for_newer() -> R
             .run()?;
         cluster.node("birch").start()?;
         start_all_but_birch(cluster)?;
-        alert(cluster, "copy_quarantined")?;
-        assert_eq!(read(cluster, "birch", "db")?, NEW);
-        Ok(())
+        ensure_standby_is_offered(cluster)
     })
 }
 
 #[test]
-fn a_standby_refuses_an_owner_that_went_back_several_epochs_with_the_registry() -> Result<()> {
+fn a_standby_is_kept_if_an_operator_starts_an_owner_that_went_back_with_the_registry() -> Result<()>
+{
     with_cluster(|cluster| {
         let ash = cluster.node("ash");
         let controller = cluster.node("controller-0");
@@ -295,9 +291,8 @@ fn a_standby_refuses_an_owner_that_went_back_several_epochs_with_the_registry() 
         write_and_flush(cluster, "ash", 3)?;
 
         cluster.node("birch").start()?;
-        alert(cluster, "copy_quarantined")?;
-        assert_eq!(read(cluster, "birch", "db")?, NEW);
-        Ok(())
+        ensure_kept(cluster, "birch", NEW)?;
+        ensure_served(cluster, "ash", 3)
     })
 }
 
@@ -352,14 +347,13 @@ fn a_sync_standby_that_was_put_back_from_a_copy_is_not_promoted() -> Result<()> 
         birch.roll_back(&old?)?;
         cluster.node("controller-0").start()?;
         birch.start()?;
-        wait_until("the standby to open", TIMEOUT, || {
-            Ok(read(cluster, "birch", "db")? == OLD)
-        })?;
-        ensure!(
-            cluster
-                .refusal("standby promote db")?
-                .contains("may lack flushed writes")
-        );
+        cluster.wait_until_up()?;
+        cluster.refusal("standby promote db")?;
+        cluster.operate("host waive ash")?;
+        Wait::for_choice(&["birch"]).await_shown(cluster)?;
+        assert_eq!(read(cluster, "birch", "db")?, OLD);
+        let refusal = cluster.refusal("standby promote db")?;
+        ensure!(refusal.contains("force-start"), "{refusal}");
 
         cluster.node("ash").start()?;
         cluster

@@ -161,20 +161,16 @@ fn only_the_owner_writes_to_a_replica_and_nobody_to_the_owner() -> Result<()> {
                 let from = record.owner.copy;
                 let epoch = record.epoch;
                 for (location, _) in record.copies() {
-                    for wish in [
-                        PeerRequest::Mirror {
-                            from,
-                            epoch,
-                            history: Default::default(),
-                        },
-                        PeerRequest::Probe { from },
-                    ] {
-                        let (_, answer) = rogue.ask(&record, location, wish).await?;
-                        ensure!(
-                            matches!(answer, PeerResponse::Forbidden(_) | PeerResponse::Fenced),
-                            "{answer:?}"
-                        );
-                    }
+                    let wish = PeerRequest::Mirror {
+                        from,
+                        epoch,
+                        history: Default::default(),
+                    };
+                    let (_, answer) = rogue.ask(&record, location, wish).await?;
+                    ensure!(
+                        matches!(answer, PeerResponse::Forbidden(_) | PeerResponse::Fenced),
+                        "{answer:?}"
+                    );
                 }
                 Ok(())
             })?;

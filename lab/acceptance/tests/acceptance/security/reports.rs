@@ -8,7 +8,7 @@ use tidewater_api::agent::{
     CopyReport, CopyState, PROTOCOL_VERSION, Registration, RegistryMark, Report,
 };
 use tidewater_ownership::{
-    Change, CopyId, DiskId, DiskRecord, DurableEpochs, Epoch, Position, Predecessors, Sequence,
+    Change, CopyId, DiskId, DiskRecord, DurableEpochs, Epoch, Position, Sequence,
 };
 
 use super::rogue::{Rogue, speak, swap};
@@ -54,14 +54,15 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
     CopyReport {
         attachments: Default::default(),
         cannot_open: false,
-        last_heard: None,
-        possible_owners: Vec::new(),
-        predecessors: Predecessors::default(),
-        was_replaced: false,
-        is_claiming: false,
+        is_unreadable: false,
+        is_in_doubt: false,
+        furthest: Position {
+            epoch: Epoch(u64::MAX),
+            sequence: Sequence(u64::MAX),
+        },
+        notes: Default::default(),
+        proof: Some(u64::MAX),
         kept: None,
-        waiting: None,
-        ahead_of_owner: None,
         disk,
         name: record.name.clone(),
         copy,
@@ -164,12 +165,21 @@ fn a_host_that_makes_up_a_restore_is_given_neither_a_disk_nor_its_name() -> Resu
                     .ok()
                     .map(|receipt| (receipt.stamp, 0));
                 let status = operator.api.status().await?;
-                if status.generation > generation && status.awaited_hosts.is_empty() {
+                if status.generation > generation && status.unsettled_disks == 0 {
                     break;
                 }
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
-            assert_eq!(cedar.record("db").await?, record);
+            let settled = cedar.record("db").await?;
+            assert_eq!(
+                (
+                    settled.id,
+                    &settled.owner,
+                    settled.epoch,
+                    settled.replicas().count()
+                ),
+                (record.id, &record.owner, record.epoch, 0)
+            );
             refused(cedar.forward(&record, None).await, "no part")
         })?;
         for line in [

@@ -121,7 +121,6 @@ pub(super) fn swap(record: &DiskRecord, change: Change) -> CasRequest {
         disk: record.id,
         change,
         seen: RegistryMark::default(),
-        possible_owners: Vec::new(),
-        noted: Default::default(),
+        position: Default::default(),
     }
 }
