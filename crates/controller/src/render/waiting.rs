@@ -6,6 +6,7 @@ use tidewater_api::{Candidate, Waiting};
 use tidewater_ownership::{Attendance, DiskRecord, HostName, RollCall, Settlement, Wait};
 
 use crate::cluster::Cluster;
+use crate::fleet::Seconds;
 use crate::roll_call::{self, Absentees};
 
 /// The most hosts that a wait lists. It bounds what 40,000 waiting disks take to show.
@@ -18,14 +19,16 @@ pub(crate) fn waiting(
     cluster: &Cluster,
     record: &DiskRecord,
     absentees: &Absentees,
+    since: Seconds,
     call: &RollCall,
     settlement: &Settlement,
 ) -> Option<Waiting> {
     let wait = settlement.wait.as_ref()?;
-    let is_down = |host: &&HostName| {
-        (call.attendance)(host) == Attendance::Silent && cluster.is_known_down(host)
+    let is_overdue = |host: &&HostName| {
+        (call.attendance)(host) == Attendance::Silent
+            && roll_call::is_overdue(cluster, record.id, since, host)
     };
-    let (hosts, reason): (Vec<_>, _) = match wait {
+    let (hosts, mut reason): (Vec<_>, String) = match wait {
         Wait::EveryHost => (
             Vec::from_iter(
                 roll_call::hosts_concerned(cluster, record)
@@ -41,8 +44,13 @@ pub(crate) fn waiting(
         ),
         Wait::Operator(obstacle) => (vec![&record.owner.host], obstacle.to_string()),
     };
-    let hosts: BTreeSet<_> = hosts.into_iter().filter(is_down).collect();
+    let hosts: BTreeSet<_> = hosts.into_iter().filter(is_overdue).collect();
     let hosts: Vec<_> = hosts.into_iter().take(HOSTS_SHOWN_MAX).cloned().collect();
+    if let Some(host) = hosts.iter().find(|host| cluster.is_up(host)) {
+        reason += &format!(
+            " ({host} is still opening its copy, and can be waived only once its agent is stopped)"
+        );
+    }
 
     let candidates = settlement
         .record

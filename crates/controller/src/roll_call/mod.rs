@@ -24,6 +24,10 @@ use crate::{changes, clock};
 /// No copy has really won an epoch above this. A host that says so could use up the numbers.
 const EPOCH_MAX: Epoch = Epoch(1 << 52);
 
+/// How long a disk waits for a host to open a copy before the operator is told. It is a judgement,
+/// which leaves a host time to open all its copies after a reboot.
+const OPENING_SECONDS: Seconds = 30.0;
+
 /// The registered hosts that have not reported in the registry's present generation.
 #[derive(Debug)]
 pub(crate) struct Absentees {
@@ -81,17 +85,28 @@ pub(crate) fn attendance(
     since: Seconds,
     host: &HostName,
 ) -> Attendance {
-    // A copy that is being opened anew will have something to say in a moment.
-    let is_reopening = reported_copies(cluster, disk).any(|(location, copy)| {
-        location.host == *host && copy.is_unreadable && copy.state != CopyState::Missing
-    });
-    if cluster.is_up(host) && cluster.has_reported_since(host, since) && !is_reopening {
+    let is_opening = is_opening(cluster, disk, host);
+    if cluster.is_up(host) && cluster.has_reported_since(host, since) && !is_opening {
         Attendance::Answered
     } else if cluster.is_waived(host) {
         Attendance::Waived
     } else {
         Attendance::Silent
     }
+}
+
+/// Returns whether `host` is still opening a copy of `disk`, and so cannot answer for it yet.
+fn is_opening(cluster: &Cluster, disk: DiskId, host: &HostName) -> bool {
+    reported_copies(cluster, disk).any(|(location, copy)| {
+        location.host == *host && copy.is_unreadable && copy.state != CopyState::Missing
+    })
+}
+
+/// Returns whether an answer that `host` still owes is unlikely to come without an operator's help.
+/// This decides only what the operator is told.
+pub(crate) fn is_overdue(cluster: &Cluster, disk: DiskId, since: Seconds, host: &HostName) -> bool {
+    cluster.is_known_down(host)
+        || (cluster.now - since >= OPENING_SECONDS && is_opening(cluster, disk, host))
 }
 
 /// Calls `decide` with all that the hosts have said about `record` since `since`.

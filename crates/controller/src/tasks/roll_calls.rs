@@ -103,7 +103,7 @@ fn settle_disks(state: &mut State, absentees: &Absentees, disks: &[DiskId]) -> V
         let since = call.since;
         let (settlement, waiting) = roll_call::hold(cluster, record, absentees, since, |call| {
             let settlement = record.settle(call);
-            let waiting = render::waiting(cluster, record, absentees, call, &settlement);
+            let waiting = render::waiting(cluster, record, absentees, since, call, &settlement);
             (settlement, waiting)
         });
         // A host that is up will answer within a second, so it is not worth telling the operator.
@@ -111,7 +111,7 @@ fn settle_disks(state: &mut State, absentees: &Absentees, disks: &[DiskId]) -> V
             .into_iter()
             .any(|host| {
                 roll_call::attendance(cluster, disk, since, host) == Attendance::Silent
-                    && !cluster.is_known_down(host)
+                    && !roll_call::is_overdue(cluster, disk, since, host)
             });
         call.is_complete = !is_answer_due;
         let after = settlement.record.as_ref().unwrap_or(record);

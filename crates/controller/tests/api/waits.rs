@@ -326,6 +326,26 @@ async fn a_destination_is_kept_whenever_its_move_is_aborted_after_the_source_is_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wait_is_shown_for_a_host_that_is_up_and_never_opens_its_copy() {
+    patiently(async {
+        let mut cluster = Cluster::start(Kind::Embedded).await;
+        create_with_standby(&cluster).await;
+        cluster.agent("birch").stop().await;
+        cluster
+            .agent("birch")
+            .script(|report| report.copies[0].is_unreadable = true);
+        cluster.agent("birch").start();
+        reboot(&mut cluster, "ash").await;
+
+        let waiting = cluster.until_waiting("db", "host waive birch").await;
+        assert!(waiting.reason.contains("still opening"), "{waiting:?}");
+        cluster.force_start("db", None).await.unwrap();
+        cluster.until_served_by("db", "ash").await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn many_disks_that_wait_for_one_host_share_one_alert() {
     patiently(async {
         let mut cluster = Cluster::start(Kind::Embedded).await;
