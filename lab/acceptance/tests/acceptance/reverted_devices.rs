@@ -49,6 +49,7 @@ fn after_a_power_cut_an_owner_waits_for_the_dead_destination_of_its_move() -> Re
         ash.start()?;
         ensure_owner_waits_for_birch(cluster)?;
         cluster.node("birch").start()?;
+        ensure_served(cluster, "ash", 3)?;
         cluster.cli().move_complete(&job.id, &["--wait"])?;
         assert_eq!(read(cluster, "birch", "db")?, 3);
         Ok(())
@@ -155,9 +156,9 @@ fn a_device_reverted_to_between_a_write_and_its_flush_is_rebuilt_from_its_standb
     })
 }
 
-/// Writes and flushes `value` until the owner has stored a higher position three times. A whole round
-/// of the stores that precede a report has then followed the first flush.
-fn flush_across_reports(cluster: &Cluster, image: &Path, value: u8) -> Result<()> {
+/// Writes and flushes `value` until the copy with `image` has stored a higher position three times.
+/// A whole round of its stores has then followed the first flush.
+pub(crate) fn flush_across_reports(cluster: &Cluster, image: &Path, value: u8) -> Result<()> {
     let state_file = image.with_file_name("state");
     for _ in 0..3 {
         write_and_flush(cluster, "ash", value)?;
