@@ -244,7 +244,11 @@ impl DiskRecord {
             .filter(|answer| answer.is_live() && is_whole(answer))
             .filter(|answer| self.retired_copy(answer.location.copy).is_none())
             .collect();
-        candidates.sort_by_key(|answer| (answer.position, answer.location == self.owner));
+        // Answers come in any order, and the first candidate is the one that an alert suggests.
+        candidates.sort_by_key(|answer| {
+            let is_owner = answer.location == self.owner;
+            (answer.position, is_owner, &answer.location.host)
+        });
         candidates.reverse();
         candidates
     }
