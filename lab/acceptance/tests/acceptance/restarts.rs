@@ -118,9 +118,9 @@ impl<'a> Site<'a> {
             let (has_begun, begun) = std::sync::mpsc::channel();
             // The thread is never joined, because a guest hears nothing from a host without power.
             thread::spawn(move || -> Result<()> {
-                for block in (0..256).cycle() {
-                    guest.write(CHECKED_BYTES + block * 4096, &[block as u8; 4096])?;
-                    if block == 255 {
+                for block in (0..=u8::MAX).cycle() {
+                    guest.write(CHECKED_BYTES + u64::from(block) * 4096, &[block; 4096])?;
+                    if block == u8::MAX {
                         has_begun.send(()).ok();
                     }
                 }
