@@ -4,7 +4,8 @@ Date: 2027-01-04. Status: in force.
 
 The first version had about 130 names that were private metaphors, and its comments took them for granted. A storage engineer who
 searched for backpressure, token bucket or range lock found nothing. A longer glossary would have left that cost with every reader,
-so the names were changed instead. Stored formats, JSON, metrics and crash points keep their spelling.
+so the names were changed instead. The operator's JSON, metrics, crash points, registry keys and paths keep their spelling.
+The fields of stored records and of the agents' messages kept theirs until 2027-01-05, when those formats got new version numbers for other reasons.
 
 The public names were changed with the compiler's help. Each definition was marked as deprecated, and exactly the places that the
 warnings named were rewritten. A textual replacement could not have told the five types called `Answer` apart. The method made one

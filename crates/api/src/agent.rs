@@ -79,7 +79,6 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub forwarders: BTreeMap<DiskName, Vec<HostName>>,
     /// The vhost-user-blk socket of each attached disk, or why there is none.
-    #[serde(default)]
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
     /// For each disk in `sockets`, the live attachment to this host that the agent knows of.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -103,7 +102,6 @@ pub struct Report {
     pub lag_bounds: BTreeMap<CopyId, LagBound>,
     /// The results of finished [`HostTask`]s, by id. Each is repeated for as long as the orders
     /// list the task.
-    #[serde(rename = "errands")]
     pub host_tasks: Vec<(u64, Result<Verified, String>)>,
 }
 
@@ -147,7 +145,6 @@ pub struct Receipt {
     pub wants_every_copy: bool,
     /// The registry's generation. The leader may take the host's next report as a complete account
     /// of the epochs that its copies won in earlier generations.
-    #[serde(default)]
     pub generation: u64,
     /// The lag of the standbys on this host, as their owners have reported it. The host keeps
     /// these for a later leader, which may not be able to reach those owners.
@@ -161,7 +158,6 @@ pub struct LagBound {
     /// The lag at the time of the message that carries this bound.
     pub seconds: f64,
     /// As in [`StandbyReport::open_id`].
-    #[serde(rename = "opening")]
     pub open_id: u64,
     /// As in [`StandbyReport::durable`].
     pub durable: Position,
@@ -184,15 +180,12 @@ pub struct CopyReport {
     /// What the copy is doing.
     pub state: CopyState,
     /// What the copy has persisted about the epochs that it has asked for and won.
-    #[serde(rename = "memory")]
     pub epochs: DurableEpochs,
     /// The position that the copy keeps through a power loss. Controllers store the highest that
     /// was reported, as the copy's high-water mark.
     pub durable: Position,
     /// A random number that is chosen each time the copy is opened. While it stays the same,
     /// `durable` never falls.
-    #[serde(default)]
-    #[serde(rename = "opening")]
     pub open_id: u64,
     /// The space that the sparse image takes up.
     pub allocated_bytes: u64,
@@ -201,17 +194,14 @@ pub struct CopyReport {
     /// How many write requests the guest makes each second.
     pub writes_per_second: u64,
     /// How many flushes the guest makes each second.
-    #[serde(default)]
     pub flushes_per_second: u64,
     /// For an incoming copy: how much its move's source had sent, up to the last frame that came.
-    #[serde(default)]
     pub bytes_received: u64,
     /// When a standby's newest recovery point was taken, in milliseconds of Unix time on the
     /// owner's clock. The time is a label for people, and is never used to work out a lag.
     pub point_taken_at: Option<u64>,
     /// The epoch since which the disk has lost no writes, as the record had it when this copy last
     /// opened. Only a restored registry needs to be told.
-    #[serde(rename = "unbroken_since")]
     pub no_loss_since: Option<Epoch>,
     /// The highest position of which the copy holds any data.
     pub furthest: Position,
@@ -271,7 +261,6 @@ pub struct MoveReport {
     /// How far the move has got.
     pub phase: Phase,
     /// The move's totals so far.
-    #[serde(rename = "tally")]
     pub move_stats: MoveStats,
     /// How much is left to send.
     pub bytes_remaining: u64,
@@ -282,7 +271,6 @@ pub struct MoveReport {
     /// The share of the last second in which the guest was under backpressure, from 0 to 1.
     pub throttled: f64,
     /// Copying is being slowed for guests that wait on the device at either end.
-    #[serde(default)]
     pub is_yielding: bool,
     /// How long the destination has been unreachable or unable to take data.
     pub peer_silent_seconds: f64,
@@ -330,8 +318,6 @@ pub struct StandbyReport {
     /// high-water mark.
     pub durable: Position,
     /// The standby's [`CopyReport::open_id`] when it said that, and when the lag was measured.
-    #[serde(default)]
-    #[serde(rename = "opening")]
     pub open_id: u64,
     /// How fast the owner sends to the standby.
     pub bytes_per_second: u64,
@@ -355,18 +341,15 @@ pub struct Orders {
     /// them. The host carries on with what it knows of them.
     pub unsettled: BTreeSet<DiskName>,
     /// The disks that this host reports a copy of, and of which only a tombstone is left.
-    #[serde(default)]
     pub deleted: BTreeSet<DiskId>,
     /// The peer addresses of the hosts that those records name.
     pub peers: BTreeMap<HostName, String>,
     /// For each copy on this host, the highest position at which anyone has seen it.
     /// A rise alone does not change the token.
-    #[serde(rename = "witnessed")]
     pub high_water_marks: BTreeMap<CopyId, Position>,
     /// This host's share of its rack's uplink, and the peers that are behind it.
     pub rack_grant: Option<RackGrant>,
     /// The tasks that requests are waiting for, by id.
-    #[serde(rename = "errands")]
     pub host_tasks: Vec<(u64, HostTask)>,
     /// Every revoked certificate.
     pub revoked: Vec<crate::Revocation>,

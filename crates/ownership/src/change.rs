@@ -38,11 +38,9 @@ pub enum Change {
         /// The move that this completes.
         id: MoveId,
         /// The statistics to store with the move's outcome.
-        #[serde(rename = "tally")]
         move_stats: MoveStats,
     },
     /// An in-sync standby that has fenced the owner takes the next epoch.
-    #[serde(rename = "Seize")]
     Failover {
         /// The standby's copy.
         copy: CopyId,
@@ -55,7 +53,6 @@ pub enum Change {
         lost_writes: bool,
     },
     /// A copy that was rebuilt from the standby's recovery point takes the next epoch.
-    #[serde(rename = "Supplant")]
     PromoteRebuilt {
         /// The rebuilt copy.
         copy: CopyId,
@@ -63,7 +60,6 @@ pub enum Change {
         from: Epoch,
     },
     /// The owner marks its sync standby as in sync.
-    #[serde(rename = "Enrol")]
     MarkInSync {
         /// The owner's copy.
         copy: CopyId,
@@ -100,7 +96,6 @@ pub enum Change {
         to: CopyLocation,
     },
     /// Lets a held move go on to its handoff.
-    #[serde(rename = "LetGo")]
     ReleaseHold(MoveId),
     /// Changes a move's rate limit.
     SetLimit {
@@ -121,7 +116,6 @@ pub enum Change {
     /// Gives the disk a standby. It must not have one yet.
     AddStandby {
         /// The standby's new copy.
-        #[serde(rename = "holder")]
         location: CopyLocation,
         /// Whether guests' writes are to wait for the standby.
         mode: Mode,
@@ -149,7 +143,6 @@ pub enum Change {
     /// operator discards it. The record need not name the copy yet.
     Keep {
         /// The copy to keep.
-        #[serde(rename = "holder")]
         location: CopyLocation,
         /// The epoch of the copy's newest writes.
         owned: Epoch,

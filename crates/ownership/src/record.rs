@@ -46,7 +46,6 @@ pub struct DiskRecord {
     /// The newest epoch that any copy has won.
     pub epoch: Epoch,
     /// The epoch since which no acknowledged write can have been lost.
-    #[serde(rename = "unbroken_since")]
     pub no_loss_since: Epoch,
     /// The only copy that may claim an epoch and serve guests.
     pub owner: CopyLocation,
@@ -56,7 +55,6 @@ pub struct DiskRecord {
     pub standby: Option<Standby>,
     /// A new copy on the owner's host, which is filled from the standby and then replaces an
     /// owner's copy that was lost. It is discarded if the standby stops being listed as in sync.
-    #[serde(default)]
     pub rebuilding: Option<CopyLocation>,
     /// The copies that no longer have a role, and whose hosts have not yet deleted them.
     pub retired: Vec<Retired>,
@@ -78,10 +76,8 @@ pub struct DiskRecord {
     /// The hosts that keep a socket for the disk's guest, whoever owns it. A host whose attachment
     /// was fenced keeps its socket until it is detached, so that its guest gets errors and does
     /// not hang.
-    #[serde(default)]
     pub attached: Vec<HostName>,
     /// Which guests may use the disk, and which have been fenced.
-    #[serde(default)]
     pub attachments: Attachments,
     /// The disk's tombstone. The record stays until every host has deleted and released its copy.
     pub deleted: bool,
@@ -99,7 +95,6 @@ pub enum Origin {
         /// The file's path on that copy's host.
         path: PathBuf,
         /// The operator has said that the file is raw, even if it looks like another format.
-        #[serde(default)]
         is_declared_raw: bool,
     },
     /// The data comes from a standby's recovery point or a stale copy of another disk.
@@ -135,7 +130,6 @@ pub struct Move {
     /// clears it for good.
     pub held: bool,
     /// Whether an in-sync standby may take the disk from an owner that is silent.
-    #[serde(rename = "may_seize")]
     pub may_fail_over: bool,
     /// The operator's rate limit for this move, if there is one.
     pub limit_bytes_per_second: Option<u64>,
@@ -189,7 +183,6 @@ impl MoveStats {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Standby {
     /// The standby's copy.
-    #[serde(rename = "holder")]
     pub location: CopyLocation,
     /// Whether guests' writes are meant to wait for the standby.
     pub mode: Mode,
@@ -215,7 +208,6 @@ pub enum Mode {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Retired {
     /// The retired copy.
-    #[serde(rename = "holder")]
     pub location: CopyLocation,
     /// The last epoch in which this copy owned the disk. An abandoned replica has none, and its
     /// data may not match any state that the disk ever had.
@@ -227,7 +219,6 @@ pub struct Retired {
     /// Set if the copy may hold flushed writes that the owner lacks. Such a copy does not expire,
     /// and is not reused as a seed. Only an operator can discard it. This stays set afterwards, as
     /// the proof that an operator did.
-    #[serde(default)]
     pub kept: Option<KeepReason>,
     /// Whether the copy is listed only because its host has reported it in a roll call. That gives
     /// the host no right to read the disk.

@@ -175,8 +175,7 @@ async fn refuse_if_revoked(
     Ok(())
 }
 
-/// The certificate of the caller for whom another controller forwards a request. A controller of an
-/// earlier version does not send it.
+/// The certificate of the caller for whom another controller forwards a request.
 fn forwarded_certificate(headers: &HeaderMap, role: Role, name: &str) -> Option<Identity> {
     let (serial, issued_at) = header(headers, CERTIFICATE_HEADER)?.split_once(' ')?;
     Some(Identity {

@@ -156,11 +156,8 @@ impl MoveEntry {
 pub(crate) struct Ending {
     pub state: tidewater_api::MoveState,
     pub error: Option<String>,
-    #[serde(rename = "tally")]
     pub move_stats: MoveStats,
     /// Whether `move_stats` may have been shown to an operator, after which it never changes.
-    #[serde(default)]
-    #[serde(rename = "is_tally_final")]
     pub are_stats_final: bool,
     /// Whether the leader ended the move before its source had reported what it had sent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -207,7 +204,6 @@ pub(crate) struct HighWaterMarksEntry(pub BTreeMap<CopyId, Position>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RequestEntry {
     pub at: Timestamp,
-    #[serde(rename = "verdict")]
     pub result: Result<serde_json::Value, Problem>,
 }
 

@@ -67,7 +67,7 @@ async fn a_held_move_waits_in_ready_and_its_statistics_outlive_the_leader(mut cl
         cluster.client.backup_registry().await.unwrap()["entries"][format!("move/{id}")].take()
     };
     until(async || {
-        (stored().await["ending"]["tally"]["pause_micros"] == PAUSE_MICROS).then_some(())
+        (stored().await["ending"]["move_stats"]["pause_micros"] == PAUSE_MICROS).then_some(())
     })
     .await;
     cluster.replace_leader().await;

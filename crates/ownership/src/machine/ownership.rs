@@ -27,7 +27,6 @@ pub struct DurableEpochs {
     /// This copy accepts no writes from an owner whose epoch is lower than this one.
     pub fence: Epoch,
     /// Whether this copy may still take part in the disk.
-    #[serde(rename = "standing")]
     pub validity: Validity,
 }
 
