@@ -29,8 +29,7 @@ the owner has lost power since. The epoch since which nothing was lost goes into
 Replaying on another host is safe only because of [the fence](fencing.md). The dead agent may have forwarded the same writes, and they
 may still be waiting at the owner. The first replayed write fences them.
 
-The same list now serves restarts on one host, so the crash-safe bitmap in the inflight memory is no longer written. It is still read
-once, for a guest that outlives an upgrade.
+The same list now serves restarts on one host, so the crash-safe bitmap in the inflight memory is gone.
 
 ## Evidence and limits
 

@@ -77,8 +77,6 @@ pub(crate) enum HypervisorError {
         "the hypervisor keeps no inflight memory, so a restart of the agent could lose requests"
     )]
     NoInflightRegion,
-    #[error("the inflight region has no room for ring {ring}")]
-    RingNotInInflightRegion { ring: u8 },
     #[error("a ring cannot be stopped while requests are running")]
     RequestsRunning,
 }

@@ -39,14 +39,14 @@ pub(crate) struct Outstanding {
 }
 
 impl Outstanding {
-    /// Starts a list with these heads, without touching the guest's memory. Follow this with
+    /// Starts an empty list, without touching the guest's memory. Follow this with
     /// [`Self::load`] if the memory holds a list, and otherwise with [`Self::store`].
-    pub(crate) fn new(address: u64, ring_size: u16, next_used: u16, heads: Vec<u16>) -> Self {
+    pub(crate) fn new(address: u64, ring_size: u16, next_used: u16) -> Self {
         Self {
             address,
             ring_size,
             next_used,
-            heads: heads.into(),
+            heads: VecDeque::new(),
         }
     }
 

@@ -20,10 +20,12 @@ use virtio_bindings::virtio_ring::{
 };
 
 use crate::error::GuestError;
-use crate::inflight::{InflightQueue, RING_SIZE_MAX, SessionState};
+use crate::inflight::SessionState;
 use crate::memory::MappedMemory;
 use crate::outstanding::Outstanding;
 
+/// The most entries that a ring may have. It is the most that QEMU allows.
+pub(crate) const RING_SIZE_MAX: u16 = 1024;
 const DESCRIPTOR_BYTES: u32 = 16;
 /// The available ring and the used ring both start with 16 bits of flags, then a 16-bit index, then
 /// their entries. These are the offsets of the index and of the entries.
@@ -42,13 +44,10 @@ const IN_USE: u16 = 1 << 15;
 pub(crate) struct WriteSessionCode(u16);
 
 impl WriteSessionCode {
-    /// An older version of the server used the ring. It listed its outstanding requests only in the
-    /// inflight region.
-    const OLDER_SERVER: Self = Self(0);
     /// The guest must get errors on another host, either because it gets them here, or because its
     /// write session is too large to encode.
     const UNUSABLE: Self = Self(1);
-    /// The code of write session 0. The codes below it are the two special values.
+    /// The code of write session 0. No write session has a lower code.
     const FIRST_SESSION: u64 = 2;
     const MAX: u16 = (1 << 14) - 1;
 
@@ -130,7 +129,6 @@ impl Ring {
         &mut self,
         kick: AsyncFd<OwnedFd>,
         memory: &MappedMemory,
-        inflight: InflightQueue<'_>,
         is_new_here: bool,
     ) -> Result<(), GuestError> {
         let used = self.layout.used;
@@ -138,20 +136,12 @@ impl Ring {
         let flags = memory.load_index(used)?;
         self.code = (flags & IN_USE != 0).then_some(WriteSessionCode((flags & !IN_USE) >> 1));
         self.inherited = self.code.filter(|_| is_new_here);
-        self.outstanding = Outstanding::new(used, self.size, next_used, Vec::new());
-        match self.code {
-            None => {}
-            Some(WriteSessionCode::OLDER_SERVER) => {
-                let mut heads = inflight.unanswered(next_used);
-                heads.retain(|head| *head < self.size);
-                self.outstanding = Outstanding::new(used, self.size, next_used, heads);
-            }
-            Some(_) => {
-                if let Err(error) = self.outstanding.load(memory) {
-                    tracing::warn!(%error, "a guest has damaged the list of its unanswered requests");
-                    self.inherited = Some(WriteSessionCode::UNUSABLE);
-                }
-            }
+        self.outstanding = Outstanding::new(used, self.size, next_used);
+        if self.code.is_some()
+            && let Err(error) = self.outstanding.load(memory)
+        {
+            tracing::warn!(%error, "a guest has damaged the list of its unanswered requests");
+            self.inherited = Some(WriteSessionCode::UNUSABLE);
         }
         self.replay = self.outstanding.heads().collect();
         self.kick = Some(kick);
@@ -166,10 +156,7 @@ impl Ring {
         memory: &MappedMemory,
     ) -> Result<(), GuestError> {
         if self.code != Some(code) {
-            if self
-                .code
-                .is_none_or(|old| old == WriteSessionCode::OLDER_SERVER)
-            {
+            if self.code.is_none() {
                 self.outstanding.store(memory)?;
             }
             memory.store_index(self.layout.used, IN_USE | code.0 << 1)?;

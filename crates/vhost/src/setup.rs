@@ -18,9 +18,9 @@ use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
 use crate::block;
 use crate::disk::GuestState;
 use crate::error::HypervisorError;
-use crate::inflight::{InflightRegion, RING_SIZE_MAX, SessionState};
+use crate::inflight::{InflightRegion, REGION_BYTES, SessionState};
 use crate::memory::{self, MappedMemory};
-use crate::ring::{Layout, Ring};
+use crate::ring::{Layout, RING_SIZE_MAX, Ring};
 
 /// Everything that the hypervisor has configured on one connection.
 ///
@@ -191,13 +191,9 @@ impl VhostUserBackendReqHandlerMut for Setup {
     }
 
     fn get_inflight_fd(&mut self, asked: &VhostUserInflight) -> Result<(VhostUserInflight, File)> {
-        let mmap_size = InflightRegion::size_bytes(asked.num_queues);
-        let rings = asked.num_queues;
-        let file = InflightRegion::blank_file(rings).map_err(failed)?;
-        Ok((
-            VhostUserInflight::new(mmap_size, 0, rings, asked.queue_size),
-            file,
-        ))
+        let file = InflightRegion::blank_file().map_err(failed)?;
+        let region = VhostUserInflight::new(REGION_BYTES, 0, asked.num_queues, asked.queue_size);
+        Ok((region, file))
     }
 
     fn set_inflight_fd(&mut self, given: &VhostUserInflight, file: File) -> Result<()> {
@@ -206,7 +202,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
             ring.stop();
         }
         let faults = self.memory.faults.clone();
-        let inflight = InflightRegion::open(file, given.mmap_offset, given.num_queues, faults);
+        let inflight = InflightRegion::open(file, given.mmap_offset, faults);
         self.inflight = Some(inflight.map_err(failed)?);
         self.is_new_here = self.session_state() == SessionState::New;
         Ok(())
@@ -256,18 +252,14 @@ impl VhostUserBackendReqHandlerMut for Setup {
         self.stopped_ring(index.into())?;
         let kick = kick.ok_or(HypervisorError::NoKick { ring: index })?;
         let kick = watch(kick.into()).map_err(failed)?;
-        let inflight = self
-            .inflight
-            .as_ref()
-            .ok_or(HypervisorError::NoInflightRegion)?;
+        if self.inflight.is_none() {
+            return Err(HypervisorError::NoInflightRegion.into());
+        }
         let ring = &mut self.rings[usize::from(index)];
-        let inflight_queue = inflight
-            .ring(index.into())
-            .ok_or(HypervisorError::RingNotInInflightRegion { ring: index })?;
         if ring.size == 0 {
             return Err(HypervisorError::RingWithoutSize { ring: index }.into());
         }
-        ring.start(kick, &self.memory, inflight_queue, self.is_new_here)
+        ring.start(kick, &self.memory, self.is_new_here)
             .map_err(failed)
     }
 
