@@ -142,8 +142,6 @@ pub enum Reply {
     },
     /// The response to the cutover message: the disk record after the receiver's compare-and-swap.
     CasResult(Box<DiskRecord>),
-    /// The receiver knows of a later epoch than the sender's.
-    Fenced,
     /// The receiver is ending the stream, for the reason given.
     Failed(String),
     /// The receiver is waiting for its disk. The connection works, so a new one would not help.

@@ -100,11 +100,6 @@ impl Client {
         }
     }
 
-    /// Whether the connection is still open, as far as the client knows.
-    pub fn is_connected(&self) -> bool {
-        !self.calls.is_closed()
-    }
-
     /// Waits until the connection is lost. This is noticed even while no request is in flight.
     pub async fn disconnected(&self) {
         self.calls.closed().await;

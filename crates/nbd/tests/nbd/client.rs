@@ -142,7 +142,8 @@ async fn a_revoked_guest_is_cut_off_and_stays_out() {
         serials: [].into(),
     };
     server.security.set_revoked([revocation]);
-    until("the disconnection", async || !client.is_connected()).await;
+    let is_disconnected = async || client.disconnected().now_or_never().is_some();
+    until("the disconnection", is_disconnected).await;
     assert_eq!(
         client.execute(Request::Flush).await,
         Err(ClientError::Disconnected)

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{CopyId, Position, Sequence};
+use tidewater_ownership::{CopyId, Sequence};
 
 use super::mirror_queue::MirrorQueue;
 use super::rewrites::Rewrites;
@@ -32,8 +32,6 @@ pub struct ResumeState {
     pub passes: u64,
     /// How much has been sent to the peer over all streams.
     pub bytes_sent: u64,
-    /// Earlier versions noted a restart here. It is ignored, but the intent log's format has it.
-    pub unused: Option<Position>,
 }
 
 impl ResumeState {
@@ -47,7 +45,6 @@ impl ResumeState {
             compare,
             passes: 1,
             bytes_sent: 0,
-            unused: None,
         }
     }
 }

@@ -132,7 +132,6 @@ fn respond<T>(caller: oneshot::Sender<T>, result: T) {
 /// Returns the error for a reply that ends the stream. The peer's text is cut to a safe length.
 fn failure(reply: Reply) -> Error {
     match reply {
-        Reply::Fenced => Error::Fenced,
         Reply::Failed(reason) => Error::PeerFailed(reason.chars().take(500).collect()),
         _ => ProtocolError::UnexpectedReply.into(),
     }
