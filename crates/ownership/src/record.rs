@@ -333,11 +333,6 @@ impl DiskRecord {
             .chain(&self.attached)
     }
 
-    /// Returns the attachments, which say which guests may use the disk.
-    pub fn attachments(&self) -> Attachments {
-        self.attachments.clone()
-    }
-
     /// Returns the role of `copy`, or `None` if the record does not list it.
     pub fn role(&self, copy: CopyId) -> Option<Role> {
         self.copies()

@@ -69,7 +69,7 @@ fn after(changes: &[Change]) -> Result<DiskRecord, Refusal> {
 }
 
 fn list_after(changes: &[Change]) -> Attachments {
-    after(changes).unwrap().attachments()
+    after(changes).unwrap().attachments
 }
 
 fn numbers(attachments: &Attachments) -> Vec<u32> {
@@ -205,7 +205,8 @@ fn merging_never_revives_a_fenced_attachment() {
             records.extend(next.map(|applied| applied.record));
         }
     }
-    let lists: std::collections::HashSet<_> = records.iter().map(DiskRecord::attachments).collect();
+    let lists: std::collections::HashSet<_> =
+        records.iter().map(|record| &record.attachments).collect();
     for one in &lists {
         for other in &lists {
             let merged = one.merge(other);

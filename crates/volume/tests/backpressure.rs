@@ -43,11 +43,8 @@ async fn a_newcomers_large_write_that_waits_for_the_registry_does_not_hold_up_th
         image: "image".into(),
     };
     let volume = Arc::new(Volume::create(directory, &identity, SIZE_BYTES).unwrap());
-    volume.gate().learn_attachments(&record.attachments());
-    volume
-        .gate()
-        .enforce_attachments(&record.attachments())
-        .await;
+    volume.gate().learn_attachments(&record.attachments);
+    volume.gate().enforce_attachments(&record.attachments).await;
     volume.gate().open();
     volume.backpressure().grant(Some(CopyId(2)));
     volume.backpressure().set_limit(CopyId(2), Some(SIZE_BYTES));

@@ -37,7 +37,7 @@ async fn learn_from_records(copy: &LocalCopy) {
     let mut records = copy.record_cache.subscribe();
     loop {
         if let Some(record) = copy.record_cache.record() {
-            copy.volume.gate().learn_attachments(&record.attachments());
+            copy.volume.gate().learn_attachments(&record.attachments);
         }
         if records.changed().await.is_err() {
             return;
@@ -103,7 +103,7 @@ async fn record_newcomer_steps(copy: &LocalCopy) {
         };
         copy.volume
             .gate()
-            .learn_attachments(&cached_record.record.attachments());
+            .learn_attachments(&cached_record.record.attachments);
         copy.record_cache.learn(cached_record);
         if won {
             backoff = Backoff::up_to(RETRY_PAUSE_MAX);

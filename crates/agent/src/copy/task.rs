@@ -272,7 +272,7 @@ impl CopyTask {
             self.copy
                 .volume
                 .gate()
-                .learn_attachments(&record.attachments());
+                .learn_attachments(&record.attachments);
         }
         let no_loss_since = record.map(|record| record.no_loss_since);
         let names_another_owner =

@@ -161,7 +161,7 @@ impl Exports {
         record: &DiskRecord,
         number: AttachmentNumber,
     ) -> Result<(), Refusal> {
-        let attachments = record.attachments();
+        let attachments = &record.attachments;
         let name = &record.name;
         let host = self.0.context.name();
         match attachments.get(number) {

@@ -194,7 +194,7 @@ impl OwnerProxy {
         let Requester::Attached(number) = self.requester else {
             return false;
         };
-        let attachments = record.attachments();
+        let attachments = &record.attachments;
         let is_elsewhere = |attachment: &Attachment| attachment.host != *self.host.context.name();
         attachments.has_issued(number) && attachments.get(number).is_none_or(is_elsewhere)
     }

@@ -236,7 +236,7 @@ impl tidewater_vhost::Disk for Hypervisor {
     async fn current_write_session(&self) -> WriteSessionId {
         let WriteSession { since, disk } =
             OwnerProxy::await_write_session(&self.disk.host, self.disk.cached_record()).await;
-        let attachments = self.disk.record().attachments();
+        let attachments = self.disk.record().attachments.clone();
         let attachment = attachments.on(self.disk.host.context.name());
         let number = attachment.map_or(AttachmentNumber::NONE, |attachment| attachment.number);
         [since.0, u64::from(number.0) << 32 | disk]

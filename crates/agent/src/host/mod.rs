@@ -168,7 +168,7 @@ impl Host {
         let number = |record: Arc<DiskRecord>| {
             Some((
                 record.name.clone(),
-                record.attachments().on(self.context.name())?.number,
+                record.attachments.on(self.context.name())?.number,
             ))
         };
         self.attached

@@ -238,10 +238,10 @@ impl PeerAuthorizer {
             return Ok(());
         };
         let record = self
-            .record(disk, |record| record.attachments().has_issued(number))
+            .record(disk, |record| record.attachments.has_issued(number))
             .await?;
-        let attachments = record.attachments();
-        copy.volume.gate().learn_attachments(&attachments);
+        let attachments = &record.attachments;
+        copy.volume.gate().learn_attachments(attachments);
         if !attachments.has_issued(number) {
             return Err(PeerResponse::Refused(format!(
                 "the owner has not heard of attachment {number}"

@@ -95,9 +95,7 @@ pub(crate) fn has_lost_point(
 fn has_reported_since_point(cluster: &Cluster, standby: &CopyLocation) -> bool {
     let lag = cluster.fleet.lags.get(&standby.copy);
     let reported_at = lag.and_then(|lag| lag.point_reported_at);
-    reported_at
-        .zip(cluster.host_status(&standby.host))
-        .is_some_and(|(reported_at, host)| host.measured_since(reported_at))
+    reported_at.is_some_and(|at| cluster.has_reported_since(&standby.host, at))
 }
 
 /// Whether the owner and the standby have just exchanged roles, and the former owner has yet to
@@ -159,8 +157,7 @@ pub(crate) fn measured_lag(
 /// standby. That is the owner, and the standby's host too if the owner has no measurement.
 pub(crate) fn is_lag_reported(cluster: &Cluster, record: &DiskRecord) -> bool {
     let has_reported = |location: &CopyLocation| {
-        let status = cluster.host_status(&location.host);
-        status.is_some_and(|status| status.measured_since(cluster.fleet.listening_since))
+        cluster.has_reported_since(&location.host, cluster.fleet.listening_since)
     };
     has_reported(&record.owner)
         && record.standby.as_ref().is_none_or(|standby| {

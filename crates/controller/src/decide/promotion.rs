@@ -111,9 +111,7 @@ fn is_rolled_back(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation
     let owner_heard_at = cluster
         .host_status(&record.owner.host)
         .map_or(0.0, |owner| owner.received);
-    cluster
-        .host_status(&standby.host)
-        .is_some_and(|host| host.measured_since(owner_heard_at))
+    cluster.has_reported_since(&standby.host, owner_heard_at)
         && cluster
             .copy_report(standby)
             .is_some_and(|own| Some(own.durable) < cluster.high_water_mark(standby))

@@ -129,9 +129,7 @@ async fn promote_standby(
     };
     let (asked_at, standby_copy) = controller.read_current(as_asked).await?;
     let is_alive = |cluster: &Cluster, record: &DiskRecord| {
-        let has_reported = cluster
-            .host_status(&record.owner.host)
-            .is_some_and(|status| status.measured_since(asked_at));
+        let has_reported = cluster.has_reported_since(&record.owner.host, asked_at);
         cluster.is_serving(record) && (record.moving.is_none() || has_reported)
     };
     let is_clear = |cluster: &Cluster| {

@@ -10,7 +10,7 @@ use crate::cluster::Cluster;
 /// A disk as the API shows it.
 pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     let owner = cluster.copy_report(&record.owner);
-    let attachments = record.attachments();
+    let attachments = &record.attachments;
     let fenced = record
         .attached
         .iter()

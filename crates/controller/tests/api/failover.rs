@@ -135,7 +135,7 @@ async fn a_replaced_registry_repeats_a_retried_change_only_if_it_is_idempotent(
     };
 
     let status = retry(Method::PUT, "/v1/disks/db/attachments/birch?mode=force").await;
-    let attachments = cluster.record("db").await.attachments();
+    let attachments = cluster.record("db").await.attachments;
     assert!(attachments.is_unused(), "{attachments:?}");
     assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
     let status = retry(Method::POST, "/v1/hosts/birch/cordon").await;

@@ -94,7 +94,7 @@ impl Cluster {
         let target = &mut self.nodes[node];
         if let Event::RecordReceived(record) | Event::CasResult { record, .. } = &event {
             let volume = &target.host.volume;
-            volume.gate().learn_attachments(&record.attachments());
+            volume.gate().learn_attachments(&record.attachments);
             if record.version > target.record.version {
                 target.record = record.clone();
             }

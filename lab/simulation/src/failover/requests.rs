@@ -196,7 +196,7 @@ impl Cluster {
         let mode = crate::random::any(&[AttachMode::Force, AttachMode::Migrating]);
         let change = Change::Attach(host.clone(), mode);
         if self.registry.compare_and_swap(&change)
-            && let Some(attachment) = self.registry.record().attachments().on(&host)
+            && let Some(attachment) = self.registry.record().attachments.on(&host)
         {
             self.attachments.push(attachment.number);
         }

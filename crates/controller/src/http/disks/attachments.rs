@@ -52,7 +52,7 @@ async fn attach_disk(
 /// The attachment to `host`, once a guest can rely on it. Until then the failure is "unavailable".
 fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> ApiResult<Attachment> {
     let record = cluster.record(disk)?;
-    let attachments = record.attachments();
+    let attachments = &record.attachments;
     let number = attachments
         .on(host)
         .map(|attachment| attachment.number)
@@ -106,7 +106,7 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> ApiR
 /// does not matter, because the owner reports only what it has stored.
 fn is_enforced(cluster: &Cluster, record: &DiskRecord) -> bool {
     let owner = cluster.copy_report(&record.owner);
-    owner.is_some_and(|copy| copy.attachments.includes(&record.attachments()))
+    owner.is_some_and(|copy| copy.attachments.includes(&record.attachments))
 }
 
 /// Ends a host's attachment for good, and removes its socket. Refused while a guest there uses the

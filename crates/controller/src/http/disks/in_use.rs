@@ -25,11 +25,7 @@ pub(super) async fn await_guest_counts(controller: &Controller, disk: &DiskName)
         .await?;
     let asked_at = controller.read(|cluster| cluster.fleet.now());
     let late_host = |cluster: &Cluster| {
-        let is_late = |host: &&HostName| {
-            cluster
-                .host_status(host)
-                .is_some_and(|status| !status.measured_since(asked_at))
-        };
+        let is_late = |host: &&HostName| !cluster.has_reported_since(host, asked_at);
         hosts_up(cluster).find(is_late).cloned()
     };
     controller
@@ -64,7 +60,7 @@ pub(super) fn expect_unused(cluster: &Cluster, record: &DiskRecord) -> ApiResult
 
 fn expect_detached(record: &DiskRecord) -> ApiResult<()> {
     let disk = &record.name;
-    record.attachments().live().first().map_or(Ok(()), |attachment| {
+    record.attachments.live().first().map_or(Ok(()), |attachment| {
         let host = &attachment.host;
         Err(ApiError::conflict(format!(
             "{disk} is attached to {host}. Run `tidewater disk detach {disk} --host {host}` first, \

@@ -186,7 +186,7 @@ impl World {
             version: 0,
             ..applied.record
         });
-        let list = self.record.attachments();
+        let list = self.record.attachments.clone();
         if !self.lists.contains(&list) {
             self.lists.push(list);
         }
@@ -198,7 +198,7 @@ impl World {
             self.compare_and_swap(change),
             "nobody else asks for the epoch"
         );
-        self.copy.gate = Gate::Won(self.record.attachments());
+        self.copy.gate = Gate::Won(self.record.attachments.clone());
     }
 
     fn claim(&mut self) {
@@ -310,7 +310,7 @@ impl World {
 
     /// Confirms a list as early as a controller could, which is when the owner enforces it.
     fn confirm(&mut self) {
-        let list = self.record.attachments();
+        let list = self.record.attachments.clone();
         let enforced = self.copy.fence.enforced();
         if enforced.includes(&list) && *self.confirmed != list {
             self.confirmed = Shared::new(list);
@@ -444,8 +444,8 @@ impl Model for Search {
         for _ in 0..self.attached_at_start {
             world.take(self, Step::AttachNextGuest);
         }
-        world.copy.stored = world.record.attachments();
-        world.copy.fence = GuestFence::new(world.record.attachments());
+        world.copy.stored = world.record.attachments.clone();
+        world.copy.fence = GuestFence::new(world.record.attachments.clone());
         vec![world]
     }
 
