@@ -41,6 +41,13 @@ An owner that has restarted already starts no stream before it has won an epoch.
 `an_owner_that_outlived_a_forgotten_promotion_seeds_no_standby` reproduces the run. Without the rule,
 cedar serves the write that was never acknowledged. The torture run was not repeated.
 
+## Why roll calls do not replace the rule
+
+A restored registry now withholds a record until a roll call has settled it, so the run above would wait for ash even without the rule.
+Removing the rule was considered on 2027-01-05, and rejected by reading the code. If an operator waives both dogwood and ash, the record
+becomes provisional, and agents are shown it. When dogwood resumes, it can receive that record before its own report has led to another
+roll call. Its gate is still open, so only this rule keeps it from seeding cedar. No test reproduces that case.
+
 ## What is left
 
 The rule does not stop a stream that is running already. Besides the sync standby, such a stream goes to
