@@ -24,7 +24,9 @@ pub fn registry_entries(input: &[u8]) {
     may_fail(serde_json::from_slice::<Report>(input));
     may_fail(serde_json::from_slice::<Orders>(input));
     may_fail(serde_json::from_slice::<CasRequest>(input));
-    if serde_json::from_slice::<serde_json::Value>(input).is_ok_and(|value| value["format"] == 1) {
+    if serde_json::from_slice::<serde_json::Value>(input)
+        .is_ok_and(|value| value["format"].is_u64())
+    {
         let directory = tempfile::tempdir().expect("a directory");
         let location = directory.path().to_string_lossy();
         may_fail(block_on(tidewater_controller::restore(
