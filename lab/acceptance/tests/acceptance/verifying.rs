@@ -137,7 +137,7 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
         add_sync_standby(cluster)?;
         let epoch = cluster.cli().disk("db")?.epoch;
         let owner = cluster.node("ash");
-        damage(cluster, "birch")?;
+        let image = damage(cluster, "birch")?;
         owner.stall_at("claim-before-read", FOR_GOOD)?;
         let mut verification = cluster.begin("disk verify db --repair")?;
         wait_until("the repair to hang", TIMEOUT, || {
@@ -165,7 +165,7 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
             "a verification of a damaged copy succeeded"
         );
 
-        // The repair never happened, so the owner must find the difference when it returns.
+        // The owner may finish the repair when it returns. Otherwise it must find the difference.
         owner.start()?;
         read_mark(cluster, "db", "ash")?;
         cluster
@@ -173,10 +173,15 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
             .wait_for_standby("db", StandbyState::Current)?;
         let (code, verdict) = finish(cluster.begin("disk verify db --repair")?)?;
         ensure!(
-            code == Some(1) && verdict["equal"] == false,
-            "the damage was not reported: {verdict}"
+            (code == Some(1)) == (verdict["equal"] == false),
+            "it exited {code:?} with {verdict}"
         );
         cluster.cli().disk_verify("db")?;
-        Ok(())
+        // A verdict of "equal" repairs nothing, so this fails if that verdict was wrong.
+        wait_until("the damage to be gone", TIMEOUT, || {
+            let mut byte = [1];
+            image.read_exact_at(&mut byte, 1 << 20)?;
+            Ok(byte == [0])
+        })
     })
 }
