@@ -280,7 +280,7 @@ fn the_winner_is_offered(
     wait.run_command(cluster.cli())?;
     cluster.ensure_owner("db", "birch", &guest)?;
     if is_promotion {
-        await_alert(cluster, "standby_lost", "ash")?;
+        await_alert(cluster, "standby_lost", "standby remove db")?;
         cluster.operate("standby remove db")?;
     }
     await_no_alerts(cluster)

@@ -8,7 +8,7 @@ use std::thread;
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, Role, Run, StandbyState, TIMEOUT, wait_for, wait_until};
+use tidewater_rig::{Cluster, CopyRole, Role, Run, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
 use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
@@ -371,10 +371,17 @@ fn an_owner_that_outlived_a_forgotten_promotion_is_displaced_and_kept() -> Resul
         cluster.operate("standby promote db")?;
         write_mark(cluster, "db", "birch", AFTER_FAILOVER)?;
 
+        // The former owner answers the roll call first, before it can learn of its successor.
+        cluster.node("birch").pause()?;
         lose_registry(cluster)?;
         cluster.heal()?;
         cluster.node("controller-0").start()?;
-        former_owner_is_kept(cluster)
+        Wait::for_hosts(&["birch"], &["ash"]).await_shown(cluster)?;
+        cluster.node("birch").resume()?;
+        ensure_served(cluster, "birch", AFTER_FAILOVER)?;
+        ensure_kept(cluster, "ash", BEFORE_FAILOVER)?;
+        assert_serves_nothing(cluster, "ash");
+        Ok(())
     })
 }
 
@@ -428,23 +435,26 @@ fn an_owner_that_outlived_a_forgotten_promotion_seeds_no_standby() -> Result<()>
     })
 }
 
+/// The disk has been settled by then, so the former owner may learn of its successor before any roll
+/// call hears from it. It is then stale, and need not be kept.
 #[test]
-fn an_owner_that_restarted_after_a_forgotten_promotion_is_displaced_and_kept() -> Result<()> {
+fn an_owner_that_restarts_after_a_forgotten_promotion_never_serves() -> Result<()> {
     with_cluster(|cluster| {
         create(cluster)?;
         fail_over(cluster)?;
         lose_registry(cluster)?;
         cluster.node("controller-0").start()?;
+        ensure_served(cluster, "birch", AFTER_FAILOVER)?;
         cluster.node("ash").start()?;
-        former_owner_is_kept(cluster)
+        wait_until("the old copy to be listed as stale", TIMEOUT, || {
+            assert_serves_nothing(cluster, "ash");
+            let disk = cluster.cli().disk("db")?;
+            Ok(disk
+                .copy_on("ash")
+                .is_some_and(|copy| copy.role == CopyRole::Stale))
+        })?;
+        ensure_served(cluster, "birch", AFTER_FAILOVER)
     })
-}
-
-fn former_owner_is_kept(cluster: &Cluster) -> Result<()> {
-    ensure_served(cluster, "birch", AFTER_FAILOVER)?;
-    ensure_kept(cluster, "ash", BEFORE_FAILOVER)?;
-    assert_serves_nothing(cluster, "ash");
-    Ok(())
 }
 
 #[test]

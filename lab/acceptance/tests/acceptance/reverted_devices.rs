@@ -213,6 +213,7 @@ fn a_former_owner_is_kept_if_its_standby_was_reverted_before_the_failover() -> R
 
         ash.start()?;
         ensure!(alert(cluster, "copy_kept")?.contains("--from ash"));
+        cluster.wait_until_up()?;
         cluster.operate("standby add db --to ash --sync")?;
         cluster
             .cli()
