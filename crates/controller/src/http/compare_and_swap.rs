@@ -82,7 +82,8 @@ async fn swap(
         let epoch = request.change.target_epoch();
         let mut witnessed = record.clone();
         if epoch.is_some() {
-            witnessed.value.reached = record.reached.max(request.position);
+            // This may be lower than before, because a standby lacks unacknowledged writes.
+            witnessed.value.reached = request.position;
         }
         let changes = std::slice::from_ref(&request.change);
         let applied = controller.read(|cluster| {

@@ -21,7 +21,7 @@ pub(crate) fn store_settlement(
 ) -> RegistryUpdate {
     if let Some(job) = read.moving.as_ref().filter(|_| next.moving.is_none()) {
         update = if cluster.catalog.is_settled(read) && read.provisional.is_none() {
-            let cause = "an operator started the disk from another copy".to_owned();
+            let cause = "a roll call has replaced its source or its destination".to_owned();
             let ended = (job.clone(), Outcome::Aborted(Some(cause)));
             update.end_move(
                 cluster.catalog,

@@ -5,9 +5,8 @@ use crate::gaps::Gap;
 use crate::ids::{Epoch, Position, Sequence};
 use crate::record::{CopyLocation, DiskRecord, KeepReason, Outcome, Role};
 
-/// How far the epoch rises when an operator overrules the roll call of a registry in doubt. A silent
-/// host may have won epochs that the registry has forgotten, and these should not be given out
-/// again. Safety does not depend on the value, because the copy of a second winner is kept.
+/// The least by which the epoch rises when an operator overrules the roll call of a registry in
+/// doubt. It is a judgement of how many epochs a registry may have forgotten.
 const EPOCHS_SKIPPED: u64 = 1000;
 
 /// A roll call lists no further copies in a record that has this many retired ones. An honest disk
@@ -103,12 +102,7 @@ impl DiskRecord {
             next.no_loss_since = owner.no_loss_since.map_or(epoch, |since| since.min(epoch));
         }
         if is_overruled {
-            let skipped = if self.is_in_doubt(call) {
-                EPOCHS_SKIPPED
-            } else {
-                1
-            };
-            next.jump_to(Epoch(epoch.0.saturating_add(skipped)));
+            next.jump_to(self.unused_epoch(epoch, call));
         }
         if is_new_owner {
             next.owner_since = next.epoch;
@@ -122,6 +116,19 @@ impl DiskRecord {
         }
         next.confirm(call);
         next.list_other_copies(call, None);
+    }
+
+    /// Returns an epoch above `epoch` that no silent host has seen.
+    ///
+    /// A registry in doubt may have forgotten epochs, and even an earlier jump like this one. A
+    /// replica from a forgotten epoch would be overwritten if that epoch were given out again. So
+    /// the jump goes at least to the number of the generation, which a rollback does not lower.
+    fn unused_epoch(&self, epoch: Epoch, call: &RollCall) -> Epoch {
+        if self.is_in_doubt(call) {
+            Epoch(epoch.0.saturating_add(EPOCHS_SKIPPED).max(call.generation))
+        } else {
+            epoch.next()
+        }
     }
 
     /// Lets `owner` claim an epoch from its present position, whatever it was before.
@@ -157,14 +164,19 @@ impl DiskRecord {
         if self.is_in_doubt(call) {
             next.provisional = Some(self.mark());
             next.generation = call.generation;
-            if self.is_outdated(call) || call.unreadable.contains(&self.owner) {
-                next.forget_move(call);
+            next.learn_from_replicas(call);
+            let is_outdated = self.is_outdated(call) || call.unreadable.contains(&self.owner);
+            if is_outdated {
                 next.clear_in_sync();
             }
-            next.learn_from_replicas(call);
+            if is_outdated || self.generation != call.generation {
+                // No owner can say how the move ended. Its destination is not retired, because an
+                // operator may want to start the disk from it.
+                next.moving = None;
+            }
         }
-        if let Some(owner) = owner.filter(|owner| self.doubts(owner.doubt)) {
-            // The copies that show this owner to be behind may be gone by the next roll call.
+        if let Some(owner) = owner {
+            // The copies that show this owner to be behind may be kept or gone by the next roll call.
             next.reached = self.known_position(owner, call);
         }
         let is_lost = !is_silent && matches!(obstacle, Obstacle::Behind(_) | Obstacle::OwnerLost);
@@ -189,7 +201,15 @@ impl DiskRecord {
             }
             _ => obstacle,
         };
-        (!next.candidates(call).is_empty()).then_some(Wait::Operator(obstacle))
+        if !next.candidates(call).is_empty() {
+            return Some(Wait::Operator(obstacle));
+        }
+        if let Some(owner) = owner.filter(|owner| !owner.is_live()) {
+            // This copy never serves again, but `disk recover` can read it once it is kept.
+            next.keep_copy(&self.owner, owner.epochs.won, KeepReason::Diverged, call);
+            next.owner_since = next.epoch.next();
+        }
+        None
     }
 
     /// Returns whether some copy has seen this record get further than it is now.
@@ -212,6 +232,11 @@ impl DiskRecord {
         let candidates = self.candidates(call);
         for answer in call.answers {
             let Answer { location, .. } = answer;
+            let is_spent = answer.has_owned() || !answer.is_live();
+            if is_spent && self.moving.as_ref().is_some_and(|job| job.to == *location) {
+                // The destination has seen this move end, so it must not get a second ending.
+                self.forget_move(call);
+            }
             let listed = self
                 .copies()
                 .find(|(listed, _)| listed.copy == location.copy)
@@ -244,7 +269,7 @@ impl DiskRecord {
                 self.keep_copy(location, won.max(answer.furthest.epoch), reason, call);
             } else if role.is_none() {
                 self.retire(location.clone(), None, call.now).discard = self.deleted;
-            } else if is_replica && (answer.has_owned() || !answer.is_live()) {
+            } else if is_replica && is_spent {
                 // The copy will never take a stream again, so a new one gets its role.
                 self.reseed(location, (call.new_copy_id)(), call.now).ok();
             }

@@ -88,7 +88,7 @@ impl DiskRecord {
         };
         call.has_answered(&owner.location.host)
             && !self.doubts(owner.doubt)
-            && self.epoch_of(owner) >= self.epoch.max(Epoch::UNINITIALIZED.next())
+            && self.epoch_of(owner) >= self.known_epoch().max(Epoch::UNINITIALIZED.next())
             && (!self.is_in_doubt(call) || self.possible_successors(owner).all(never_won))
     }
 
@@ -167,7 +167,7 @@ impl DiskRecord {
         let has_later_epoch = |other: &Answer| {
             other.furthest.epoch > epoch || (other.has_owned() && other.epochs.won >= epoch)
         };
-        let is_behind = epoch < self.epoch
+        let is_behind = epoch < self.known_epoch()
             || self.witnesses(owner, call).any(has_later_epoch)
             || (self.doubts(owner.doubt) && owner.position < self.known_position(owner, call));
         if is_behind {
@@ -194,14 +194,19 @@ impl DiskRecord {
         owner.location == self.owner && self.approved.is_some() && !self.doubts(owner.doubt)
     }
 
+    /// Returns the highest epoch that the disk is known to have had.
+    fn known_epoch(&self) -> Epoch {
+        self.epoch.max(self.reached.epoch)
+    }
+
     /// Returns the highest position that `owner` is known to have reached.
     pub(super) fn known_position(&self, owner: &Answer, call: &RollCall) -> Position {
-        // A copy that won the disk and never served is compared with the position at which it won.
-        // Its predecessor may be further on, by writes that were never acknowledged.
+        // A copy that has yet to learn that it won the disk is still in its predecessor's epoch. In
+        // that epoch other copies may be further on, by writes that were never acknowledged.
         let others = self
             .witnesses(owner, call)
-            .filter(|_| owner.has_owned())
-            .map(|other| other.furthest);
+            .map(|other| other.furthest)
+            .filter(|other| owner.has_owned() || other.epoch > owner.position.epoch);
         others.fold(self.reached.max(call.high_water_mark), Position::max)
     }
 

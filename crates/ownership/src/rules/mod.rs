@@ -57,13 +57,11 @@ impl DiskRecord {
     }
 
     /// Returns whether a copy's request for `change` may be answered in the registry's present
-    /// `generation`. If not, the copy must ask again once a roll call has settled the record.
+    /// `generation`. If not, the copy must ask again once a roll call has settled the record. A
+    /// provisional record answers every copy but its owner.
     pub fn is_settled_for(&self, change: &Change, generation: u64) -> bool {
-        let replaces_owner = matches!(
-            change,
-            Change::Failover { .. } | Change::PromoteRebuilt { .. } | Change::Release { .. }
-        );
-        self.generation == generation && (self.provisional.is_none() || replaces_owner)
+        let is_from_owner = change.requesting_copy() == Some(self.owner.copy);
+        self.generation == generation && !(self.provisional.is_some() && is_from_owner)
     }
 
     /// Runs the rule for `change`, and returns the move that it ended, if any.
