@@ -1,0 +1,253 @@
+//! What an agent does around the shipped `OwnershipMachine`.
+//!
+//! The comments name the code in `crates/agent` that each function stands for.
+
+use tidewater_ownership::{
+    Action, CopyId, DiskRecord, Epoch, Event, Mode, MoveStats, Position, Role,
+};
+
+use crate::scenario::{Flaw, HostId, Scenario};
+use crate::shared::Shared;
+use crate::world::{LocalCopy, World, host_id, location};
+
+impl LocalCopy {
+    /// Passes `event` to the machine, and carries out its actions.
+    pub(crate) fn raise(&mut self, event: Event) {
+        for action in self.machine.step(event) {
+            match action {
+                Action::CompareAndSwap(change) => self.memory.request = Some(change),
+                Action::Open(epoch) => {
+                    self.end_doubt();
+                    self.position.epoch = epoch;
+                    self.has_point = false;
+                    self.has_proof = true;
+                    self.memory.has_opened = true;
+                    self.memory.awaited = None;
+                }
+                Action::Refuse => self.memory = Default::default(),
+                Action::EndInbound | Action::Persist(_) | Action::Drain | Action::Resume => {}
+            }
+        }
+    }
+
+    /// `copy/reconcile.rs` and `copy/notes.rs`.
+    fn reconcile(&mut self, record: &DiskRecord) {
+        self.attachments = self.attachments.merge(&record.attachments);
+        let is_named_owner = record.role(self.id) == Some(Role::Owner);
+        if is_named_owner && !record.approves_owner(self.doubt()) {
+            return;
+        }
+        self.raise(Event::RecordReceived(record.clone()));
+        self.kept = self.kept.or(record.keep_reason(self.id));
+        let is_owner =
+            is_named_owner && self.memory.has_opened && record.epoch == self.machine.epochs().won;
+        let is_listed = |noted: &_| record.replicas().any(|listed| listed == noted);
+        let notes = &mut self.notes;
+        if is_owner && record.mark() >= notes.seen && !notes.replicas.iter().all(is_listed) {
+            notes.replicas.retain(is_listed);
+            notes.seen = record.mark();
+        }
+    }
+}
+
+impl World {
+    /// `host/disk.rs`: the host receives the record, and makes and deletes copies as that says.
+    pub(crate) fn receive_record(&mut self, host: HostId) -> Option<()> {
+        let record = self.settled()?.clone();
+        let is_listed = record.hosts().any(|listed| host_id(listed) == host);
+        if !is_listed && self.hosts[host].copies.is_empty() {
+            return None;
+        }
+        let ending = self.ledger.last_ending;
+        let earlier = self.hosts[host].record.replace(record.clone());
+        let job = earlier.and_then(|earlier| earlier.moving.clone());
+        let ending = ending.filter(|ending| job.is_some_and(|job| job.id == ending.id));
+
+        let mut discarded = Vec::new();
+        for (at, role) in record.copies().filter(|(at, _)| host_id(&at.host) == host) {
+            let is_wanted = matches!(role, Role::Standby | Role::Incoming)
+                || record.epoch == Epoch::UNINITIALIZED;
+            if role == Role::Discarded {
+                discarded.push(at.copy);
+            } else if is_wanted && self.find(at.copy).is_none() {
+                let new = LocalCopy::new(at.copy, self.approvals);
+                self.hosts[host].copies.push(new);
+            }
+        }
+        for copy in &mut self.hosts[host].copies {
+            let stored = |copy: &LocalCopy| (copy.machine.is_live(), copy.notes.seen);
+            let before = stored(copy);
+            copy.reconcile(&record);
+            if stored(copy) != before && record.moving.is_none() {
+                copy.seen_ending = ending.or(copy.seen_ending);
+            }
+        }
+        for id in discarded {
+            self.delete_unless_overlooked(host, id, &record);
+        }
+        Some(())
+    }
+
+    fn delete_unless_overlooked(&mut self, host: HostId, id: CopyId, record: &Shared<DiskRecord>) {
+        if let Some((_, copy)) = self.find(id) {
+            if record.overlooks(id, copy.machine.epochs().won, copy.position) {
+                return;
+            }
+            self.check_deletion(id);
+            self.hosts[host].copies.retain(|copy| copy.id != id);
+        }
+        self.release(id);
+    }
+
+    /// Returns whether a stream from `source` to `replica` would be accepted now.
+    /// `peer/authorize.rs` and `copy/inbound.rs`.
+    pub(crate) fn can_stream(&self, source: CopyId, replica: CopyId) -> bool {
+        let (Some(ours), Some(theirs)) = (self.record_at(source), self.record_at(replica)) else {
+            return false;
+        };
+        let (from, to) = (self.copy(source), self.copy(replica));
+        let epoch = from.machine.epochs().won;
+        from.memory.has_opened
+            && theirs.owner.copy == source
+            && theirs.replicas().any(|listed| listed.copy == replica)
+            && !ours.gaps.contain(to.position)
+            && to.position.epoch <= epoch.max(theirs.epoch)
+            && to.machine.accepts_stream(epoch)
+    }
+
+    /// Brings `replica` up to date. `copy/outbound.rs`.
+    pub(crate) fn mirror(
+        &mut self,
+        source: CopyId,
+        replica: CopyId,
+        scenario: &Scenario,
+    ) -> Option<()> {
+        self.can_stream(source, replica).then_some(())?;
+        let record = self.record_at(source)?;
+        let (mark, is_provisional) = (record.mark(), record.provisional.is_some());
+        let noted = location(self.find(replica)?.0, replica);
+        let from = self.copy_mut(source);
+        if !from.notes.replicas.contains(&noted) && scenario.flaw != Some(Flaw::NoNotes) {
+            // An owner starts nothing new under a provisional record.
+            (!is_provisional).then_some(())?;
+            from.notes.replicas.push(noted);
+            from.notes.seen = mark;
+        }
+        let (writes, position) = (from.writes, from.position);
+        self.check_overwrite(replica, writes);
+        let record = self.record_at(replica)?;
+        let is_standby = record.role(replica) == Some(Role::Standby);
+        let proven = position.epoch.min(record.epoch);
+        let to = self.copy_mut(replica);
+        to.raise(Event::Connected(proven));
+        to.end_doubt();
+        (to.writes, to.position, to.has_point) = (writes, position, is_standby);
+        Some(())
+    }
+
+    /// The owner makes guests wait for its sync standby, and asks for the mark. `copy/standby.rs`.
+    pub(crate) fn enroll(&mut self, owner: CopyId, scenario: &Scenario) -> Option<()> {
+        let listed = self.record_at(owner)?.standby.as_ref()?;
+        let standby = listed.location.copy;
+        let memory = &self.copy(owner).memory;
+        let is_due = memory.awaited.is_none() && memory.request.is_none();
+        (is_due && listed.mode == Mode::Sync).then_some(())?;
+        self.mirror(owner, standby, scenario)?;
+        let copy = self.copy_mut(owner);
+        let at = copy.position;
+        copy.memory.awaited = Some(standby);
+        copy.notes.in_sync = Some((standby, at.epoch));
+        copy.raise(Event::StandbyCaughtUp { standby, at });
+        Some(())
+    }
+
+    /// The source closes its gate and sends the cutover, which may be lost.
+    pub(crate) fn hand_over(
+        &mut self,
+        source: CopyId,
+        arrives: bool,
+        scenario: &Scenario,
+    ) -> Option<()> {
+        let job = self.record_at(source)?.moving.clone()?;
+        let copy = self.copy(source);
+        (copy.memory.request.is_none() && self.has_drained(copy)).then_some(())?;
+        self.mirror(source, job.to.copy, scenario)?;
+        let copy = self.copy_mut(source);
+        let from = copy.machine.epochs().won;
+        copy.raise(Event::StartHandoff);
+        copy.raise(Event::Drained);
+        copy.memory.is_handing_over = true;
+        let destination = self.copy_mut(job.to.copy);
+        destination.raise(Event::Prepare(from));
+        if arrives {
+            destination.raise(Event::Cutover {
+                from,
+                id: job.id,
+                move_stats: MoveStats::default(),
+            });
+        }
+        Some(())
+    }
+
+    /// The standby fences the owner, and asks for the disk.
+    pub(crate) fn fail_over(&mut self, standby: CopyId) -> Option<()> {
+        let record = self.record_at(standby)?;
+        let job = record.moving.as_ref()?;
+        (job.to.copy == standby && self.is_current(standby)).then_some(())?;
+        let (from, id) = (record.epoch, job.id);
+        let copy = self.copy_mut(standby);
+        copy.raise(Event::OwnerSilent { from });
+        copy.raise(Event::OwnerFenced {
+            from,
+            id,
+            lost_writes: false,
+        });
+        Some(())
+    }
+
+    /// The new copy fetches the standby's recovery point, and asks for the disk. `copy/rebuild.rs`.
+    pub(crate) fn rebuild(&mut self, new: CopyId) -> Option<()> {
+        let record = self.record_at(new)?;
+        let (standby, epoch) = (record.in_sync()?.copy, record.epoch);
+        let is_asked = |record: &DiskRecord| record.is_rebuilding(new) && record.epoch == epoch;
+        let is_idle = self.copy(new).machine.is_idle_replica();
+        (is_idle && is_asked(record)).then_some(())?;
+        if !self.copy(new).has_point {
+            (is_asked(self.record_at(standby)?) && self.is_current(standby)).then_some(())?;
+            let lender = self.copy_mut(standby);
+            lender.raise(Event::Connected(epoch.next()));
+            lender.machine.accepts_stream(epoch.next()).then_some(())?;
+            let (writes, position) = (lender.writes, lender.position);
+            let copy = self.copy_mut(new);
+            (copy.writes, copy.position, copy.has_point) = (writes, position, true);
+            copy.was_rebuilt = true;
+        }
+        self.copy_mut(new).raise(Event::Rebuilt(epoch));
+        Some(())
+    }
+
+    /// `is_current` in `copy/standby.rs`.
+    fn is_current(&self, standby: CopyId) -> bool {
+        let listed = self.record_at(standby).and_then(|record| {
+            let listed = record.standby.as_ref()?;
+            listed.in_sync_from
+        });
+        let copy = self.copy(standby);
+        let is_as_listed = |listed: Position| copy.has_point && copy.position >= listed;
+        listed.is_some_and(is_as_listed) && !copy.is_in_doubt
+    }
+
+    /// Returns whether `copy` can reply to a guest's next request.
+    pub(crate) fn can_answer(&self, copy: &LocalCopy) -> bool {
+        let awaited = copy.memory.awaited;
+        copy.machine.serving().is_some()
+            && awaited.is_none_or(|standby| self.can_stream(copy.id, standby))
+    }
+
+    /// Returns whether `copy` serves, and has replied to every write that it holds.
+    pub(crate) fn has_drained(&self, copy: &LocalCopy) -> bool {
+        let awaited = copy.memory.awaited;
+        self.can_answer(copy)
+            && awaited.is_none_or(|standby| self.copy(standby).position == copy.position)
+    }
+}

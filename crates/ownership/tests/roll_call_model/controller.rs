@@ -1,0 +1,302 @@
+//! What a controller does around the shipped `DiskRecord`.
+//!
+//! The comments name the code in `crates/controller` that each function stands for.
+
+use std::cell::Cell;
+
+use tidewater_ownership::{
+    Answer, AttachMode, Attendance, Change, CopyId, DiskId, DiskRecord, Epoch, Event, Gaps,
+    HostName, KeepReason, Move, MoveId, Origin, Position, RollCall, Settlement, Wait,
+};
+
+use crate::promises::WAITS_END;
+use crate::scenario::{Flaw, HostId, Order, Scenario};
+use crate::shared::Shared;
+use crate::world::{LocalCopy, SIZE_BYTES, World, host_id, location, name};
+
+/// The attendance of each host.
+pub(crate) type Roll = [Attendance; 3];
+pub(crate) const EVERYONE: Roll = [Attendance::Answered; 3];
+
+/// Returns `roll` after `host waive --silent`.
+pub(crate) fn waive(roll: Roll) -> Roll {
+    roll.map(|attendance| attendance.min(Attendance::Waived))
+}
+
+impl LocalCopy {
+    /// `answer` in `roll_call/mod.rs`.
+    fn answer(&self, host: HostId) -> Answer {
+        Answer {
+            location: location(host, self.id),
+            epochs: self.machine.epochs(),
+            position: self.position,
+            furthest: self.position,
+            doubt: self.doubt(),
+            is_serving: self.machine.serving().is_some(),
+            has_point: self.has_point,
+            has_proof: self.has_proof,
+            notes: self.notes.clone(),
+            kept: self.kept,
+            no_loss_since: None,
+            size_bytes: SIZE_BYTES,
+            attachments: self.attachments.clone(),
+        }
+    }
+}
+
+impl World {
+    /// Returns the answers of the hosts that have answered in `roll`.
+    pub(crate) fn answers(&self, roll: Roll) -> Vec<Answer> {
+        let heard = self
+            .copies()
+            .filter(|(host, _)| roll[*host] == Attendance::Answered);
+        heard.map(|(host, copy)| copy.answer(host)).collect()
+    }
+
+    /// `hold` in `roll_call/mod.rs`. The controller is assumed to remember no position.
+    pub(crate) fn hold<T>(
+        &self,
+        roll: Roll,
+        answers: &[Answer],
+        flaw: Option<Flaw>,
+        decide: impl FnOnce(&RollCall) -> T,
+    ) -> T {
+        let attendance = |host: &HostName| roll[host_id(host)];
+        let mut sorted = roll;
+        sorted.sort();
+        let everyone = match (flaw, &self.record) {
+            (Some(Flaw::Majority), _) => sorted[1],
+            (Some(Flaw::OnlyNamedHosts), Some(record)) => {
+                let named = record.hosts().map(attendance);
+                named.fold(Attendance::Answered, Attendance::max)
+            }
+            _ => sorted[2],
+        };
+        let last_id = Cell::new(self.last_id);
+        decide(&RollCall {
+            generation: self.generation,
+            answers,
+            unreadable: &[],
+            attendance: &attendance,
+            everyone,
+            high_water_mark: Position::default(),
+            new_copy_id: &|| {
+                last_id.set(last_id.get() + 1);
+                CopyId(last_id.get())
+            },
+            now: 0,
+        })
+    }
+
+    pub(crate) fn settlement(&self, roll: Roll, flaw: Option<Flaw>) -> Option<Settlement> {
+        let record = self.record.as_ref()?;
+        let mut answers = self.answers(roll);
+        if flaw == Some(Flaw::OnlyOwnerIsHeard) {
+            answers.retain(|answer| answer.location == record.owner);
+        }
+        Some(self.hold(roll, &answers, flaw, |call| record.settle(call)))
+    }
+
+    /// `tasks/roll_calls.rs`: holds one roll call, and stores its result.
+    pub(crate) fn call_roll(&mut self, mut roll: Roll, scenario: &Scenario) -> Option<()> {
+        let is_overruled = roll.contains(&Attendance::Waived);
+        if scenario.flaw == Some(Flaw::WaitTimesOut) {
+            roll = waive(roll);
+        }
+        let Some(Settlement { record, wait }) = self.settlement(roll, scenario.flaw) else {
+            return self.record_unknown_disk(roll);
+        };
+        let waits_for_hosts = matches!(wait, Some(Wait::EveryHost | Wait::Replicas(_)));
+        if waits_for_hosts && !roll.contains(&Attendance::Silent) {
+            self.ledger.note(WAITS_END, false);
+            return Some(());
+        }
+        self.store_settlement(record?, scenario);
+        self.ledger.was_overruled |= is_overruled;
+        self.check_fixed_point(roll, scenario);
+        Some(())
+    }
+
+    /// `http/disks/force_start.rs`. Without a `host`, this is the command that the alert shows.
+    pub(crate) fn force_start(
+        &mut self,
+        roll: Roll,
+        host: Option<HostId>,
+        scenario: &Scenario,
+    ) -> Option<()> {
+        let settlement = self.settlement(roll, scenario.flaw)?;
+        (settlement.wait.is_some() && settlement.record.is_none()).then_some(())?;
+        let record = self.record.as_ref()?;
+        let is_chosen = |answer: &&Answer| host.is_none_or(|at| answer.location.host == name(at));
+        let next = self.hold(roll, &self.answers(roll), scenario.flaw, |call| {
+            let chosen = record.candidates(call).into_iter().find(is_chosen)?;
+            Some(record.force_start(chosen, call))
+        })?;
+        self.store_settlement(next, scenario);
+        self.ledger.was_overruled = true;
+        Some(())
+    }
+
+    pub(crate) fn store_settlement(&mut self, mut next: DiskRecord, scenario: &Scenario) {
+        if scenario.flaw == Some(Flaw::NoGaps) {
+            next.gaps = Gaps::default();
+        }
+        let before = self.record.as_ref().and_then(|record| record.approved);
+        self.approvals += u64::from(next.approved.is_some() && next.approved != before);
+        let ids = next.copies().map(|(at, _)| at.copy);
+        let successor = next.moving.as_ref().map(|job| job.successor);
+        self.last_id = ids
+            .chain(successor)
+            .fold(self.last_id, |max, id| max.max(id.0));
+        self.record = Some(Shared::new(next));
+    }
+
+    /// `roll_call/updates.rs`: makes a record whose owner does not exist.
+    fn record_unknown_disk(&mut self, roll: Roll) -> Option<()> {
+        let mut answers = self.answers(roll).into_iter();
+        let found = answers.find(|answer| answer.furthest > Position::default())?;
+        let owner = location(host_id(&found.location.host), self.new_copy_id());
+        let disk = "db".parse().expect("a valid name");
+        let mut record = DiskRecord::new(DiskId::nil(), disk, 0, Origin::Zeroes, owner);
+        record.epoch = Epoch::UNINITIALIZED.next();
+        record.owner_since = record.epoch.next();
+        self.record = Some(Shared::new(record));
+        Some(())
+    }
+
+    /// `http/compare_and_swap.rs`: the registry takes the copy's request. The response may be lost.
+    pub(crate) fn swap(&mut self, id: CopyId, is_answered: bool) -> Option<()> {
+        let (host, copy) = self.find(id)?;
+        let change = copy.memory.request.clone()?;
+        let mut record = DiskRecord::clone(self.record.as_ref()?);
+        record
+            .is_settled_for(&change, self.generation)
+            .then_some(())?;
+        let wins_epoch = change.target_epoch().is_some();
+        if wins_epoch {
+            record.reached = copy.position;
+        }
+        let won = self.apply(&record, &change).is_some();
+        if won && wins_epoch {
+            self.note_grant(id);
+        }
+        if is_answered {
+            let record = DiskRecord::clone(self.record.as_ref()?);
+            let copy = self.copy_mut(id);
+            copy.memory.request = None;
+            copy.raise(Event::CasResult {
+                change,
+                won,
+                record,
+            });
+            self.receive_record(host);
+        }
+        Some(())
+    }
+
+    pub(crate) fn release(&mut self, copy: CopyId) -> Option<()> {
+        self.revise(&Change::Release { copy })
+    }
+
+    /// `tasks/gc.rs`: a retired copy expires, but only while the owner serves.
+    pub(crate) fn expire(&mut self) -> Option<()> {
+        let record = self.settled()?;
+        let (_, owner) = self.find(record.owner.copy)?;
+        owner.machine.serving()?;
+        let expired = record.retired.iter().find(|old| old.is_expendable())?;
+        let copy = expired.location.copy;
+        self.revise(&Change::Discard { copy })
+    }
+
+    /// `decide/revise.rs`: carries out an operator's order, unless the record refuses it.
+    pub(crate) fn obey(&mut self, order: Order) -> Option<()> {
+        let record = self.settled()?.clone();
+        let change = match order {
+            Order::AddStandby(host, mode) => Change::AddStandby {
+                location: location(host, self.new_copy_id()),
+                mode,
+            },
+            Order::RemoveStandby => Change::RemoveStandby,
+            Order::Rehome(host) => Change::RehomeStandby(Some(location(host, self.new_copy_id()))),
+            Order::ReplaceStandby => {
+                let with = record.standby.as_ref()?.replacement.as_ref()?.copy;
+                let (_, owner) = self.find(record.owner.copy)?;
+                let is_caught_up = self.find(with)?.1.position == owner.position;
+                (is_caught_up && self.can_answer(owner))
+                    .then_some(Change::ReplaceStandby { with })?
+            }
+            Order::Promote => {
+                let standby = &record.standby.as_ref()?.location;
+                self.start_move(host_id(&standby.host), standby.copy)
+            }
+            Order::Move(host) => {
+                let copy = self.new_copy_id();
+                self.start_move(host, copy)
+            }
+            Order::Abort => Change::Abort(record.moving.as_ref()?.id),
+            Order::Attach(host) => Change::Attach(name(host), AttachMode::Force),
+        };
+        self.revise(&change)?;
+
+        // `decide/kept.rs`: a dropped replica may have writes that an unfit owner has lost. Dropping
+        // it overrules the roll call, as a waiver does.
+        let owner = self.find(record.owner.copy);
+        if owner.is_none_or(|(_, owner)| !record.approves_owner(owner.doubt())) {
+            let after = self.record.clone()?;
+            for replica in record.replicas() {
+                if after.replicas().all(|remaining| remaining != replica) {
+                    let keep = Change::Keep {
+                        location: replica.clone(),
+                        owned: record.epoch,
+                        reason: KeepReason::AheadOfOwner,
+                        replacement: self.new_copy_id(),
+                    };
+                    let holds_data = |(_, copy): (_, &LocalCopy)| copy.writes != 0;
+                    if self.find(replica.copy).is_some_and(holds_data) {
+                        self.revise(&keep)?;
+                        self.ledger.was_overruled = true;
+                    } else if self.find(replica.copy).is_some() {
+                        self.copy_mut(replica.copy).was_given_up = true;
+                    }
+                }
+            }
+        }
+        Some(())
+    }
+
+    fn start_move(&mut self, host: HostId, copy: CopyId) -> Change {
+        let successor = self.new_copy_id();
+        Change::StartMove(Move {
+            id: MoveId(successor.0),
+            to: location(host, copy),
+            successor,
+            admitted: true,
+            held: false,
+            may_fail_over: true,
+            limit_bytes_per_second: None,
+            give_up_seconds: 600,
+            evacuation: None,
+            rank: 0,
+            started_at: 0,
+        })
+    }
+
+    fn revise(&mut self, change: &Change) -> Option<()> {
+        let record = self.settled()?.clone();
+        self.apply(&record, change)
+    }
+
+    fn apply(&mut self, record: &DiskRecord, change: &Change) -> Option<()> {
+        let applied = record.apply(change, 0).ok()?;
+        self.record = Some(Shared::new(applied.record));
+        if let Some((job, outcome)) = applied.ended {
+            self.note_ending(&job, &outcome);
+        }
+        Some(())
+    }
+
+    fn new_copy_id(&mut self) -> CopyId {
+        self.last_id += 1;
+        CopyId(self.last_id)
+    }
+}

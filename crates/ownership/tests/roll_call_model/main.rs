@@ -1,0 +1,220 @@
+//! Model-checks the rule of doubt: the `DiskRecord::settle`, `force_start` and `apply` that ship,
+//! with the shipped `OwnershipMachine` in every copy.
+//!
+//! One disk lives on three hosts. Any host may be silent for any time, and may act on an old record.
+//! Once, one machine goes back to any earlier state or is emptied. `promises.rs` has the checks, and
+//! `journal/roll-call-model.md` says what the model leaves out.
+//!
+//! `TIDEWATER_MODEL_DEPTH=n` allows `n` more faults in each search, and takes ten times as many
+//! walks for each. `--nocapture` shows the number of states, and the trace for each flaw.
+
+mod agent;
+mod controller;
+mod promises;
+mod scenario;
+mod search;
+#[path = "../model/shared.rs"]
+mod shared;
+mod steps;
+mod world;
+
+use promises::{NOTHING_DESTROYED, NOTHING_LOST, ONE_WRITER, Promise};
+use scenario::Order::{Abort, AddStandby, Attach, Move, Promote, RemoveStandby};
+use scenario::{ASH, BIRCH, CEDAR, Flaw, Machine, Order, Scenario};
+use search::{Random, in_parallel, search, walk};
+use tidewater_ownership::Mode::{Async, Sync};
+
+fn depth() -> u8 {
+    let depth = std::env::var("TIDEWATER_MODEL_DEPTH");
+    depth.map_or(0, |depth| depth.parse().expect("a small number"))
+}
+
+fn story(setup: &[Order], orders: &[Order], faults_max: usize) -> Scenario {
+    Scenario {
+        setup: setup.to_vec(),
+        orders: orders.to_vec(),
+        writes_max: 1,
+        faults_max,
+        ..Scenario::default()
+    }
+}
+
+impl Scenario {
+    fn with_rash_operator(self) -> Self {
+        Self {
+            has_rash_operator: true,
+            ..self
+        }
+    }
+
+    /// Searches the story once for each machine that could go back.
+    fn keeps_every_promise(&self) {
+        let states = in_parallel(&Vec::from_iter(Machine::all()), |machine| {
+            let scenario = Self {
+                machine: Some(*machine),
+                faults_max: self.faults_max + usize::from(depth()),
+                ..self.clone()
+            };
+            Some(search(&scenario).unwrap_or_else(|path| panic!("{scenario:?}\n{path}")))
+        });
+        println!("{} states", states.iter().sum::<usize>());
+    }
+
+    /// Asserts that `flaw` breaks one of `promises` when `machine` goes back.
+    fn fails_with(self, flaw: Flaw, machine: Machine, promises: &[Promise]) {
+        let scenario = Self {
+            machine: Some(machine),
+            flaw: Some(flaw),
+            ..self
+        };
+        let path = search(&scenario).expect_err("the flaw breaks a promise");
+        println!("{path}");
+        assert!(promises.contains(&path.broken().expect("a promise is broken")));
+    }
+}
+
+fn one_move() -> Scenario {
+    story(&[], &[Move(BIRCH)], 1)
+}
+
+fn sync_promotion() -> Scenario {
+    story(&[AddStandby(BIRCH, Sync)], &[Promote], 0)
+}
+
+fn async_standby() -> Scenario {
+    story(&[], &[AddStandby(BIRCH, Async), RemoveStandby], 1)
+}
+
+#[test]
+fn a_move() {
+    one_move().keeps_every_promise();
+}
+
+#[test]
+fn an_aborted_move() {
+    story(&[], &[Move(BIRCH), Abort], 0).keeps_every_promise();
+}
+
+#[test]
+fn two_moves() {
+    story(&[], &[Move(BIRCH), Move(CEDAR)], 0).keeps_every_promise();
+}
+
+#[test]
+fn a_move_there_and_back() {
+    story(&[], &[Move(BIRCH), Move(ASH)], 0).keeps_every_promise();
+}
+
+#[test]
+fn a_sync_standby_is_promoted() {
+    sync_promotion().keeps_every_promise();
+}
+
+#[test]
+fn a_sync_standby_is_added_and_promoted() {
+    story(&[], &[AddStandby(BIRCH, Sync), Promote], 0).keeps_every_promise();
+}
+
+#[test]
+fn an_async_standby_is_added_and_removed() {
+    async_standby().keeps_every_promise();
+}
+
+#[test]
+fn an_async_standby_lives_through_a_move() {
+    story(&[AddStandby(CEDAR, Async)], &[Move(BIRCH)], 0).keeps_every_promise();
+}
+
+#[test]
+fn a_guest_is_fenced_and_the_disk_moves() {
+    story(&[Attach(ASH)], &[Attach(BIRCH), Move(BIRCH)], 0).keeps_every_promise();
+}
+
+#[test]
+fn a_guest_is_fenced_beside_a_standby() {
+    story(&[Attach(ASH), AddStandby(BIRCH, Sync)], &[Attach(CEDAR)], 0).keeps_every_promise();
+}
+
+#[test]
+fn an_operator_overrules_the_roll_call_during_a_move() {
+    one_move().with_rash_operator().keeps_every_promise();
+}
+
+#[test]
+fn an_operator_overrules_the_roll_call_beside_a_sync_standby() {
+    story(&[AddStandby(BIRCH, Sync)], &[], 1)
+        .with_rash_operator()
+        .keeps_every_promise();
+}
+
+fn random_scenario(random: &mut Random) -> Scenario {
+    Scenario {
+        takes_any_order: true,
+        machine: Some(random.pick(&Vec::from_iter(Machine::all()))),
+        has_rash_operator: random.one_in(2),
+        writes_max: 8,
+        ..Scenario::default()
+    }
+}
+
+/// The walks have no bound on faults or orders.
+#[test]
+fn long_random_walks() {
+    let seeds = Vec::from_iter(0..100_000 * 10_u64.pow(depth().into()));
+    let mut failures = in_parallel(&seeds, |seed| {
+        let random = &mut Random(*seed);
+        let scenario = random_scenario(random);
+        let path = walk(&scenario, 20 + random.below(100), random)?;
+        Some(format!("Seed {seed}: {scenario:?}\n{path}"))
+    });
+    failures.sort_by_key(|failure| failure.lines().count());
+    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+}
+
+const SAFETY: &[Promise] = &[ONE_WRITER, NOTHING_LOST];
+
+#[test]
+fn rule_1_is_needed_for_an_owner() {
+    async_standby().fails_with(Flaw::OwnerNeverInDoubt, Machine::Host(ASH), SAFETY);
+}
+
+#[test]
+fn rule_1_is_needed_for_a_standby() {
+    sync_promotion().fails_with(Flaw::StandbyNeverInDoubt, Machine::Host(BIRCH), SAFETY);
+}
+
+#[test]
+fn rule_2_is_needed() {
+    one_move().fails_with(Flaw::RegistryNeverInDoubt, Machine::Registry, SAFETY);
+}
+
+#[test]
+fn rule_2_needs_more_than_the_hosts_that_the_record_names() {
+    one_move().fails_with(Flaw::OnlyNamedHosts, Machine::HostAndRegistry(ASH), SAFETY);
+}
+
+#[test]
+fn rule_2_needs_more_than_a_majority() {
+    one_move().fails_with(Flaw::Majority, Machine::HostAndRegistry(ASH), SAFETY);
+}
+
+#[test]
+fn rule_2_needs_the_owners_notes() {
+    one_move().fails_with(Flaw::NoNotes, Machine::Registry, SAFETY);
+}
+
+#[test]
+fn rule_3_is_needed() {
+    async_standby().fails_with(Flaw::OnlyOwnerIsHeard, Machine::Host(ASH), SAFETY);
+}
+
+#[test]
+fn rule_4_is_needed_to_end_a_wait() {
+    async_standby().fails_with(Flaw::WaitTimesOut, Machine::Host(ASH), SAFETY);
+}
+
+#[test]
+fn rule_4_is_needed_to_keep_a_copy_that_turns_up_later() {
+    let scenario = async_standby().with_rash_operator();
+    scenario.fails_with(Flaw::NoGaps, Machine::Host(ASH), &[NOTHING_DESTROYED]);
+}
