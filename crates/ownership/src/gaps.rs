@@ -56,6 +56,26 @@ impl Gaps {
         self.0.push(gap);
     }
 
+    /// Returns the gaps that an operator has caused.
+    #[must_use]
+    pub fn overruled(&self) -> Self {
+        Self(
+            self.0
+                .iter()
+                .copied()
+                .filter(|gap| gap.is_overruled)
+                .collect(),
+        )
+    }
+
+    /// Adds the gaps that an owner at `epoch` has noted, and that a rolled-back record may lack. A
+    /// gap that the owner never got across has skipped nothing.
+    pub(crate) fn adopt(&mut self, noted: &Self, epoch: Epoch) {
+        for gap in noted.0.iter().filter(|gap| gap.until <= epoch) {
+            self.add(*gap);
+        }
+    }
+
     /// Returns whether a copy at `position` holds writes that the owner has skipped.
     pub fn contain(&self, position: Position) -> bool {
         self.0

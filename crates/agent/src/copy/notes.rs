@@ -33,8 +33,9 @@ impl LocalCopy {
     }
 
     /// Brings the notes into line with a new record. An owner forgets the replicas that the record
-    /// has dropped, and stores the proof of its epoch. Any copy notes that it is being kept. After a
-    /// failure the old notes stay, and the next record leads to another try.
+    /// has dropped, and stores the proof of its epoch. Any copy notes the gaps that operators have
+    /// caused, and whether it is being kept. After a failure the old notes stay, and the next record
+    /// leads to another try.
     pub(super) async fn reconcile_notes(&self, record: &Arc<DiskRecord>) {
         let record = Arc::clone(record);
         let kept = record.keep_reason(self.id());
@@ -46,6 +47,9 @@ impl LocalCopy {
             notes.kept = notes.kept.or(kept);
             notes.proof = grant.map(|grant| grant.proof).or(notes.proof);
             let noted = &mut notes.replicas;
+            if record.provisional.is_none() {
+                noted.gaps = record.gaps.overruled();
+            }
             let is_listed = |noted: &CopyLocation| record.replicas().any(|listed| listed == noted);
             if is_owner && record.mark() >= noted.seen && !noted.replicas.iter().all(is_listed) {
                 noted.replicas.retain(is_listed);

@@ -29,15 +29,18 @@
 //! *provisional*. Operators can then promote its standby or delete the disk, but its owner gets no
 //! epoch. The roll call stays open, in case the true owner turns up.
 //!
-//! [`verdict`] decides who may serve, and [`outcome`] changes the record to say so.
-//! `journal/rollback.md` has the alternatives, and the faults that these rules do not cover.
+//! [`verdict`] decides who may serve, [`outcome`] changes the record to say so, and
+//! [`other_copies`] decides which of the remaining copies are kept. `journal/rollback.md` has the
+//! alternatives, and the faults that these rules do not cover. `tests/roll_call_model` checks them.
 
+mod other_copies;
 mod outcome;
 mod verdict;
 
 use serde::{Deserialize, Serialize};
 
 use crate::attachments::Attachments;
+use crate::gaps::Gaps;
 use crate::ids::{CopyId, Epoch, HostName, Position};
 use crate::machine::ownership::{DurableEpochs, Validity};
 use crate::record::{CopyLocation, DiskRecord, KeepReason, UnixSeconds};
@@ -67,6 +70,9 @@ pub struct ReplicaNotes {
     pub in_sync: Option<(CopyId, Epoch)>,
     /// A version of the record that the copy has seen, and that is no older than these notes.
     pub seen: RecordMark,
+    /// The gaps that operators have caused. A replica that holds skipped writes is recognized by
+    /// these, even if the registry forgets the command that skipped them.
+    pub gaps: Gaps,
 }
 
 /// What one copy says about itself in a roll call.
@@ -266,9 +272,16 @@ impl DiskRecord {
 
     /// Returns the answers of the copies that have not been set aside for an operator.
     fn copies_in_use<'a>(&self, call: &RollCall<'a>) -> impl Iterator<Item = &'a Answer> {
-        call.answers.iter().filter(|answer| {
-            let retired = self.retired_copy(answer.location.copy);
-            answer.kept.is_none() && retired.is_none_or(|retired| retired.kept.is_none())
-        })
+        let answers = call.answers.iter();
+        answers.filter(|answer| answer.kept.is_none() && !self.disregards(answer))
+    }
+
+    /// Returns whether nothing that this copy says can change the record. Either the record keeps
+    /// it already, or its id belongs to a copy on another host.
+    fn disregards(&self, answer: &Answer) -> bool {
+        let CopyLocation { host, copy } = &answer.location;
+        let is_elsewhere = |(at, _): (&CopyLocation, _)| at.copy == *copy && at.host != *host;
+        let retired = self.retired_copy(*copy);
+        retired.is_some_and(|retired| retired.kept.is_some()) || self.copies().any(is_elsewhere)
     }
 }

@@ -9,10 +9,6 @@ use crate::record::{CopyLocation, DiskRecord, KeepReason, Outcome, Role};
 /// doubt. It is a judgement of how many epochs a registry may have forgotten.
 const EPOCHS_SKIPPED: u64 = 1000;
 
-/// A roll call lists no further copies in a record that has this many retired ones. An honest disk
-/// has far fewer. The bound stops a dishonest host from inflating another host's record.
-const RETIRED_MAX: usize = 32;
-
 impl DiskRecord {
     /// Decides what follows from `call`. It may be called at any time, and changes nothing if
     /// nothing is in doubt.
@@ -91,6 +87,11 @@ impl DiskRecord {
     fn start(&self, next: &mut Self, owner: &Answer, is_overruled: bool, call: &RollCall) {
         let epoch = self.epoch_of(owner).max(self.epoch);
         let is_new_owner = owner.location != self.owner;
+        if self.is_in_doubt(call) {
+            next.gaps.adopt(&owner.notes.gaps, epoch);
+            next.learn_from(owner);
+            next.learn_from_replicas(call);
+        }
         if is_new_owner || epoch > self.epoch || self.is_outdated(call) {
             next.forget_move(call);
         }
@@ -109,10 +110,6 @@ impl DiskRecord {
         }
         if is_overruled || self.doubts(owner.doubt) {
             next.approve(owner, is_overruled);
-        }
-        if self.is_in_doubt(call) {
-            next.learn_from(owner);
-            next.learn_from_replicas(call);
         }
         next.confirm(call);
         next.list_other_copies(call, None);
@@ -162,18 +159,7 @@ impl DiskRecord {
         let owner = call.answer(&self.owner);
         let is_silent = !call.has_answered(&self.owner.host) && !self.is_written_off();
         if self.is_in_doubt(call) {
-            next.provisional = Some(self.mark());
-            next.generation = call.generation;
-            next.learn_from_replicas(call);
-            let is_outdated = self.is_outdated(call) || call.unreadable.contains(&self.owner);
-            if is_outdated {
-                next.clear_in_sync();
-            }
-            if is_outdated || self.generation != call.generation {
-                // No owner can say how the move ended. Its destination is not retired, because an
-                // operator may want to start the disk from it.
-                next.moving = None;
-            }
+            self.make_provisional(next, call);
         }
         if let Some(owner) = owner {
             // The copies that show this owner to be behind may be kept or gone by the next roll call.
@@ -212,6 +198,22 @@ impl DiskRecord {
         None
     }
 
+    /// Makes `next` the record of a registry in doubt, whose roll call has confirmed no owner.
+    fn make_provisional(&self, next: &mut Self, call: &RollCall) {
+        next.provisional = Some(self.mark());
+        next.generation = call.generation;
+        next.learn_from_replicas(call);
+        let may_be_outdated = self.is_outdated(call) || call.unreadable.contains(&self.owner);
+        if may_be_outdated {
+            next.clear_in_sync();
+        }
+        if may_be_outdated || self.generation != call.generation {
+            // No owner can say how the move ended. Its destination is not retired, because an
+            // operator may want to start the disk from it.
+            next.moving = None;
+        }
+    }
+
     /// Returns whether some copy has seen this record get further than it is now.
     fn is_outdated(&self, call: &RollCall) -> bool {
         self.is_in_doubt(call)
@@ -222,81 +224,9 @@ impl DiskRecord {
                 );
                 answer.notes.seen > self.mark()
                     || answer.furthest.epoch > self.epoch
+                    || answer.epochs.asked.max(answer.epochs.fence) > self.epoch.next()
                     || (has_role && answer.is_stale())
             })
-    }
-
-    /// Lists every copy that the record does not know, and keeps those that may hold flushed writes
-    /// which the owner lacks. If the owner has lost writes, `left` is the position that it has now.
-    fn list_other_copies(&mut self, call: &RollCall, left: Option<Position>) {
-        let candidates = self.candidates(call);
-        for answer in call.answers {
-            let Answer { location, .. } = answer;
-            let is_spent = answer.has_owned() || !answer.is_live();
-            if is_spent && self.moving.as_ref().is_some_and(|job| job.to == *location) {
-                // The destination has seen this move end, so it must not get a second ending.
-                self.forget_move(call);
-            }
-            let listed = self
-                .copies()
-                .find(|(listed, _)| listed.copy == location.copy)
-                .map(|(listed, role)| (listed == location, role));
-            let role = match listed {
-                Some((true, Role::Owner) | (false, _)) => continue,
-                Some((true, role)) => Some(role),
-                // Retiring a copy would make it stale, and an operator could then not choose it.
-                None if self.provisional.is_some() && candidates.contains(&answer) => continue,
-                None if self.retired.len() >= RETIRED_MAX => continue,
-                None => None,
-            };
-            if self
-                .retired_copy(location.copy)
-                .is_some_and(|old| old.kept.is_some())
-            {
-                continue;
-            }
-            let won = answer.epochs.won;
-            let is_replica = matches!(role, Some(Role::Standby | Role::Incoming));
-            let is_newest = matches!(role, None | Some(Role::Retired))
-                && left.is_some_and(|left| {
-                    // A move's destination holds data before it has stored any position.
-                    let is_all_that_is_left = left.max(answer.furthest) == Position::default();
-                    is_all_that_is_left
-                        || (answer.furthest.epoch >= self.epoch && answer.furthest > left)
-                });
-            let reason = self.why_keep(answer);
-            if let Some(reason) = reason.or(is_newest.then_some(KeepReason::AheadOfOwner)) {
-                self.keep_copy(location, won.max(answer.furthest.epoch), reason, call);
-            } else if role.is_none() {
-                self.retire(location.clone(), None, call.now).discard = self.deleted;
-            } else if is_replica && is_spent {
-                // The copy will never take a stream again, so a new one gets its role.
-                self.reseed(location, (call.new_copy_id)(), call.now).ok();
-            }
-            if let Ok(retired) = self.retired_mut(location.copy) {
-                retired.owned = retired.owned.max(answer.has_owned().then_some(won));
-                retired.was_found |= role.is_none();
-            }
-        }
-    }
-
-    /// Returns why the copy must be kept, if its own history says so.
-    fn why_keep(&self, answer: &Answer) -> Option<KeepReason> {
-        let won = answer.epochs.won;
-        // A stale copy from before the owner's time has handed its writes on.
-        let has_diverged = won > self.last_epoch_of(answer.location.copy)
-            && (answer.is_live() || won >= self.owner_since);
-        let is_ahead = self.gaps.contain(answer.furthest)
-            || (answer.furthest.epoch > self.epoch && self.provisional.is_none());
-        answer
-            .kept
-            .or(has_diverged.then_some(KeepReason::Diverged))
-            .or(is_ahead.then_some(KeepReason::AheadOfOwner))
-    }
-
-    fn keep_copy(&mut self, location: &CopyLocation, at: Epoch, why: KeepReason, call: &RollCall) {
-        let kept = self.keep(location, at, why, (call.new_copy_id)(), call.now);
-        kept.expect("the copy is on that host, and the id of its replacement is new");
     }
 
     /// Gives the disk to `new`. The displaced owner is kept, unless it has handed the disk on.
@@ -335,7 +265,7 @@ impl DiskRecord {
     }
 
     /// Drops the move, whose ending may have been lost with the registry.
-    fn forget_move(&mut self, call: &RollCall) {
+    pub(super) fn forget_move(&mut self, call: &RollCall) {
         self.end_any_move(Outcome::Aborted(None), call.now);
     }
 

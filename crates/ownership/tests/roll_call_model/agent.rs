@@ -43,6 +43,9 @@ impl LocalCopy {
             is_named_owner && self.memory.has_opened && record.epoch == self.machine.epochs().won;
         let is_listed = |noted: &_| record.replicas().any(|listed| listed == noted);
         let notes = &mut self.notes;
+        if record.provisional.is_none() {
+            notes.gaps = record.gaps.overruled();
+        }
         if is_owner && record.mark() >= notes.seen && !notes.replicas.iter().all(is_listed) {
             notes.replicas.retain(is_listed);
             notes.seen = record.mark();
@@ -67,6 +70,10 @@ impl World {
         for (at, role) in record.copies().filter(|(at, _)| host_id(&at.host) == host) {
             let is_wanted = matches!(role, Role::Standby | Role::Incoming)
                 || record.epoch == Epoch::UNINITIALIZED;
+            let unreadable = self.hosts[host].unreadable.as_ref();
+            if unreadable.is_some_and(|copy| copy.id == at.copy) {
+                continue;
+            }
             if role == Role::Discarded {
                 discarded.push(at.copy);
             } else if is_wanted && self.find(at.copy).is_none() {

@@ -10,7 +10,7 @@ use tidewater_ownership::{
 };
 
 use crate::promises::WAITS_END;
-use crate::scenario::{Flaw, HostId, Order, Scenario};
+use crate::scenario::{Flaw, HOSTS, HostId, Order, Scenario};
 use crate::shared::Shared;
 use crate::world::{LocalCopy, SIZE_BYTES, World, host_id, location, name};
 
@@ -72,11 +72,17 @@ impl World {
             }
             _ => sorted[2],
         };
+        let heard = HOSTS
+            .into_iter()
+            .filter(|host| roll[*host] == Attendance::Answered);
+        let unreadable = Vec::from_iter(
+            heard.filter_map(|host| Some(location(host, self.hosts[host].unreadable.as_ref()?.id))),
+        );
         let last_id = Cell::new(self.last_id);
         decide(&RollCall {
             generation: self.generation,
             answers,
-            unreadable: &[],
+            unreadable: &unreadable,
             attendance: &attendance,
             everyone,
             high_water_mark: Position::default(),
@@ -252,7 +258,8 @@ impl World {
                         replacement: self.new_copy_id(),
                     };
                     let holds_data = |(_, copy): (_, &LocalCopy)| copy.writes != 0;
-                    if self.find(replica.copy).is_some_and(holds_data) {
+                    let is_unreadable = self.hosts[host_id(&replica.host)].unreadable.is_some();
+                    if is_unreadable || self.find(replica.copy).is_some_and(holds_data) {
                         self.revise(&keep)?;
                         self.ledger.was_overruled = true;
                     } else if self.find(replica.copy).is_some() {

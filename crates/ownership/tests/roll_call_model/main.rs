@@ -10,6 +10,7 @@
 
 mod agent;
 mod controller;
+mod liar;
 mod promises;
 mod scenario;
 mod search;
@@ -150,6 +151,7 @@ fn an_operator_overrules_the_roll_call_beside_a_sync_standby() {
 fn random_scenario(random: &mut Random) -> Scenario {
     Scenario {
         takes_any_order: true,
+        has_unreadable_copies: random.one_in(3),
         machine: Some(random.pick(&Vec::from_iter(Machine::all()))),
         has_rash_operator: random.one_in(2),
         writes_max: 8,
@@ -169,6 +171,16 @@ fn long_random_walks() {
     });
     failures.sort_by_key(|failure| failure.lines().count());
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+}
+
+#[test]
+fn a_lying_host_takes_no_disk_and_cannot_crash_or_busy_the_controller() {
+    let seeds = Vec::from_iter(0..50_000 * 10_u64.pow(depth().into()));
+    in_parallel(&seeds, |seed| {
+        let random = &mut Random(*seed);
+        liar::check_lies(&random_scenario(random), random);
+        None::<()>
+    });
 }
 
 const SAFETY: &[Promise] = &[ONE_WRITER, NOTHING_LOST];

@@ -21,7 +21,7 @@ pub(crate) const ENDING_STANDS: Promise = "a move ends in no other way than a co
 pub(crate) const NOTHING_KEPT: Promise = "nothing is kept without a rollback or an operator";
 pub(crate) const SERVED_AGAIN: Promise = "the disk is served again, if any copy can serve it";
 pub(crate) const RECOVERABLE: Promise = "a disk that cannot be served can be recovered";
-pub(crate) const NO_OPERATOR: Promise = "only a rollback or a silent host needs an operator";
+pub(crate) const NO_OPERATOR: Promise = "only a rollback or a copy out of reach needs an operator";
 pub(crate) const WAITS_END: Promise = "nothing waits for a host that has answered or is waived";
 pub(crate) const FIXED_POINT: Promise = "the record stops changing";
 
@@ -97,10 +97,11 @@ impl World {
     /// Checks a state in which nothing more happens by itself. The hosts that have not answered in
     /// `roll` are dead.
     pub(crate) fn check_at_rest(&mut self, roll: Roll, scenario: &Scenario) {
+        let is_excused = roll != EVERYONE || scenario.has_unreadable_copies;
         let is_served = self.copies().any(|(_, copy)| self.can_answer(copy));
         let is_blameless = self.rollback != Rollback::Done && !self.ledger.was_overruled;
         self.ledger
-            .note(NO_OPERATOR, is_served || !is_blameless || roll != EVERYONE);
+            .note(NO_OPERATOR, is_served || !is_blameless || is_excused);
         let mut next = self.clone();
         if !is_served && next.force_start(roll, None, scenario).is_none() {
             let has_candidate = self.record.as_ref().is_some_and(|record| {
@@ -164,8 +165,13 @@ impl World {
         let kept = kept.filter(|_| self.copy(id).was_rebuilt);
         let kept = kept.map(|(old, _)| old.location.copy);
         let others = kept.chain(recorded).chain(winner).filter(|at| *at != id);
-        let others = others.filter_map(|other| self.find(other));
-        let held = others.fold(0, |held, (_, other)| held | other.writes);
+        let others = Vec::from_iter(others);
+        let stored = self
+            .hosts
+            .iter()
+            .flat_map(|host| host.copies.iter().chain(&host.unreadable));
+        let others = stored.filter(|other| others.contains(&other.id));
+        let held = others.fold(0, |held, other| held | other.writes);
         self.check_overwrite(id, held);
     }
 
@@ -207,7 +213,8 @@ impl World {
         let listed = Vec::from_iter(listed.map(|replica| replica.copy));
         for (id, host) in self.hosts.iter_mut().enumerate() {
             let has_survived = machine.host() != Some(id);
-            for copy in &mut host.copies {
+            let host = &mut **host;
+            for copy in host.copies.iter_mut().chain(&mut host.unreadable) {
                 let restored = self.record.as_deref().filter(|_| !has_survived);
                 let record = restored.unwrap_or(before);
                 let retired = record.retired_copy(copy.id);

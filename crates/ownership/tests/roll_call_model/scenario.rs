@@ -17,6 +17,8 @@ pub(crate) struct Scenario {
     pub orders: Vec<Order>,
     /// Whether any other order may be given too, at any moment.
     pub takes_any_order: bool,
+    /// Whether a host may be unable to open a copy for a while after a reboot.
+    pub has_unreadable_copies: bool,
     /// The machine whose storage may go back, once.
     pub machine: Option<Machine>,
     /// Whether the operator may waive hosts and force the disk to start at any time that it waits.

@@ -195,6 +195,7 @@ pub(crate) fn wander(scenario: &Scenario, length: usize, random: &mut Random) ->
             (Step::Swap { copy, .. }, Kind::Due) if is_slow(*copy) => random.one_in(slow_odds),
             (Step::TakeSnapshot, _) if is_swapping => random.one_in(3),
             (Step::TakeSnapshot, _) => random.one_in(rollback_odds / 2),
+            (Step::OpenUnreadable(_), _) => random.one_in(6),
             (Step::RollBack, _) => random.one_in(rollback_odds),
             (Step::Give(Order::Promote | Order::ReplaceStandby), _) => random.one_in(3),
             (Step::Give(_), _) => random.one_in(order_odds),

@@ -27,6 +27,8 @@ pub(crate) enum Step {
 
     Restart(HostId),
     Reboot(HostId),
+    RebootAndFailToOpen(CopyId),
+    OpenUnreadable(HostId),
     StartCold,
     CutAllPower,
     TakeSnapshot,
@@ -53,6 +55,9 @@ impl World {
         let mut steps = Vec::with_capacity(64);
         for host in HOSTS {
             steps.push((Step::ReceiveRecord(host), Kind::Due));
+            if self.hosts[host].unreadable.is_some() {
+                steps.push((Step::OpenUnreadable(host), Kind::Due));
+            }
             if !self.hosts[host].copies.is_empty() {
                 steps.push((Step::Restart(host), Kind::Fault));
                 steps.push((Step::Reboot(host), Kind::Fault));
@@ -82,6 +87,9 @@ impl World {
 
     fn steps_of_copy(&self, copy: &LocalCopy, scenario: &Scenario, steps: &mut Vec<(Step, Kind)>) {
         let (id, memory) = (copy.id, &copy.memory);
+        if scenario.has_unreadable_copies {
+            steps.push((Step::RebootAndFailToOpen(id), Kind::Fault));
+        }
         if memory.request.is_some() {
             steps.extend([true, false].map(|is_answered| {
                 let copy = id;
@@ -186,6 +194,8 @@ impl World {
 
             Step::Restart(host) => self.restart(host),
             Step::Reboot(host) => self.reboot(host, scenario),
+            Step::RebootAndFailToOpen(id) => self.reboot_and_fail_to_open(id, scenario),
+            Step::OpenUnreadable(host) => self.hosts[host].open_unreadable(),
             Step::StartCold => self.start_cold(scenario),
             Step::CutAllPower => {
                 for host in HOSTS {

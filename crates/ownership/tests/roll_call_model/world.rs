@@ -62,6 +62,8 @@ pub(crate) enum Rollback {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Host {
     pub copies: Vec<LocalCopy>,
+    /// A copy that the agent has found, but cannot open for now.
+    pub unreadable: Option<LocalCopy>,
     /// The last record that the agent has received since it started.
     pub record: Option<Shared<DiskRecord>>,
 }
@@ -157,7 +159,12 @@ impl Host {
         }
     }
 
+    pub(crate) fn open_unreadable(&mut self) {
+        self.copies.extend(self.unreadable.take());
+    }
+
     fn reboot(&mut self, approvals: u64, flaw: Option<Flaw>) {
+        self.open_unreadable();
         for copy in &mut self.copies {
             let blind_spot = if copy.has_owned() {
                 Flaw::OwnerNeverInDoubt
@@ -228,6 +235,13 @@ impl World {
         self.hosts[host].reboot(self.approvals, scenario.flaw);
     }
 
+    pub(crate) fn reboot_and_fail_to_open(&mut self, id: CopyId, scenario: &Scenario) {
+        let (host, _) = self.find(id).expect("the copy exists");
+        self.reboot(host, scenario);
+        let host = &mut *self.hosts[host];
+        host.unreadable = host.copies.extract_if(.., |copy| copy.id == id).next();
+    }
+
     pub(crate) fn start_cold(&mut self, scenario: &Scenario) {
         if self.settled().is_some() && scenario.flaw != Some(Flaw::RegistryNeverInDoubt) {
             self.generation += GENERATION_STEP;
@@ -257,14 +271,16 @@ impl World {
         }
         if machine.has_registry() {
             self.record = record;
-            self.start_cold(scenario);
+            if scenario.flaw != Some(Flaw::RegistryNeverInDoubt) {
+                self.generation += GENERATION_STEP;
+            }
         }
         self.excuse_losses(machine, &before);
         if self.record.is_none() {
             // The key that checks the proofs is lost with the registry.
-            self.generation += GENERATION_STEP;
             for host in &mut self.hosts {
-                for copy in &mut host.copies {
+                let host = &mut **host;
+                for copy in host.copies.iter_mut().chain(&mut host.unreadable) {
                     copy.has_proof = false;
                 }
             }

@@ -1,0 +1,82 @@
+//! Decides what becomes of the copies that a roll call has found beside the owner.
+
+use super::{Answer, RollCall};
+use crate::ids::{Epoch, Position};
+use crate::record::{CopyLocation, DiskRecord, KeepReason, Role};
+
+/// A roll call lists no further copies in a record that has this many retired ones. An honest disk
+/// has far fewer. The bound stops a dishonest host from inflating another host's record.
+const RETIRED_MAX: usize = 32;
+
+impl DiskRecord {
+    /// Lists every copy that the record does not know, and keeps those that may hold flushed writes
+    /// which the owner lacks. If the owner has lost writes, `left` is the position that it has now.
+    pub(super) fn list_other_copies(&mut self, call: &RollCall, left: Option<Position>) {
+        let candidates = self.candidates(call);
+        for answer in call.answers {
+            let is_left_alone = match self.role(answer.location.copy) {
+                Some(role) => role == Role::Owner,
+                // Retiring a candidate would make it stale, and an operator could then not choose it.
+                None if self.provisional.is_some() && candidates.contains(&answer) => true,
+                None => self.retired.len() >= RETIRED_MAX,
+            };
+            if !is_left_alone && !self.disregards(answer) {
+                self.list_copy(answer, call, left);
+            }
+        }
+    }
+
+    fn list_copy(&mut self, answer: &Answer, call: &RollCall, left: Option<Position>) {
+        let (location, won) = (&answer.location, answer.epochs.won);
+        let refuses_streams = answer.has_owned() || !answer.is_live();
+        if refuses_streams && self.moving.as_ref().is_some_and(|job| job.to == *location) {
+            // The destination has seen this move end, so the move must not get a second ending.
+            self.forget_move(call);
+        }
+        let role = self.role(location.copy);
+        if let Some(reason) = self.why_keep(answer, left) {
+            self.keep_copy(location, won.max(answer.furthest.epoch), reason, call);
+        } else if role.is_none() {
+            self.retire(location.clone(), None, call.now).discard = self.deleted;
+        } else if refuses_streams {
+            // If the copy is a replica, a new one gets its role. Otherwise this is refused.
+            self.reseed(location, (call.new_copy_id)(), call.now).ok();
+        }
+        if let Ok(retired) = self.retired_mut(location.copy) {
+            retired.owned = retired.owned.max(answer.has_owned().then_some(won));
+            retired.was_found |= role.is_none();
+        }
+    }
+
+    /// Returns why the copy must be kept, if it must.
+    fn why_keep(&self, answer: &Answer, left: Option<Position>) -> Option<KeepReason> {
+        let (won, furthest) = (answer.epochs.won, answer.furthest);
+        // A stale copy from before the owner's time has handed its writes on.
+        let has_diverged = won > self.last_epoch_of(answer.location.copy)
+            && (answer.is_live() || won >= self.owner_since);
+        let is_ahead = self.gaps.contain(furthest)
+            || (furthest.epoch > self.epoch && self.provisional.is_none());
+        let would_expire = matches!(self.role(answer.location.copy), None | Some(Role::Retired));
+        let may_be_newest = left.is_some_and(|left| {
+            // A move's destination holds data before it has stored any position.
+            let is_all_that_is_left = left.max(furthest) == Position::default();
+            is_all_that_is_left || (furthest.epoch >= self.epoch && furthest > left)
+        });
+        let may_be_ahead = is_ahead || (would_expire && may_be_newest);
+        answer
+            .kept
+            .or(has_diverged.then_some(KeepReason::Diverged))
+            .or(may_be_ahead.then_some(KeepReason::AheadOfOwner))
+    }
+
+    pub(super) fn keep_copy(
+        &mut self,
+        location: &CopyLocation,
+        at: Epoch,
+        why: KeepReason,
+        call: &RollCall,
+    ) {
+        let kept = self.keep(location, at, why, (call.new_copy_id)(), call.now);
+        kept.expect("the copy is on that host, and the id of its replacement is new");
+    }
+}

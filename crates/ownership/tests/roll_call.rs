@@ -1,0 +1,248 @@
+//! What `DiskRecord::settle` decides, by example. `roll_call_model` searches for the cases that
+//! nobody has thought of.
+
+#[expect(dead_code, reason = "the other tests use the rest")]
+mod common;
+
+use std::cell::Cell;
+
+use common::{ASH, BIRCH, CEDAR, FIRST, SIZE_BYTES, add_standby, location, start_move};
+use tidewater_ownership::Attendance::{Answered, Silent, Waived};
+use tidewater_ownership::{
+    Answer, Attendance, Change, CopyId, DiskRecord, DurableEpochs, Epoch, HostName, KeepReason,
+    Mode, Obstacle, Position, Role, RollCall, Sequence, Settlement, Validity, Wait,
+};
+
+/// The generation in which the records are made, and the one after a cold start.
+const WARM: u64 = 0;
+const COLD: u64 = 1;
+
+fn at(epoch: u64, sequence: u64) -> Position {
+    Position {
+        epoch: Epoch(epoch),
+        sequence: Sequence(sequence),
+    }
+}
+
+fn host(copy: CopyId) -> HostName {
+    location(copy).host
+}
+
+/// Returns the record of a disk that ash owned at epoch 1, after these changes.
+fn record_after(changes: &[Change]) -> DiskRecord {
+    let claim = Change::Claim {
+        copy: ASH,
+        from: Epoch(0),
+        lost_writes: false,
+        size_bytes: SIZE_BYTES,
+    };
+    let apply = |record: DiskRecord, change| record.apply(change, 0).unwrap().record;
+    let changes = [&claim].into_iter().chain(changes);
+    changes.fold(common::uninitialized_disk(), apply)
+}
+
+fn with_standby_in_sync() -> DiskRecord {
+    let mark = Change::MarkInSync {
+        copy: ASH,
+        standby: BIRCH,
+        from: at(1, 0),
+    };
+    record_after(&[add_standby(BIRCH, Mode::Sync), mark])
+}
+
+fn replica(copy: CopyId, position: Position) -> Answer {
+    Answer {
+        location: location(copy),
+        epochs: DurableEpochs::default(),
+        position,
+        furthest: position,
+        doubt: None,
+        is_serving: false,
+        has_point: true,
+        has_proof: false,
+        notes: Default::default(),
+        kept: None,
+        no_loss_since: None,
+        size_bytes: SIZE_BYTES,
+        attachments: Default::default(),
+    }
+}
+
+fn owner(copy: CopyId, position: Position) -> Answer {
+    let mut answer = replica(copy, position);
+    (answer.epochs.won, answer.epochs.asked) = (position.epoch, position.epoch);
+    (answer.is_serving, answer.has_proof, answer.has_point) = (true, true, false);
+    answer
+}
+
+fn rebooted(mut answer: Answer) -> Answer {
+    (answer.doubt, answer.is_serving) = (Some(7), false);
+    answer
+}
+
+fn stale(mut answer: Answer) -> Answer {
+    (answer.epochs.validity, answer.is_serving) = (Validity::Stale, false);
+    answer
+}
+
+/// Holds a roll call in which the hosts without an answer have the attendance `others`.
+fn hold<T>(
+    generation: u64,
+    answers: &[Answer],
+    others: Attendance,
+    decide: impl FnOnce(&RollCall) -> T,
+) -> T {
+    let has_answer = |host: &HostName| answers.iter().any(|at| at.location.host == *host);
+    let last_id = Cell::new(100);
+    decide(&RollCall {
+        generation,
+        answers,
+        unreadable: &[],
+        attendance: &|host| if has_answer(host) { Answered } else { others },
+        everyone: others,
+        high_water_mark: Position::default(),
+        new_copy_id: &|| CopyId(last_id.replace(last_id.get() + 1)),
+        now: 0,
+    })
+}
+
+fn settle(
+    record: &DiskRecord,
+    generation: u64,
+    answers: &[Answer],
+    others: Attendance,
+) -> Settlement {
+    hold(generation, answers, others, |call| record.settle(call))
+}
+
+#[test]
+fn a_cold_start_waits_only_for_the_owner_if_that_has_not_rebooted() {
+    let record = record_after(&[]);
+    let settled = settle(&record, COLD, &[owner(ASH, at(1, 5))], Silent);
+    assert_eq!(settled.record.unwrap().generation, COLD);
+
+    let settled = settle(&record, COLD, &[rebooted(owner(ASH, at(1, 5)))], Silent);
+    assert_eq!(
+        (settled.record, settled.wait),
+        (None, Some(Wait::EveryHost))
+    );
+}
+
+#[test]
+fn an_owner_that_has_rebooted_waits_for_its_standby_and_is_approved_once() {
+    let record = record_after(&[add_standby(BIRCH, Mode::Async)]);
+    let answers = [rebooted(owner(ASH, at(1, 5))), replica(BIRCH, at(1, 5))];
+    let wait = settle(&record, WARM, &answers[..1], Silent).wait;
+    assert_eq!(wait, Some(Wait::Replicas(vec![host(BIRCH)])));
+
+    let approved = settle(&record, WARM, &answers, Silent).record.unwrap();
+    assert!(approved.approves_owner(Some(7)));
+    assert!(!approved.approves_owner(Some(8)), "it has rebooted again");
+}
+
+#[test]
+fn an_owner_that_is_behind_is_rebuilt_only_from_a_standby_that_is_not_in_doubt() {
+    let record = with_standby_in_sync();
+    let (old, standby) = (rebooted(owner(ASH, at(1, 5))), replica(BIRCH, at(1, 9)));
+    let settled = settle(&record, WARM, &[old.clone(), standby.clone()], Silent);
+    assert!(settled.record.unwrap().rebuilding.is_some());
+
+    let settled = settle(&record, WARM, &[old, rebooted(standby)], Silent);
+    let obstacle = Obstacle::StandbyInDoubt(host(BIRCH));
+    assert_eq!(settled.wait, Some(Wait::Operator(obstacle)));
+}
+
+#[test]
+fn a_restored_record_catches_up_and_never_goes_back() {
+    let record = record_after(&[start_move(FIRST, BIRCH)]);
+    let answers = [stale(owner(ASH, at(1, 5))), owner(BIRCH, at(5, 9))];
+    let record = settle(&record, COLD, &answers, Silent).record.unwrap();
+    assert_eq!(
+        (record.epoch, &record.owner, &record.moving),
+        (Epoch(5), &location(BIRCH), &None)
+    );
+    assert_eq!(record.role(ASH), Some(Role::Retired));
+
+    let answers = [owner(ASH, at(4, 5)), owner(BIRCH, at(5, 9))];
+    let record = settle(&record, COLD + 1, &answers, Answered)
+        .record
+        .unwrap();
+    assert_eq!((record.epoch, &record.owner), (Epoch(5), &location(BIRCH)));
+    assert_eq!(record.keep_reason(ASH), Some(KeepReason::Diverged));
+}
+
+#[test]
+fn a_host_without_proof_cannot_take_the_disk() {
+    let mut liar = owner(CEDAR, at(9, 0));
+    liar.has_proof = false;
+    let answers = [rebooted(owner(ASH, at(1, 5))), liar];
+    let settled = settle(&record_after(&[]), COLD, &answers, Answered);
+    let wait = Wait::Operator(Obstacle::Unproven(host(CEDAR)));
+    assert_eq!((settled.record, settled.wait), (None, Some(wait)));
+}
+
+#[test]
+fn a_waived_standby_that_turns_up_ahead_is_kept() {
+    let record = record_after(&[add_standby(BIRCH, Mode::Async)]);
+    let old = rebooted(owner(ASH, at(1, 5)));
+    let record = settle(&record, WARM, std::slice::from_ref(&old), Waived);
+    let record = record.record.unwrap();
+    assert!(record.overlooks(BIRCH, Epoch(0), at(1, 9)));
+    assert!(!record.overlooks(BIRCH, Epoch(0), at(1, 5)));
+
+    let settled = settle(&record, WARM, &[old, replica(BIRCH, at(1, 9))], Answered);
+    let kept = settled.record.unwrap().keep_reason(BIRCH);
+    assert_eq!(kept, Some(KeepReason::AheadOfOwner));
+}
+
+#[test]
+fn an_owner_stays_behind_after_the_copy_that_showed_it_has_been_kept() {
+    // Birch won the disk and began to move it to cedar. Then birch and the registry went back.
+    let mut source = owner(ASH, at(1, 5));
+    (source.is_serving, source.epochs.asked) = (false, Epoch(2));
+    source.notes.replicas.push(location(BIRCH));
+    let mut witness = replica(CEDAR, at(2, 9));
+    witness.has_point = false;
+    let answers = [source, rebooted(replica(BIRCH, at(1, 5))), witness];
+    let record = record_after(&[start_move(FIRST, BIRCH)]);
+    let record = settle(&record, COLD, &answers, Answered).record.unwrap();
+    assert_eq!(record.keep_reason(CEDAR), Some(KeepReason::AheadOfOwner));
+
+    let behind = Wait::Operator(Obstacle::Behind(host(ASH)));
+    assert_eq!(settle(&record, COLD, &answers, Answered).wait, Some(behind));
+}
+
+#[test]
+fn an_operator_can_start_the_destination_of_a_handoff_that_the_registry_has_lost() {
+    let mut destination = replica(BIRCH, at(1, 5));
+    (destination.has_point, destination.epochs.asked) = (false, Epoch(2));
+    let answers = [stale(owner(ASH, at(1, 5))), destination];
+    let record = record_after(&[start_move(FIRST, BIRCH)]);
+    let record = settle(&record, COLD, &answers, Answered).record.unwrap();
+    let started = hold(COLD, &answers, Answered, |call| {
+        record.force_start(record.candidates(call)[0], call)
+    });
+    assert_eq!(started.owner, location(BIRCH));
+    assert_eq!(started.kept_copies().count(), 0);
+}
+
+#[test]
+fn the_owner_remembers_a_waiver_that_the_registry_has_forgotten() {
+    let backup = record_after(&[add_standby(BIRCH, Mode::Async)]);
+    let waived = settle(&backup, WARM, &[rebooted(owner(ASH, at(1, 5)))], Waived);
+    let mut serving = owner(ASH, at(3, 5));
+    serving.notes.gaps = waived.record.unwrap().gaps.overruled();
+    let restored = settle(&backup, COLD, &[serving], Silent).record.unwrap();
+    assert!(restored.overlooks(BIRCH, Epoch(0), at(1, 9)));
+}
+
+#[test]
+fn a_forced_start_skips_the_epochs_of_one_that_the_registry_has_forgotten() {
+    let record = record_after(&[]);
+    let answers = [rebooted(owner(ASH, at(1, 5)))];
+    let [first, second] = [5_000, 9_000].map(|generation| {
+        let settled = settle(&record, generation, &answers, Waived);
+        settled.record.unwrap().epoch
+    });
+    assert_eq!((first, second), (Epoch(5_000), Epoch(9_000)));
+}
