@@ -129,11 +129,6 @@ pub enum Change {
         /// The replacement's copy.
         with: CopyId,
     },
-    /// Tells the owner's host to make a new copy from the standby, which must be in sync.
-    Rebuild {
-        /// The id of the new copy.
-        copy: CopyId,
-    },
     /// Lets a retired copy's host delete it. This is refused for a copy that is kept.
     Discard {
         /// The retired copy.

@@ -114,7 +114,6 @@ impl DiskRecord {
             Change::RemoveStandby => self.remove_standby(now)?,
             Change::RehomeStandby(to) => self.rehome_standby(to.as_ref(), now)?,
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
-            Change::Rebuild { copy } => self.rebuild(*copy)?,
 
             Change::Discard { copy } => self.discard(*copy)?,
             Change::Keep {

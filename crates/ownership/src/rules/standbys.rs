@@ -79,6 +79,7 @@ impl DiskRecord {
         Ok(())
     }
 
+    /// Tells the owner's host to make a new copy from the standby, which must be in sync.
     pub(crate) fn rebuild(&mut self, copy: CopyId) -> Result<(), Refusal> {
         require(self.in_sync().is_some(), Refusal::OutOfSync)?;
         let host = self.owner.host.clone();

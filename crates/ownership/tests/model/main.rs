@@ -59,16 +59,11 @@ fn sync_promotion() -> Scenario {
 }
 
 /// The owner's copy is said to be lost at any moment, whether or not it is.
-/// `CEDAR` lends only its id, since `ASH_AGAIN` is the successor in a promotion.
 fn rebuilding() -> Scenario {
-    story(
-        &[
-            add_standby(BIRCH, Mode::Sync),
-            Change::Rebuild { copy: CEDAR },
-        ],
-        1,
-        3,
-    )
+    Scenario {
+        loses_owner: true,
+        ..story(&[add_standby(BIRCH, Mode::Sync)], 1, 3)
+    }
 }
 
 fn move_then_promotion(mode: Mode) -> Scenario {

@@ -218,7 +218,7 @@ fn ending() -> Property<Search> {
         |search: &Search, world: &World| {
             let first = world.registry.version(0);
             let record = world.registry.record();
-            world.orders_given == search.scenario.orders.len()
+            world.orders_given == search.scenario.order_count()
                 && world.interruptions == 0
                 && record.moving.is_none()
                 && record.owner != first.owner

@@ -1,7 +1,8 @@
 //! The real record, and every version that it has had.
 
-use tidewater_ownership::{Change, DiskRecord, Epoch};
+use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch};
 
+use crate::common::CEDAR;
 use crate::shared::Shared;
 
 /// Keeps every version of the record, because any copy may receive any version at any time.
@@ -47,6 +48,19 @@ impl Registry {
             self.versions.push(Shared::new(record));
         }
         true
+    }
+
+    /// Does what a roll call does about a lost owner, and returns whether that was possible.
+    /// `CEDAR` lends only its id, since `ASH_AGAIN` is the successor in a promotion.
+    pub(crate) fn start_rebuilding(&mut self) -> bool {
+        let mut record = self.record().clone();
+        let is_possible = record.in_sync().is_some();
+        if is_possible {
+            let host = record.owner.host.clone();
+            record.rebuilding = Some(CopyLocation { host, copy: CEDAR });
+            self.versions.push(Shared::new(record));
+        }
+        is_possible
     }
 }
 

@@ -6,6 +6,8 @@ use tidewater_ownership::{Attempt, Change, Epoch};
 pub(crate) struct Scenario {
     /// The operator gives these in turn, each at any moment at which the record accepts it.
     pub(crate) orders: Vec<Change>,
+    /// After the orders, a roll call may find at any moment that the owner's copy is lost.
+    pub(crate) loses_owner: bool,
     /// Any of these may come at any moment, `interruptions_max` times in all.
     pub(crate) interruptions: Vec<Change>,
     pub(crate) interruptions_max: u8,
@@ -25,6 +27,11 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
+    /// Returns the number of orders, counting the start of a rebuilding as the last.
+    pub(crate) fn order_count(&self) -> usize {
+        self.orders.len() + usize::from(self.loses_owner)
+    }
+
     /// Returns whether a stream whose source is at `epoch` sends the cutover of `attempt`.
     pub(crate) fn obeys_cutover(&self, attempt: &Attempt, epoch: Epoch) -> bool {
         attempt.may_cut_over_at(epoch) || self.flaw == Some(Flaw::ObeyLateCutover)

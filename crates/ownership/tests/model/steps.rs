@@ -199,7 +199,7 @@ impl World {
     }
 
     pub(crate) fn steps(&self, scenario: &Scenario, steps: &mut Vec<Step>) {
-        if self.orders_given < scenario.orders.len() {
+        if self.orders_given < scenario.order_count() {
             steps.push(Step::NextOrder);
         }
         if self.interruptions < scenario.interruptions_max {

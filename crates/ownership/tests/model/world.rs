@@ -100,9 +100,10 @@ impl World {
     pub(crate) fn take(&mut self, scenario: &Scenario, step: Step) {
         match step {
             Step::NextOrder => {
-                let accepted = self
-                    .registry
-                    .compare_and_swap(&scenario.orders[self.orders_given]);
+                let accepted = match scenario.orders.get(self.orders_given) {
+                    Some(order) => self.registry.compare_and_swap(order),
+                    None => self.registry.start_rebuilding(),
+                };
                 self.orders_given += usize::from(accepted);
             }
             Step::Interrupt(change) => {
