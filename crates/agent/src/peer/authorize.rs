@@ -131,6 +131,10 @@ impl PeerAuthorizer {
                 "only the disk's owner may ask that".into(),
             )),
             _ if !is_replica => Err(PeerResponse::Refused("the copy is no longer wanted".into())),
+            // A rollback may have undone the fence with which this copy once took the disk.
+            _ if record.provisional.is_some() => Err(PeerResponse::Refused(
+                "no roll call has confirmed the disk's owner".into(),
+            )),
             PeerRequest::Mirror { ref history, .. } => Ok(Grant::Stream {
                 copy,
                 record,

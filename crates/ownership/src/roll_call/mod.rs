@@ -27,7 +27,7 @@
 //!
 //! If the recorded owner is lost, and no other copy says that it owns the disk, the record becomes
 //! *provisional*. Operators can then promote its standby or delete the disk, but its owner gets no
-//! epoch. The roll call stays open, in case the true owner turns up.
+//! epoch and starts no stream. The roll call stays open, in case the true owner turns up.
 //!
 //! [`verdict`] decides who may serve, [`outcome`] changes the record to say so, and
 //! [`other_copies`] decides which of the remaining copies are kept. `journal/rollback.md` has the

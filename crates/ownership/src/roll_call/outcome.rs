@@ -88,7 +88,8 @@ impl DiskRecord {
         let epoch = self.epoch_of(owner).max(self.epoch);
         let is_new_owner = owner.location != self.owner;
         if self.is_in_doubt(call) {
-            next.gaps.adopt(&owner.notes.gaps, epoch);
+            next.gaps
+                .adopt(&owner.notes.gaps, epoch.max(owner.position.epoch));
             next.learn_from(owner);
             next.learn_from_replicas(call);
         }
@@ -163,7 +164,7 @@ impl DiskRecord {
         }
         if let Some(owner) = owner {
             // The copies that show this owner to be behind may be kept or gone by the next roll call.
-            next.reached = self.known_position(owner, call);
+            next.reached = next.reached.max(self.known_position(owner, call));
         }
         let is_lost = !is_silent && matches!(obstacle, Obstacle::Behind(_) | Obstacle::OwnerLost);
         let standby = next.in_sync().cloned();
@@ -203,6 +204,10 @@ impl DiskRecord {
         next.provisional = Some(self.mark());
         next.generation = call.generation;
         next.learn_from_replicas(call);
+        // The owner may answer only after the copies from later epochs have been kept.
+        let positions = self.copies_in_use(call).map(|answer| answer.furthest);
+        let later = positions.filter(|position| position.epoch > self.epoch);
+        next.reached = later.fold(self.reached, Position::max);
         let may_be_outdated = self.is_outdated(call) || call.unreadable.contains(&self.owner);
         if may_be_outdated {
             next.clear_in_sync();

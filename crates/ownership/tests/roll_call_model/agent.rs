@@ -64,7 +64,7 @@ impl World {
         let ending = self.ledger.last_ending;
         let earlier = self.hosts[host].record.replace(record.clone());
         let job = earlier.and_then(|earlier| earlier.moving.clone());
-        let ending = ending.filter(|ending| job.is_some_and(|job| job.id == ending.id));
+        let ending = ending.filter(|ending| job.as_ref().is_some_and(|job| job.id == ending.id));
 
         let mut discarded = Vec::new();
         for (at, role) in record.copies().filter(|(at, _)| host_id(&at.host) == host) {
@@ -82,7 +82,12 @@ impl World {
             }
         }
         for copy in &mut self.hosts[host].copies {
-            let stored = |copy: &LocalCopy| (copy.machine.is_live(), copy.notes.seen);
+            // What the move's source and destination store about it.
+            let stored = |copy: &LocalCopy| {
+                let to = &job.as_ref()?.to;
+                let is_noted = copy.notes.replicas.contains(to);
+                (is_noted || copy.id == to.copy).then(|| copy.machine.is_live())
+            };
             let before = stored(copy);
             copy.reconcile(&record);
             if stored(copy) != before && record.moving.is_none() {
@@ -116,6 +121,8 @@ impl World {
         let epoch = from.machine.epochs().won;
         from.memory.has_opened
             && theirs.owner.copy == source
+            // A provisional record allows no new stream, but a copy not in doubt may have an old one.
+            && !(theirs.provisional.is_some() && to.is_in_doubt)
             && theirs.replicas().any(|listed| listed.copy == replica)
             && !ours.gaps.contain(to.position)
             && to.position.epoch <= epoch.max(theirs.epoch)

@@ -162,7 +162,9 @@ fn random_scenario(random: &mut Random) -> Scenario {
 /// The walks have no bound on faults or orders.
 #[test]
 fn long_random_walks() {
-    let seeds = Vec::from_iter(0..100_000 * 10_u64.pow(depth().into()));
+    // These once found a broken promise that the first 100,000 did not.
+    let rare = [2_325_606, 5_812_124, 7_275_966, 9_146_567, 9_159_202];
+    let seeds = Vec::from_iter((0..100_000 * 10_u64.pow(depth().into())).chain(rare));
     let mut failures = in_parallel(&seeds, |seed| {
         let random = &mut Random(*seed);
         let scenario = random_scenario(random);

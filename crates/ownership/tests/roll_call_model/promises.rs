@@ -149,7 +149,7 @@ impl World {
                 Some(next) => later.store_settlement(next, scenario),
                 None => {
                     let mut kept = later.record.iter().flat_map(|record| record.kept_copies());
-                    let keeps = kept.next().is_some();
+                    let keeps = kept.next().is_some() && !scenario.has_unreadable_copies;
                     return self.ledger.note(NOTHING_KEPT, !(is_blameless && keeps));
                 }
             }
@@ -206,10 +206,16 @@ impl World {
     /// registry has granted an epoch to a copy that held it.
     ///
     /// A fence that the registry has lost is still owed if a copy whose word counts has stored it.
-    /// That is a live owner, or a replica that the surviving record lists.
-    pub(crate) fn excuse_losses(&mut self, machine: Machine, before: &DiskRecord) {
+    /// That is a live owner, or a replica that the surviving record lists and that can be opened.
+    pub(crate) fn excuse_losses(
+        &mut self,
+        machine: Machine,
+        before: &DiskRecord,
+        scenario: &Scenario,
+    ) {
         let (mut writes, mut fences) = (0, 0);
         let listed = self.record.iter().flat_map(|record| record.replicas());
+        let listed = listed.filter(|_| !scenario.has_unreadable_copies);
         let listed = Vec::from_iter(listed.map(|replica| replica.copy));
         for (id, host) in self.hosts.iter_mut().enumerate() {
             let has_survived = machine.host() != Some(id);

@@ -275,7 +275,7 @@ impl World {
                 self.generation += GENERATION_STEP;
             }
         }
-        self.excuse_losses(machine, &before);
+        self.excuse_losses(machine, &before, scenario);
         if self.record.is_none() {
             // The key that checks the proofs is lost with the registry.
             for host in &mut self.hosts {
