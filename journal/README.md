@@ -12,6 +12,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [copy-task](copy-task.md) | one task owns each copy, and its decisions are one pure state machine |
 | [streams](streams.md) | the copy's task decides how long a stream lives, and whether it may hold a guest |
 | [model-cost](model-cost.md) | fewer and cheaper states in the ownership model, and a model of the attachment fence |
+| [roll-call-model](roll-call-model.md) | a model of reboots and rollbacks around the shipped `settle`, and the thirteen corrections that it led to |
 | [bitmap](bitmap.md) | locked, freeable leaves; the lock-free rival is c697fd6 |
 | [tracking](tracking.md) | staged writes and exact intents; the rivals are in f142a75 |
 | [convergence](convergence.md) | mirror while it is free, then passes; hot regions last; how a link is shared, and its rate found |

@@ -28,14 +28,27 @@ has one write. The numbers are states, summed over the seven machines.
 
 | story | faults | states | with `TIDEWATER_MODEL_DEPTH=1`, which adds a fault |
 | --- | --- | --- | --- |
-@TABLE@
+| a move | 1 | 911,193 | 23.1 million |
+| an aborted move | 0 | 86,534 | 4.5 million |
+| two moves | 0 | 3,791,594 | not run |
+| a move there and back | 0 | 600,175 | not run |
+| a sync standby is promoted | 0 | 388,904 | 23.3 million |
+| a sync standby is added and promoted | 0 | 879,732 | not run |
+| an async standby is added and removed | 1 | 547,342 | 13.4 million |
+| an async standby lives through a move | 0 | 550,975 | not run |
+| a guest is fenced, and the disk moves | 0 | 27,032 | 1.3 million |
+| a guest is fenced beside a standby | 0 | 25,256 | 2.1 million |
+| an operator overrules, during a move | 1 | 975,766 | not finished |
+| an operator overrules, beside a sync standby | 1 | 118,994 | 4.0 million |
+
+The last column was measured before corrections 11 to 13 below, and has not been repeated.
 
 The searches are complete but short. So 100,000 random walks of 20 to 120 steps follow, with any orders, any number of faults, eight
 writes, replacements for standbys, and copies that cannot be opened. Each walk then comes to rest under an operator who runs the command
 that the alert shows, in half of the walks first with one host dead. In another 50,000 walks one host makes up its answers.
-@WALKS@
+`TIDEWATER_MODEL_DEPTH=2` takes ten million walks.
 
-The default run took 31 s on 32 cores that others were using, and 3 minutes of CPU time.
+The default run took 33 s on 32 cores that others were using, and 3 minutes of CPU time.
 
 ## Each rule is needed
 
@@ -55,7 +68,8 @@ Each of these is a test that must find a counterexample.
 
 ## What the model corrected
 
-The first four lose data. The walks found all but the second, which a million walks missed and the search of two moves found.
+The first four and the last three lose data. The search of two moves found the second, which a million walks had missed. The walks found
+the others, and the last three only among ten million. The default run repeats those seeds.
 
 1. **A winner that did not know it had won.** A standby won the disk, lost the response, served, and was rolled back to before it knew.
    Its position was compared with no other copy's, so it served old data beside a replica that was ahead. Now only the copies in its
@@ -81,6 +95,11 @@ The first four lose data. The walks found all but the second, which a million wa
 9. **A fence that only the destination knew** was lost, because the move was forgotten before its destination's attachments were adopted.
 10. **A crash on a lie.** A host that answered with the id of another host's copy could make `settle` or `force_start` panic, or give one
     id two roles. Such an answer is now disregarded.
+11. **A fence that was rolled back.** A standby failed over, and then went back together with the registry. The roll call rightly confirmed
+    no owner. But the former owner had never closed its gate, and answered guests again as soon as the standby took its stream. A replica
+    now takes no new stream under a provisional record.
+12. **The second case again,** while the owner's copy could not be opened. The later epoch is now remembered without the owner's answer.
+13. **The fourth case again,** when the operator then started a replica that had never owned the disk. Its gaps are now adopted too.
 
 ## What the checks excuse
 
@@ -92,7 +111,8 @@ The first three are wider than "a write that no other device holds". The model s
 - Removing a replica while its owner is in doubt ends the wait for it, as a waiver does. The replica is kept.
 - After a waiver or a forced start there may be two writers and old data. Even then no copy with acknowledged writes that the owner lacks
   may be deleted or overwritten.
-- A copy that could not be opened at a cold start may need an operator later, if its standby was removed meanwhile.
+- A copy that could not be opened at a cold start may need an operator later, if its standby was removed meanwhile. It may also cause
+  a former owner to be kept needlessly, and a fence that only it has stored does not count.
 
 ## What the model leaves out
 
