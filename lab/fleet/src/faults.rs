@@ -1,9 +1,10 @@
 //! The faults that the fleet suffers, mostly in the middle of an evacuation.
 
 use std::collections::{BTreeMap, HashMap};
+use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_api::{Client, DiskFilter, Evacuation, MoveState};
+use tidewater_api::{AlertKind, Client, DiskFilter, Evacuation, MoveState, Waive};
 use tidewater_ownership::HostName;
 use tidewater_rig::{Cluster, Node, Role};
 use tokio::time::Instant;
@@ -34,6 +35,19 @@ pub(crate) async fn leader(cluster: &Cluster, role: Role) -> Result<&Node> {
         cluster.with_role(role).find(leads).context("there is none")
     })
     .await
+}
+
+/// Makes the copies of a stopped agent look as they do after a reboot. Thousands of hosts cannot have
+/// a file system each, so this changes each copy's fingerprint by touching its identity file.
+fn put_in_doubt(agent: &Node) -> Result<()> {
+    for copy in fs::read_dir(agent.data_dir().join("copies"))? {
+        let identity = copy?.path().join("identity");
+        // A copy that was being made or deleted has no such file.
+        if let Ok(metadata) = fs::metadata(&identity) {
+            fs::set_permissions(&identity, metadata.permissions())?;
+        }
+    }
+    Ok(())
 }
 
 fn admitted(evacuation: &Evacuation) -> usize {
@@ -81,7 +95,7 @@ impl Saboteur<'_> {
         // A standby whose owner is in that rack can't be moved until the rack is back.
         progress(watcher, 100).await?;
         self.agents(rack).try_for_each(Node::start)?;
-        self.await_serving(&HashMap::new()).await?;
+        self.await_serving(&HashMap::new(), &[]).await?;
         Ok(rack.to_vec())
     }
 
@@ -116,17 +130,13 @@ impl Saboteur<'_> {
         );
         self.figures
             .note("racks restarted before the end", in_the_middle as f64);
-        self.await_serving(&HashMap::new()).await?;
+        self.await_serving(&HashMap::new(), &[]).await?;
         Ok(self.racks.concat())
     }
 
     /// Kills every agent, and starts them all again.
     pub(crate) async fn restart_all(&self) -> Result<()> {
-        let disks = self.client.disks(&DiskFilter::default()).await?;
-        let epochs = disks
-            .into_iter()
-            .map(|disk| (disk.name.to_string(), disk.epoch.0))
-            .collect();
+        let epochs = self.epochs().await?;
         self.cluster.with_role(Role::Agent).for_each(Node::kill);
         let started = Instant::now();
         self.cluster
@@ -134,7 +144,7 @@ impl Saboteur<'_> {
             .try_for_each(Node::start)?;
         self.figures
             .note("starting the processes, s", started.elapsed().as_secs_f64());
-        self.await_serving(&epochs).await?;
+        self.await_serving(&epochs, &[]).await?;
         self.figures.at_most(
             "every disk serves again, s",
             started.elapsed().as_secs_f64(),
@@ -143,13 +153,91 @@ impl Saboteur<'_> {
         Ok(())
     }
 
-    /// Waits until every disk serves, at a later epoch than any that `epochs` gives it.
-    async fn await_serving(&self, epochs: &HashMap<String, u64>) -> Result<()> {
+    /// Kills every process, puts every copy in doubt, and starts all but the `dead` hosts. The dead
+    /// are then waived with one command, and return afterwards.
+    pub(crate) async fn cut_all_power(&self, dead: &[HostName]) -> Result<()> {
+        let epochs = self.epochs().await?;
+        let roles = [Role::Etcd, Role::Controller, Role::Agent];
+        let nodes = || roles.iter().flat_map(|role| self.cluster.with_role(*role));
+        nodes().for_each(Node::kill);
+        self.cluster
+            .with_role(Role::Agent)
+            .try_for_each(put_in_doubt)?;
+        let mut started = Instant::now();
+        nodes()
+            .filter(|node| dead.iter().all(|host| host.as_str() != node.name()))
+            .try_for_each(Node::start)?;
+        self.figures
+            .note("starting the processes, s", started.elapsed().as_secs_f64());
+        if !dead.is_empty() {
+            until("an alert that gives the command", async || {
+                let alerts = self.client.alerts().await?;
+                let mut waiting = alerts
+                    .iter()
+                    .filter(|alert| alert.kind == AlertKind::DiskWaiting);
+                let command = waiting.find_map(|alert| alert.command.as_ref());
+                let is_up = self.client.status().await?.hosts_up;
+                ensure!(
+                    is_up + dead.len() as u64 == self.racks.concat().len() as u64,
+                    "{is_up} hosts are up"
+                );
+                ensure!(command.is_some_and(|command| command.starts_with("tidewater host waive")));
+                Ok(())
+            })
+            .await?;
+            self.figures.note(
+                "the other hosts are up, and an alert fires, s",
+                started.elapsed().as_secs_f64(),
+            );
+            let disks = self.client.disks(&DiskFilter::default()).await?;
+            if let Some(disk) = disks.iter().find(|disk| disk.serving) {
+                self.figures
+                    .breach(&format!("{} did not wait for the silent hosts", disk.name));
+            }
+            started = Instant::now();
+            let silent = Waive {
+                hosts: Vec::new(),
+                silent: true,
+            };
+            let waived = self.client.waive_hosts(&silent).await?;
+            self.figures.note("hosts waived", waived.len() as f64);
+        }
+        self.await_serving(&epochs, dead).await?;
+        let seconds = started.elapsed().as_secs_f64();
+        self.figures
+            .at_most("every disk whose owner is up serves, s", seconds, 30.0);
+
+        self.agents(dead).try_for_each(Node::start)?;
+        self.await_serving(&epochs, &[]).await?;
+        let alerts = self.client.alerts().await?;
+        if let Some(alert) = alerts
+            .iter()
+            .find(|alert| alert.kind == AlertKind::CopyKept)
+        {
+            self.figures
+                .breach(&format!("nothing was rolled back, but {}", alert.message));
+        }
+        Ok(())
+    }
+
+    async fn epochs(&self) -> Result<HashMap<String, u64>> {
+        let disks = self.client.disks(&DiskFilter::default()).await?.into_iter();
+        Ok(disks
+            .map(|disk| (disk.name.to_string(), disk.epoch.0))
+            .collect())
+    }
+
+    /// Waits until every disk serves, at a later epoch than any that `epochs` gives it. The disks of
+    /// `dead` hosts are left out.
+    async fn await_serving(&self, epochs: &HashMap<String, u64>, dead: &[HostName]) -> Result<()> {
         until("every disk to serve", async || {
             self.cluster.ensure_no_crash()?;
             for disk in self.client.disks(&DiskFilter::default()).await? {
                 let is_new = Some(&disk.epoch.0) > epochs.get(disk.name.as_str());
-                ensure!(disk.serving && is_new, "{disk:?}");
+                ensure!(
+                    (disk.serving && is_new) || dead.contains(&disk.owner),
+                    "{disk:?}"
+                );
             }
             Ok(())
         })

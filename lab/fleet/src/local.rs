@@ -19,6 +19,8 @@ use crate::population::{Load, Population, for_each};
 
 /// One disk in this many has a standby.
 const STANDBY_STRIDE: usize = 8;
+/// One host in this many stays down after a power failure, in the trial that has any such hosts.
+const DEAD_HOST_STRIDE: usize = 100;
 /// Each host's high-water marks are written to the registry at most once in this period.
 const HIGH_WATER_MARK_SECONDS: u64 = 120;
 
@@ -34,7 +36,7 @@ pub(crate) struct Options {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "admitted,all-at-once,rack,faults,rolling,restart"
+        default_value = "admitted,all-at-once,rack,faults,rolling,restart,power,power-and-dead-hosts"
     )]
     trials: Vec<Kind>,
     /// How long the fleet is left alone for, each time that its cost is measured.
@@ -61,6 +63,10 @@ enum Kind {
     Rolling,
     /// Every agent is killed and started together.
     Restart,
+    /// Every machine loses power, and all of them return.
+    Power,
+    /// Every machine loses power, and one host in a hundred stays down until it has been waived.
+    PowerAndDeadHosts,
 }
 
 struct Fleet<'a> {
@@ -220,6 +226,12 @@ impl Fleet<'_> {
             }
             Kind::Restart => {
                 saboteur.restart_all().await?;
+                return population.await_standbys().await;
+            }
+            Kind::Power | Kind::PowerAndDeadHosts => {
+                let hosts = racks.concat().into_iter().step_by(DEAD_HOST_STRIDE);
+                let dead = Vec::from_iter(hosts.filter(|_| kind == Kind::PowerAndDeadHosts));
+                saboteur.cut_all_power(&dead).await?;
                 return population.await_standbys().await;
             }
         }

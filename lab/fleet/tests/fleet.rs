@@ -40,3 +40,8 @@ fn an_evacuation_outlives_its_leaders_and_a_destination_rack() {
 fn restarting_everything_in_the_middle_of_an_evacuation_loses_nothing() {
     put_through("rolling,restart", "12", "8Mbit");
 }
+
+#[test]
+fn after_a_power_failure_only_hosts_that_stay_down_need_an_operator() {
+    put_through("power,power-and-dead-hosts", "12", "8Mbit");
+}
