@@ -49,6 +49,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [space](space.md) | a reserve, so that a full host can be evacuated |
 | [volume-bounds](volume-bounds.md) | long checkpoints, locks held over I/O, and queued slices of long writes |
 | [torture-faults](torture-faults.md) | stalls, failing devices, and rollbacks that always have a witness; how soon each known flaw is caught |
+| [torture-rollbacks](torture-rollbacks.md) | a mix in which whole machines go back; an operator who follows the alerts; a bound on a guest's wait |
 | [torture-rivals](torture-rivals.md) | how the torture rig checks fences when commands have unknown outcomes |
 | [unrecorded-loss](unrecorded-loss.md) | a failed sync is admitted even when the state file cannot be synced either |
 | [simulated-handoff](simulated-handoff.md) | the simulation drives the shipped state machine, and what it leaves out |

@@ -1,6 +1,6 @@
 # A failed sync loses writes when the copy is reopened
 
-Date: 2027-01-04. Status: in force.
+Date: 2027-01-04, extended on 2027-01-05. Status: in force.
 
 Torture reported `Diverged` with seed 271302685. The owner's device failed writes from 88.66 s to 90.51 s. A write at 90.21 s,
 which no flush had covered, was read back at 91.48 s. At 91.67 s the agent reopened the copy because a sync had failed,
@@ -11,6 +11,11 @@ The checker assumed that it happens while the device fails, but the page cache s
 The checker now lets such a write vanish later, if syncs failed while it was unflushed, it was seen before any later flush
 succeeded, and its connection ended before the read that missed it was answered. Lengthening the fault by a fixed time was
 rejected, because that would excuse every write in that time, and the delay has no fixed bound.
+
+That rule was too loose, because it asked only about the connection that had sent the write. Another connection could read the write, flush
+with success, and then read older data. Every connection that read the write must now have ended first too. A guest that is idle notices a dropped
+connection late, so a connection counts as ended if no request that it sent after the loss was seen has succeeded. A reader's successful flush now makes the loss
+a `HiddenLoss` after a power cut as well.
 
 The agent reopens a copy when it reconciles a disk. Here that came just as a controller returned from an outage, so the
 outage may have delayed the reopening. That was not investigated.

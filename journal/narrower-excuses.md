@@ -1,6 +1,6 @@
 # Narrowing what the torture rig excuses
 
-Date: 2027-01-04. Status: in force.
+Date: 2027-01-04, extended on 2027-01-05. Status: in force.
 
 ## Errors of plain writes
 
@@ -34,6 +34,6 @@ Seed 2012312928 reported `OwnerChanged`. The controller's log shows that the cha
 the owner, and the controller started that move as soon as an earlier one was aborted. The move committed 43 ms later, and a restore
 replaced the registry 2.5 s after that. The move appears nowhere in the history.
 
-The checker now accepts a change of owner without a listed move only if the epoch rose by exactly one, the former owner was evacuated
-during its epoch, no restore came between that order and the change, and a restore followed before the next calm. In that case it cannot
-check the destination. Listing the moves just before each restore would keep that check, but would only narrow the race.
+For a while the checker accepted such a change, and likewise a standby that an evacuation had sent elsewhere, without being able to check the destination.
+Listing the moves just before each restore would only have narrowed the race. The rig now closes it: it stops the controllers, and then reads their store through
+one more controller, on a port that no agent knows. Both excuses are gone.

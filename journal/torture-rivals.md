@@ -1,6 +1,6 @@
 # Checking "one guest at a time" under faults
 
-Date: 2027-01-04. Status: in force.
+Date: 2027-01-04, extended on 2027-01-05. Status: in force.
 
 ## The problem
 
@@ -27,6 +27,15 @@ A newcomer's first write makes the fence, so that write is sent before the fence
 write land over it. So every write of a successor counts as later than every write of the attachment that it replaced.
 
 One disk in three has rivals. The others still test plain exports, which an attached disk mostly refuses.
+
+## Second boots
+
+A newcomer is fenced instead if the other guest has written since it first read beyond the disk's first 4 KiB. The checker again keeps two answers apart. The newcomer *must* be
+fenced if such a read had been answered before a write of the other guest was sent, and that write was acknowledged. It *may* be fenced if the two could have happened in that order.
+Random guests are nearly always second boots, so a third of them now imitate a migration, and read only while the other guests are stopped.
+
+The checker used to assume that a host has one attachment at most, so that a new one fences the old. The interface never said so, and a VM that migrates back needs two. A new
+attachment on the same host now fences the old one under the same rules as one on any other host.
 
 ## What it found
 

@@ -75,7 +75,8 @@ enum Round {
 }
 
 /// Each kind of round, the kind of fault that it is there for, and its weights in the usual mix and
-/// in the mix of rollbacks. `journal/torture-faults.md` explains the weights.
+/// in the mix of rollbacks. `journal/torture-faults.md` and `journal/torture-rollbacks.md` explain
+/// the weights.
 const ROUNDS: [(Round, Option<FaultKind>, usize, usize); 17] = {
     use FaultKind::*;
     [
