@@ -1,6 +1,6 @@
 # One guest at a time
 
-Date: 2027-01-04. Status: in force.
+Date: 2027-01-04. Status: in force. [second-boots](second-boots.md) corrects its rule for a migration.
 
 ## The problem
 
@@ -49,7 +49,6 @@ QEMU reconnects by itself, so a fenced guest must not be able to reach a later a
   stamp in the hypervisor's inflight memory, which lasts until the guest reboots. A fenced guest that reboots after its host has been
   attached again does get the new attachment. Only one hypervisor can hold the socket, so there is still one writer.
 - A fenced host keeps its socket until it is detached. Without a socket, a guest whose agent restarts would hang instead of failing.
-- Guests that were running before attachments had numbers present none. They are given their host's attachment for as long as it lives.
 
 A guest gets `EPERM`, which promises that the write never landed. If an earlier try of a forwarded write got no answer, that promise
 cannot be made, and the guest gets `EIO`. Plain exports of an attached disk are not advertised as read-only, because QEMU's tools open

@@ -69,7 +69,7 @@ ownership machine accepts it, and `crates/ownership/tests/machine.rs` has the re
 
 ## The attachment fence
 
-`crates/ownership/tests/model/fence.rs` drives the shipped `GuestFence` and `Record::apply`. Records,
+`crates/ownership/tests/model/fence/` drives the shipped `GuestFence` and `Record::apply`. Records,
 stores, writes and takeovers may all be late, the owner changes once, and it may crash once. No write
 lands after its guest's fence was confirmed, or after a write of its guest's successor. Two flawed
 variants are found: a fence that ignores writes in progress, and a new owner that opens before it has
@@ -78,9 +78,9 @@ learned the fences.
 It is a model of its own, because adding it to the ownership model would multiply the two sets of
 states. The first version kept both copies. It had 471,797 states for a migration and a forced
 attachment, and did not finish two migrations in 35 s. A replica's steps affect nothing else until it
-wins, so they are now taken between its win and its opening. The two stories have 38,464 and 194,446
+wins, so they are now taken between its win and its opening. The two stories have 33,205 and 175,365
 states. A move and a promotion give the same numbers, because a write that a promotion cuts off leaves
 no more trace than one that was never admitted.
 
-This model has no detach, no restored registry and no reads. The loop that stores and enforces a list
+[second-boots](second-boots.md) adds two stories with reads. This model has no detach and no restored registry. The loop that stores and enforces a list
 is written again in the model, and is not the agent's own.
