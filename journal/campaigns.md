@@ -25,7 +25,7 @@ about 5,000 faults in four minutes. Each machine ran this, a third of them with 
 
 The last two runs had the same product code. Each change to the checker was reviewed by someone who had not written it. The review agreed
 with every diagnosis, but found that two of them are departures from the specification, and that two of the new rules could be
-stricter. `docs/reliability.md` lists those under the checks that are known to be loose.
+stricter. The promises now allow both departures, and both rules have been made stricter: see [narrower-excuses](narrower-excuses.md).
 
 The clean run at 959f5f1 proved less than it seemed to. Shorter runs of only registry losses, and a check from outside with aimed
 faults, found further bugs in that same code within half an hour: see [seeding-in-doubt](seeding-in-doubt.md),

@@ -21,6 +21,9 @@ That was not enough. In the same run, the true owner of a disk returned late and
 `disk show` did not list its copy. The rig forced the former owner to start, and the checker reported the lost writes. The rig now forces
 nothing until the registry has thawed, and `docs/backup.md` tells an operator to look at the alerts first.
 
+Both rules have since been deleted, because they steered the rig around advice that could lose writes. It now gives whatever command the alert names:
+see [torture-rollbacks](torture-rollbacks.md). The checker also no longer lets a restore change the ending of a move.
+
 ## A standby that lost its point in silence
 
 A stricter acceptance test waited for `standby_reseeding` after damaging a standby, and the alert never came. The standby had been shown as

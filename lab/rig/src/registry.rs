@@ -26,7 +26,7 @@ impl Cluster {
     }
 
     /// Kills the controllers, empties their store, and starts them again as an operator would:
-    /// on a store that is filled from `backup`, or on the empty store and with a new generation.
+    /// on a store that is filled from `backup`, or on the empty store.
     pub fn replace_registry(&self, backup: Option<&Path>) -> Result<()> {
         self.with_role(Role::Controller).try_for_each(Node::wipe)?;
         self.with_role(Role::Etcd).try_for_each(Node::wipe)?;
@@ -42,14 +42,7 @@ impl Cluster {
             ];
             wait_for("the restore", TIMEOUT, || Ok(self.cli.run(&arguments)?))?;
         }
-        self.with_role(Role::Controller).try_for_each(Node::start)?;
-        if backup.is_none() {
-            let arguments = ["registry", "new-generation"];
-            wait_for("a new generation", TIMEOUT, || {
-                Ok(self.cli.run(&arguments)?)
-            })?;
-        }
-        Ok(())
+        self.with_role(Role::Controller).try_for_each(Node::start)
     }
 
     /// Lets `read` ask what the registry holds while its controllers are stopped. The answers come

@@ -18,7 +18,6 @@ mod nbd;
 mod nemesis;
 mod operator;
 pub mod outside;
-mod replicas;
 mod rivals;
 pub mod run;
 mod sector;

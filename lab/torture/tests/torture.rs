@@ -1,4 +1,4 @@
-//! A short run of the torture rig on each registry.
+//! A short run of each of the torture rig's mixes on each registry.
 
 use std::time::Duration;
 
@@ -12,12 +12,20 @@ use tidewater_torture::{
 const TARGETS: &str = "handoffs=150,faults=40,power-cuts=10,standby-images=100,promotions=10,\
                        fences=15,writes=10000,writes-refused=1000";
 
-fn promises_hold(registry: Registry, tls: bool) -> anyhow::Result<()> {
+/// Rounds of rollbacks are slow, so this asks for a few of the commonest kinds only.
+const ROLLBACK_TARGETS: &str =
+    "handoffs=50,faults=25,rollbacks=3,faults:MachineRolledBack=1,writes=10000";
+
+fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> {
     if !have_root() {
         return Ok(());
     }
     let seed = fastrand::u32(..).into();
     println!("seed {seed}");
+    let targets = match mix {
+        Mix::Usual => TARGETS,
+        Mix::Rollbacks => ROLLBACK_TARGETS,
+    };
     let report = run(&Plan {
         binary: built_binary()?,
         seed,
@@ -26,11 +34,11 @@ fn promises_hold(registry: Registry, tls: bool) -> anyhow::Result<()> {
         tls,
         under: std::env::temp_dir(),
         disks: 3,
-        mix: Mix::Usual,
-        faults: Mix::Usual.kinds(),
+        mix,
+        faults: mix.kinds(),
         crash_points: Vec::new(),
         duration: Duration::from_secs(900),
-        targets: Some(TARGETS.parse()?),
+        targets: Some(targets.parse()?),
     })?;
     assert!(report.passed(), "{report}");
     Ok(())
@@ -38,10 +46,20 @@ fn promises_hold(registry: Registry, tls: bool) -> anyhow::Result<()> {
 
 #[test]
 fn promises_hold_under_faults_with_the_embedded_registry_and_tls() -> anyhow::Result<()> {
-    promises_hold(Registry::Embedded, true)
+    promises_hold(Mix::Usual, Registry::Embedded, true)
 }
 
 #[test]
 fn promises_hold_under_faults_with_etcd() -> anyhow::Result<()> {
-    promises_hold(Registry::Etcd, false)
+    promises_hold(Mix::Usual, Registry::Etcd, false)
+}
+
+#[test]
+fn promises_hold_under_rollbacks_with_the_embedded_registry() -> anyhow::Result<()> {
+    promises_hold(Mix::Rollbacks, Registry::Embedded, false)
+}
+
+#[test]
+fn promises_hold_under_rollbacks_with_etcd_and_tls() -> anyhow::Result<()> {
+    promises_hold(Mix::Rollbacks, Registry::Etcd, true)
 }

@@ -1,6 +1,8 @@
 //! Checks promises 3 and 4 as an operator sees them: what commands say about moves and promotions
 //! is what happened.
 
+use std::collections::HashMap;
+
 use tidewater_rig::{CopyRole, Move, MoveState, StandbyMode, StandbyState};
 
 use super::{
@@ -21,6 +23,7 @@ pub(super) fn check(
     findings: &mut Findings,
 ) {
     let faults = &history.faults;
+    check_endings(disk, handoffs.restores, findings);
     for sightings in &handoffs.move_sightings {
         if let Some((seen, contradiction)) =
             find_contradiction(sightings, disk, faults, owners, handoffs.restores)
@@ -71,6 +74,32 @@ pub(super) fn check(
     }
 }
 
+/// Checks that a move which was shown to have ended is never shown otherwise, by any registry. One
+/// that has gone back may show the move as unfinished, but only until the hosts have corrected it.
+fn check_endings(disk: &DiskHistory, restores: &Restores, findings: &mut Findings) {
+    let mut endings: HashMap<&str, &Seen<Move>> = HashMap::new();
+    for seen in &disk.moves {
+        let Move { id, state, .. } = &seen.value;
+        let Some(end) = endings.get(id.as_str()) else {
+            if state.is_final() {
+                endings.insert(id, seen);
+            }
+            continue;
+        };
+        let is_current = seen.span.start > end.span.end && !restores.overlap(seen.span);
+        if *state != end.value.state && (state.is_final() || is_current) {
+            let ending = end.value.state;
+            let evidence = || {
+                format!(
+                    "it was {ending:?} at {:?}, and then: {:?}",
+                    end.span, seen.value
+                )
+            };
+            findings.add(Breach::MoveFaked, seen.span.end, evidence);
+        }
+    }
+}
+
 /// Looks for a reason why a move cannot have ended as it was shown to. `sightings` holds every
 /// sighting of that move.
 fn find_contradiction<'a>(
@@ -82,13 +111,6 @@ fn find_contradiction<'a>(
 ) -> Option<(&'a Seen<Move>, &'static str)> {
     let end = *sightings.iter().find(|seen| seen.value.state.is_final())?;
     let Move { id, state, to, .. } = &end.value;
-    let contradicts = |seen: &&&Seen<Move>| {
-        seen.value.state != *state
-            && (seen.value.state.is_final() || seen.span.start > end.span.end)
-    };
-    if let Some(seen) = sightings.iter().find(contradicts) {
-        return Some((seen, "it had already ended otherwise"));
-    }
     let orders = |order: Order| {
         disk.commands
             .iter()

@@ -1,7 +1,8 @@
 //! What the loss or the restore of the registry excuses.
 //!
 //! Until the hosts have corrected the new registry, controllers' answers may be stale, and those
-//! are not judged. Moves and standbys from before it may be forgotten. It excuses nothing that
+//! are not judged. Moves and standbys from before it may be forgotten, but a move that was
+//! shown to have ended never ends otherwise. It excuses nothing that
 //! guests see, and epochs must not have fallen once it is over.
 
 use crate::history::{History, SECOND, Span, Time};

@@ -6,28 +6,20 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use fastrand::Rng;
-use tidewater_rig::{Cli, CopyRole, Node, wait_for};
+use tidewater_rig::{Cli, Node, wait_for};
 
 use super::{Nemesis, outage::Outage, weighted};
 use crate::{
     harness::{Aftermath, Aim, COMMAND_TIMEOUT, may_fail, sleep_ms},
-    history::{Command, Fault, FaultKind, Order, RECOVERY, Recovery, SECOND, Span, Time},
-    operator::outcome,
-    replicas, waits,
+    history::{Fault, FaultKind, RECOVERY, Recovery, SECOND, Time},
+    waits,
 };
 
 impl<'a> Nemesis<'a> {
     /// Runs one such round. `kind` says whether the new registry is filled from a backup.
     pub(super) fn replace_registry(&self, kind: FaultKind, random: &mut Rng) -> Result<Aftermath> {
-        let calm_began = self
-            .harness
-            .history
-            .lock()
-            .calms
-            .last()
-            .map_or(0, |calm| calm.start);
         let backup = self.cluster.sandbox().path("registry-backup.json");
         let backup = (kind == FaultKind::RegistryRestored).then_some(backup);
         if let Some(backup) = &backup {
@@ -45,7 +37,6 @@ impl<'a> Nemesis<'a> {
         let controllers = self.stop_controllers_and_read_registry(random)?;
         let start = self.harness.now();
         self.cluster.replace_registry(backup.as_deref())?;
-        let replaced = self.harness.now();
         controllers
             .into_iter()
             .try_for_each(|outage| self.end_outage(outage))?;
@@ -59,13 +50,6 @@ impl<'a> Nemesis<'a> {
             may_need_operator: true,
             ..self.aftermath(None)
         };
-        // While the registry is frozen, a host may have a newer copy that `disk show` does not list.
-        if kind == FaultKind::RegistryLost && self.await_thaw() {
-            self.force_start_waiting_owners(Span {
-                start: calm_began,
-                end: replaced,
-            });
-        }
         self.await_corrected_registry(kind, start, &aftermath);
         self.delete_resurrected_disks();
         Ok(aftermath)
@@ -171,7 +155,7 @@ impl<'a> Nemesis<'a> {
         aftermath: &Aftermath,
     ) {
         let is_corrected = || {
-            self.ensure_thawed()?;
+            self.harness.ensure_hosts_are_up()?;
             for subject in self.harness.subjects() {
                 let name = &subject.name;
                 if !aftermath.lost_disks.contains(name) {
@@ -202,65 +186,6 @@ impl<'a> Nemesis<'a> {
             node: None,
             detail: String::new(),
         });
-    }
-
-    fn ensure_thawed(&self) -> Result<()> {
-        self.harness.ensure_hosts_are_up()?;
-        let alerts = self.harness.ask(|cli| cli.alerts()).value?;
-        let frozen = alerts.iter().find(|alert| alert.kind == "registry_frozen");
-        ensure!(frozen.is_none(), "{frozen:?}");
-        Ok(())
-    }
-
-    fn await_thaw(&self) -> bool {
-        let thawed = wait_for("the registry to thaw", RECOVERY, || {
-            self.ensure_thawed()?;
-            sleep_ms(1500);
-            self.ensure_thawed()
-        });
-        thawed.is_ok()
-    }
-
-    /// Runs `disk force-start` for each owner that waits for a replica which has been deleted.
-    ///
-    /// A registry that started empty cannot know that every host has reported, so such an owner
-    /// waits for an operator. The command is given only once every host is up. Each awaited host must
-    /// have no copy or an older one, and the history must show that its replica was given up during
-    /// `round`, when the owner may not have heard of that. Any other wait fails the recovery.
-    /// The command excuses nothing: if it ever causes a loss, the checker reports that loss.
-    fn force_start_waiting_owners(&self, round: Span) {
-        if self.harness.ensure_hosts_are_up().is_err() {
-            return;
-        }
-        for subject in self.harness.subjects() {
-            let Ok(view) = self.harness.view(&subject.name) else {
-                continue;
-            };
-            let awaited = view.waiting.as_ref().map(|wait| &wait.hosts);
-            let has_nothing_newer = |host: &String| {
-                let mut copies = view.copies.iter().filter(|copy| *host == copy.host);
-                copies.all(|copy| copy.role == CopyRole::Stale && copy.epoch < view.epoch)
-            };
-            let was_given_up = |host: &String| {
-                self.harness.record(&view.name, |history| {
-                    replicas::was_given_up(history, host, round)
-                })
-            };
-            let may_overrule = |host| has_nothing_newer(host) && was_given_up(host);
-            if awaited.is_some_and(|hosts| !hosts.is_empty() && hosts.iter().all(may_overrule)) {
-                let answer = self
-                    .harness
-                    .ask(|cli| cli.run(&["disk", "force-start", &view.name]));
-                let order = Order::ForceStart;
-                let command = Command {
-                    span: answer.span,
-                    order,
-                    outcome: outcome(&answer.value),
-                };
-                self.harness
-                    .record(&view.name, |history| history.commands.push(command));
-            }
-        }
     }
 
     /// Disks that had been deleted may be listed again. No operator tends them, and they would be

@@ -4,7 +4,6 @@ use super::scenario::{Scenario, breaches};
 use crate::{
     check::Breach::*,
     history::{Content::*, Export::*, FaultKind, FaultKind::*, Order, Outcome, SECOND, Span},
-    replicas,
 };
 
 #[test]
@@ -137,40 +136,24 @@ fn a_clock_jump_is_no_reason_to_refuse_a_promotion() {
 }
 
 #[test]
-fn a_wait_is_overruled_only_for_a_replica_that_was_given_up_in_this_round() {
-    let is_given_up = |host, events: fn(&mut Scenario)| {
-        let mut scenario = Scenario::default();
-        scenario.show_move_to("dogwood", "aborted", None);
-        scenario.disk().moves[0].value.id = "earlier".into();
-        let start = scenario.tick().end;
-        scenario.show(1, "ash", 0.0);
-        events(&mut scenario);
-        let end = scenario.tick().end;
-        replicas::was_given_up(scenario.disk(), host, Span { start, end })
+fn a_restore_may_forget_a_move_but_never_changes_its_ending() {
+    let show_again = |state: Option<&str>, is_during_restore| {
+        breaches(|scenario| {
+            scenario.show_move("completed");
+            scenario.show(2, "birch", 0.0);
+            scenario.fault(RegistryRestored);
+            state.inspect(|state| scenario.show_move(state));
+            if is_during_restore {
+                scenario.history.faults[0].span.end = scenario.tick().end;
+            }
+        })
     };
-    fn remove_standby(scenario: &mut Scenario, outcome: Outcome) {
-        scenario.order(Order::Other("standby remove db".into()), outcome);
-    }
-    assert!(!is_given_up("cedar", |_| {}));
-    assert!(!is_given_up("dogwood", |_| {}));
-    assert!(is_given_up("cedar", |scenario| remove_standby(
-        scenario,
-        Outcome::Done
-    )));
-    assert!(!is_given_up("birch", |scenario| remove_standby(
-        scenario,
-        Outcome::Done
-    )));
-    assert!(!is_given_up("cedar", |scenario| remove_standby(
-        scenario,
-        Outcome::Refused("no".into())
-    )));
-    assert!(!is_given_up("birch", |scenario| scenario.show_move("copying")));
-    assert!(is_given_up("birch", |scenario| scenario.show_move("aborted")));
-    assert!(is_given_up("birch", |scenario| {
-        scenario.show_move("copying");
-        scenario.order(Order::Abort("m".into()), Outcome::Done);
-    }));
+    assert_eq!(show_again(None, false), []);
+    assert_eq!(show_again(Some("completed"), false), []);
+    assert_eq!(show_again(Some("aborted"), false), [MoveFaked]);
+    assert_eq!(show_again(Some("aborted"), true), [MoveFaked]);
+    assert_eq!(show_again(Some("switching"), false), [MoveFaked]);
+    assert_eq!(show_again(Some("switching"), true), []);
 }
 
 #[test]
