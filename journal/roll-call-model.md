@@ -38,15 +38,15 @@ has one write. The numbers are states, summed over the seven machines.
 | an async standby lives through a move | 0 | 550,975 | not run |
 | a guest is fenced, and the disk moves | 0 | 27,032 | 1.3 million |
 | a guest is fenced beside a standby | 0 | 25,256 | 2.1 million |
-| an operator overrules, during a move | 1 | 975,766 | not finished |
+| an operator overrules, during a move | 1 | 975,766 | 28.5 million |
 | an operator overrules, beside a sync standby | 1 | 118,994 | 4.0 million |
 
-The last column was measured before corrections 11 to 13 below, and has not been repeated.
+Except for the 28.5 million, the last column was measured before corrections 11 to 13 below, and has not been repeated.
 
 The searches are complete but short. So 100,000 random walks of 20 to 120 steps follow, with any orders, any number of faults, eight
 writes, replacements for standbys, and copies that cannot be opened. Each walk then comes to rest under an operator who runs the command
 that the alert shows, in half of the walks first with one host dead. In another 50,000 walks one host makes up its answers.
-`TIDEWATER_MODEL_DEPTH=2` takes ten million walks.
+`TIDEWATER_MODEL_DEPTH=2` takes ten million walks, in 144 s. They broke no promise after the last correction.
 
 The default run took 33 s on 32 cores that others were using, and 3 minutes of CPU time.
 
