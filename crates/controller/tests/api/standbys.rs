@@ -176,9 +176,10 @@ async fn a_standby_that_fell_silent_while_seeding_stays_seeded_when_its_owner_fo
     cluster
         .agent("birch")
         .script(|report| report.copies[0].point_taken_at = None);
-    cluster
+    let seeding = cluster
         .standby_until("db", |standby| standby.state == StandbyState::Seeding)
         .await;
+    assert!(!seeding.can_promote, "{seeding:?}");
     cluster.stop_until_down("birch").await;
     cluster.agent("ash").script(|_| {});
     cluster

@@ -94,6 +94,10 @@ pub(crate) fn ensure_owner_waits_for_birch(cluster: &Cluster) -> Result<Wait> {
 fn ensure_standby_is_offered(cluster: &Cluster) -> Result<()> {
     let wait = Wait::for_choice(&["birch", "ash"]).await_shown(cluster)?;
     assert_eq!(read(cluster, "birch", "db")?, NEW);
+    // An operator may look at the standby's data first, and the disk then still waits.
+    cluster.operate("disk recover db --as rescued")?;
+    assert_eq!(read(cluster, "birch", "rescued")?, NEW);
+    wait.check(cluster.cli())?;
     wait.run_command(cluster.cli())?;
     ensure_served(cluster, "birch", NEW)
 }

@@ -173,7 +173,10 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
             .wait_for_standby("db", StandbyState::Current)?;
         let (code, verdict) = finish(cluster.begin("disk verify db --repair")?)?;
         ensure!(
-            (code == Some(1)) == (verdict["equal"] == false),
+            matches!(
+                (code, verdict["equal"].as_bool()),
+                (Some(0), Some(true)) | (Some(1), Some(false))
+            ),
             "it exited {code:?} with {verdict}"
         );
         cluster.cli().disk_verify("db")?;

@@ -170,16 +170,15 @@ fn a_host_that_makes_up_a_restore_is_given_neither_a_disk_nor_its_name() -> Resu
                 }
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
+            // The roll call may list the made-up copy as retired, and must change nothing else.
             let settled = cedar.record("db").await?;
-            assert_eq!(
-                (
-                    settled.id,
-                    &settled.owner,
-                    settled.epoch,
-                    settled.replicas().count()
-                ),
-                (record.id, &record.owner, record.epoch, 0)
-            );
+            let expected = DiskRecord {
+                version: settled.version,
+                generation: settled.generation,
+                retired: settled.retired.clone(),
+                ..record.clone()
+            };
+            assert_eq!(settled, expected);
             refused(cedar.forward(&record, None).await, "no part")
         })?;
         for line in [
