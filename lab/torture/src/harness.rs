@@ -79,7 +79,8 @@ pub(crate) struct Aftermath {
     /// The disks that may stay unavailable, because their owner's storage was destroyed while they
     /// had no current sync standby.
     pub(crate) lost_disks: BTreeSet<String>,
-    /// Whether any storage was lost or rolled back. Otherwise no disk may wait for an operator.
+    /// Whether the registry, a whole machine or an import volume was lost or rolled back. Otherwise
+    /// only a disk whose owner was destroyed may wait for an operator.
     pub(crate) may_need_operator: bool,
 }
 

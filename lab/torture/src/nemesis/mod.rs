@@ -313,7 +313,6 @@ impl<'a> Nemesis<'a> {
         Aftermath {
             ended: self.harness.now(),
             destroyed: destroyed.iter().map(|node| node.name().into()).collect(),
-            may_need_operator: destroyed.is_some(),
             ..Aftermath::default()
         }
     }
