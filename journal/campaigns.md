@@ -45,6 +45,7 @@ Only one fault in fifty is the loss of a registry, so a long run of the default 
 
 The two torture rows were run at 959f5f1, with the patch applied and the command above. `scripts/mutants` uses a scripted test for
 those two, because a random run may miss them.
+Since roll calls replaced the restart history, `no-gaps` has taken the place of `no-restart-history`.
 
 ## The handoff's pause
 
