@@ -74,8 +74,34 @@ It has no clock, so it does not cover the probe or the stop. Its largest search 
 - A standby that lost acknowledged writes through a failed sync of its journal forgot that at an orderly stop. This was found by reading for
   the tenth rule, and a story in the simulation confirmed it.
 
+## An owner whose own device hangs
+
+The ninth rule was first tested by promoting at once. A later reading found that waiting made it worse. A write reaches the stream only after
+the owner has applied it, so a hung device looked like a standby that did not confirm. After 10 s the owner dropped its healthy standby.
+
+| what hung on the owner, for 13 s, while a guest wrote | before | now |
+| --- | --- | --- |
+| the intent log's sync, or writes to the image | The standby was dropped, and the promotion never ended. | The promotion succeeds. |
+| every sync | The promotion succeeded, because the owner could not store its claim. If the device recovered instead, the standby was dropped. | The standby stays in sync. |
+
+The owner's claim also raced with the failover. The standby's fence ends the stream, so the owner saw a lost standby. With the image's
+sync hung, and a standby whose syncs took 0.1 s, the owner won. Two rules were missing.
+
+11. **A standby is late only with what the owner has applied.** The wait for a confirmation is timed from then.
+12. **An owner drops no standby while guests' work is waiting for its own device.** That holds also when the standby has fenced it. A device that
+    works soon runs out of work, because every request goes on to wait for the standby.
+
+| other option | why not |
+| --- | --- |
+| The owner holds back for a while during a promotion. | A slow failover would still lose, and a guest would wait that much longer for a standby that has died. |
+| The owner syncs its image before it drops a standby. | Every guest whose standby dies would wait for that sync. |
+
+The cost is that a dead standby is dropped only once the flushes that are under way have ended, and up to 0.1 s after that. An owner that
+cannot apply a staged write, even for lack of space, now keeps its guest waiting. It used to drop the standby and then serve reads.
+
 ## What remains
 
+- A stream whose thread or read is stuck still costs the standby its place, if no guest is waiting for the device. The owner can then serve alone.
 - A replica must wait for a stuck *receiving* thread before it may fence or own the disk, because that thread may be in the middle of a write.
 - A write into the page cache runs on its connection's own thread. If that call itself hangs, a promotion does not free that connection.
 - A guest that ran ahead while its stream was stuck waits for that lag once the stream recovers. The lag is at most the mirror queue's 64 MiB.

@@ -168,6 +168,12 @@ impl Volume {
         self.sync_acks().wait(newest, durable(newest)).await
     }
 
+    /// Whether any of the guests' work is waiting for this copy's own device. This never blocks.
+    pub fn is_waiting_for_device(&self) -> bool {
+        self.io_wait.is_waiting()
+            || (self.tracker()).is_some_and(|tracker| tracker.has_unapplied_writes())
+    }
+
     /// Makes one write of at most 1 MiB of data, without passing the gate. It blocks.
     pub fn write_blocking(&self, write: &WriteOp) -> io::Result<()> {
         let mut has_lacked_space = false;

@@ -26,6 +26,10 @@ impl IoWaitTime {
         IoWaitGuard(self)
     }
 
+    pub(crate) fn is_waiting(&self) -> bool {
+        self.0.lock().waiting > 0
+    }
+
     /// Returns the total so far, including a wait that has yet to end.
     pub(crate) fn total(&self) -> Duration {
         let totals = self.0.lock();

@@ -277,17 +277,12 @@ impl Sender {
             }
             if let Err(error) = result {
                 self.publish_error(error.to_string());
-                let event = match error {
-                    // Only a new epoch gets past a fence. Asking for one also finds out who has won.
-                    Error::Fenced => Some(Event::StandbyLost),
-                    Error::Io(_)
-                    | Error::Protocol(_)
-                    | Error::PeerFailed(_)
-                    | Error::PeerSilent(_)
-                    | Error::PeerRevoked => None,
-                };
-                if let Some(event) = event {
-                    self.stop.run_until_cancelled(self.copy.raise(event)).await;
+                // Only a new epoch gets past a fence. Asking for one also finds out who has won. But
+                // the enrollment decides when to drop the standby that guests wait for.
+                let is_awaited = self.copy.volume.sync_acks().standby() == Some(self.to.copy);
+                if matches!(error, Error::Fenced) && !is_awaited {
+                    let raised = self.copy.raise(Event::StandbyLost);
+                    self.stop.run_until_cancelled(raised).await;
                 }
             }
             self.stop.run_until_cancelled(backoff.pause()).await;

@@ -88,6 +88,10 @@ async fn confirm(copy: &LocalCopy, standby: CopyId) -> Option<Position> {
 }
 
 async fn check_controller(copy: &LocalCopy) -> EnrollmentEvent {
+    if copy.volume.is_waiting_for_device() {
+        tracing::debug!("the lost standby is kept while guests wait for this copy's device");
+        return EnrollmentEvent::Failed;
+    }
     match copy.context.locate(&copy.volume.identity().name).await {
         Ok(cached_record) => {
             copy.record_cache.learn(cached_record);

@@ -22,11 +22,14 @@ pub enum EnrollmentOperation {
         /// When to fail.
         timeout: Duration,
     },
-    /// Ask a controller for the record, and fail if there is no response.
+    /// Ask a controller for the record, and fail if there is no response. Fail without asking while
+    /// any of the guests' work is waiting for the owner's own device.
     ///
     /// An owner that can send but not receive would clear its standby's in-sync mark and never
     /// learn that it had. Then neither copy could serve. So the owner first checks that responses
-    /// reach it.
+    /// reach it. Nor could an owner whose device has hung serve alone, and only a standby that is
+    /// still in sync can take the disk from it. A device that works soon runs out of work, because
+    /// every request goes on to wait for the standby.
     CheckController,
     /// Wait for this long.
     Pause(Duration),

@@ -1,7 +1,7 @@
 //! A real directory on a device that a test can hang, or bring through a power cut.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
@@ -20,6 +20,8 @@ struct State {
     hangs_when: Option<Box<dyn Fn() -> bool + Send>>,
     /// Whether a sync has met the fault. Every later one then waits too.
     is_hung: bool,
+    /// The fault spares every file whose name does not begin with this.
+    name_prefix: &'static str,
     boots: u64,
 }
 
@@ -27,6 +29,12 @@ impl Device {
     /// Makes every sync wait, from the first at which `condition` holds.
     pub(super) fn hang_when(&self, condition: impl Fn() -> bool + Send + 'static) {
         self.state.lock().hangs_when = Some(Box::new(condition));
+    }
+
+    /// Makes the syncs of the files whose names begin with `name_prefix` wait, and no others.
+    pub(super) fn hang_files(&self, name_prefix: &'static str) {
+        self.state.lock().name_prefix = name_prefix;
+        self.hang_when(|| true);
     }
 
     /// Returns whether a sync is waiting.
@@ -46,8 +54,11 @@ impl Device {
         self.state.lock().boots += 1;
     }
 
-    fn wait_while_hung(&self) {
+    fn wait_while_hung(&self, name: &Path) {
         let mut state = self.state.lock();
+        if !name.to_string_lossy().starts_with(state.name_prefix) {
+            return;
+        }
         let is_due = state.hangs_when.as_ref().is_some_and(|is_due| is_due());
         state.is_hung |= is_due;
         self.repaired.wait_while(&mut state, |state| state.is_hung);
@@ -60,23 +71,34 @@ impl std::fmt::Debug for Device {
     }
 }
 
-/// A directory or a file on a [`Device`].
+/// A directory on a [`Device`].
 #[derive(Debug)]
-pub(super) struct OnDevice<T>(pub T, pub Arc<Device>);
+pub(super) struct OnDevice(pub LocalDirectory, pub Arc<Device>);
 
-impl OnDevice<LocalDirectory> {
-    fn wrap(&self, file: Arc<dyn File>) -> Arc<dyn File> {
-        Arc::new(OnDevice(file, Arc::clone(&self.1)))
+#[derive(Debug)]
+struct FileOnDevice {
+    file: Arc<dyn File>,
+    name: PathBuf,
+    device: Arc<Device>,
+}
+
+impl OnDevice {
+    fn wrap(&self, name: &Path, file: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(FileOnDevice {
+            file,
+            name: name.into(),
+            device: Arc::clone(&self.1),
+        })
     }
 }
 
-impl Directory for OnDevice<LocalDirectory> {
+impl Directory for OnDevice {
     fn open(&self, name: &Path) -> io::Result<Option<Arc<dyn File>>> {
-        Ok(self.0.open(name)?.map(|file| self.wrap(file)))
+        Ok(self.0.open(name)?.map(|file| self.wrap(name, file)))
     }
 
     fn create(&self, name: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(self.wrap(self.0.create(name)?))
+        Ok(self.wrap(name, self.0.create(name)?))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -88,7 +110,7 @@ impl Directory for OnDevice<LocalDirectory> {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.1.wait_while_hung();
+        self.1.wait_while_hung(Path::new(""));
         Ok(())
     }
 
@@ -105,42 +127,42 @@ impl Directory for OnDevice<LocalDirectory> {
     }
 }
 
-impl File for OnDevice<Arc<dyn File>> {
+impl File for FileOnDevice {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_at(buffer, offset)
+        self.file.read_at(buffer, offset)
     }
 
     fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-        self.0.write_at(parts, offset)
+        self.file.write_at(parts, offset)
     }
 
     fn punch(&self, bytes: ByteRange) -> io::Result<()> {
-        self.0.punch(bytes)
+        self.file.punch(bytes)
     }
 
     /// Nothing is really synced, so the load on the machine's own disk cannot make a guest wait.
     fn sync(&self) -> io::Result<()> {
-        self.1.wait_while_hung();
+        self.device.wait_while_hung(&self.name);
         Ok(())
     }
 
     fn length(&self) -> io::Result<u64> {
-        self.0.length()
+        self.file.length()
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.0.set_length(length)
+        self.file.set_length(length)
     }
 
     fn allocated_bytes(&self) -> io::Result<u64> {
-        self.0.allocated_bytes()
+        self.file.allocated_bytes()
     }
 
     fn seek_data(&self, offset: u64) -> io::Result<Option<u64>> {
-        self.0.seek_data(offset)
+        self.file.seek_data(offset)
     }
 
     fn seek_hole(&self, offset: u64) -> io::Result<u64> {
-        self.0.seek_hole(offset)
+        self.file.seek_hole(offset)
     }
 }

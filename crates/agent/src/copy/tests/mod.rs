@@ -6,6 +6,7 @@
 
 mod cluster;
 mod device;
+mod hung_owners;
 mod inbound;
 mod registry;
 

@@ -36,7 +36,14 @@ impl Outbound {
         self.measure_first_pass(now);
         self.choose_mode(now, allowance);
         if let Some(standby) = &mut self.standby {
+            // The standby is not late with a write that the owner's own device is holding up.
+            let applied = self.peer_tracker.backlog().sequence();
             let wanted = self.volume.sync_acks().wanted(self.peer_tracker.peer());
+            let wanted = wanted.map(|wanted| StandbyProgress {
+                received: wanted.received.min(applied),
+                durable: wanted.durable.min(applied),
+                ..wanted
+            });
             standby
                 .sync_wait
                 .observe(wanted, standby.is_catching_up, now);

@@ -79,6 +79,11 @@ impl Tracker {
         Ok(Staged::Yes)
     }
 
+    /// Whether a write is being staged, or is staged and has yet to reach the image.
+    pub(crate) fn has_unapplied_writes(&self) -> bool {
+        self.admission.is_locked() || self.applied_sequence() < self.newest_sequence()
+    }
+
     /// The highest sequence that recovery could find in any snapshot that has been taken so far.
     pub(crate) fn highest_recoverable_sequence(&self) -> Sequence {
         let admission = self.admission.lock();
