@@ -73,12 +73,30 @@ The pause has moved from the new connection to the older ones. These are single 
 A write counts as begun while its probe is out, or a stream of new connections could keep it waiting for ever. So a client whose machine
 has vanished could hold up the next new connection. In that case alone it is disconnected, after 5 s.
 
+## When the probes run out
+
+A write that is run in pieces for lack of memory has no reply between them, so it can be probed only three times. At first the later pieces
+were let through, so as not to punish a live client for a busy host. A test then made a dead client's fourth piece land over its successor's
+flushed write. Such a client is now disconnected. That takes an empty pool of memory, and four new connections that write during one request.
+
+The other option was to make the newer connection wait for the whole request. But a client that sends its payload slowly could then hold up
+every successor, and would have to be disconnected after some time anyway.
+
+## A goodbye is not a hang-up
+
+A reading suspected that `NBD_CMD_DISC` let a dead client's write escape these rules. It did not, in 27 tries with one agent paused. The fault
+was the opposite: the server took every goodbye for a hang-up. A write that was forwarded, or was waiting for a probe, was dropped without a reply,
+although its client was waiting for one. With libnbd, a write that was followed at once by `nbd_shutdown` failed in that way.
+
+The server now finishes those requests, and watches the socket meanwhile. If the client closes its sending side, as libnbd does, the server
+probes it. A client that has died answers with a reset, and that is a hang-up.
+
 ## What is left
 
 A successor with another attachment is safe in all of these cases, because of [the fence](fencing.md).
 
 - A TCP proxy acknowledges the probe in its client's place.
 - With plain exports on two hosts, the owner's probe reaches only the forwarding agent, which must have noticed its guest's death.
-- A write that is run in pieces for lack of memory has no reply between them, so it can be probed only three times. After that, the rest of
-  that one write is stopped only by a reset. Disconnecting the client would punish a live one for a busy host.
+  It does not notice in time if the guest's machine has died, or if the guest said goodbye, closed its sending side, read the probe and then died.
+- A client that closes its sending side while the server has no room to read is taken to have hung up, even if a goodbye is among the unread requests.
 - A successor that connected before the dead guest did is not ordered after it. Nor are a successor's reads before its first write.

@@ -41,8 +41,8 @@ pub trait BlockDevice: Send + Sync + 'static {
 
     /// A server whose guest may be on a TCP socket calls this after it has polled its requests. A
     /// device that needs a sign of life calls `send`, which makes the server send bytes for the
-    /// guest's host to acknowledge. It returns false if the server has none that it could send.
-    fn probe_client(&self, _send: impl FnOnce() -> bool) {}
+    /// guest's host to acknowledge. A server that will have none to send closes the connection.
+    fn probe_client(&self, _send: impl FnOnce()) {}
 }
 
 /// One command from a guest. Offsets and lengths are in bytes.

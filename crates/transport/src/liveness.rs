@@ -22,33 +22,31 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 #[derive(Debug, Default)]
 pub struct LivenessProbe {
     wants_bytes: AtomicBool,
-    has_no_bytes: AtomicBool,
 }
 
 impl LivenessProbe {
-    /// Returns true once the peer has proved that it was alive after this call began, and fails if
-    /// it has gone. Returns false if there is no sign of its death, but nothing to send to it.
-    pub async fn confirm(&self, socket: BorrowedFd<'_>) -> io::Result<bool> {
+    /// Returns once the peer has proved that it was alive after this call began, and fails if it
+    /// has gone.
+    pub async fn confirm(&self, socket: BorrowedFd<'_>) -> io::Result<()> {
         // A Unix socket shows its peer's close at once.
         if sockopt::socket_domain(socket)? == AddressFamily::UNIX {
-            return check_open(socket).map(|()| true);
+            return check_open(socket);
         }
         let written_before = written_bytes(socket)?;
         self.wants_bytes.store(true, Ordering::Relaxed);
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             check_open(socket)?;
-            let is_proved = acknowledged_bytes(socket)? > written_before;
-            if self.has_no_bytes.swap(false, Ordering::Relaxed) || is_proved {
-                return Ok(is_proved);
+            if acknowledged_bytes(socket)? > written_before {
+                return Ok(());
             }
         }
     }
 
-    /// Calls `send` if a probe has begun. It returns whether more bytes will be sent to the peer.
-    pub fn send_if_wanted(&self, send: impl FnOnce() -> bool) {
+    /// Calls `send` if a probe has begun. It must see to it that the peer is sent more bytes.
+    pub fn send_if_wanted(&self, send: impl FnOnce()) {
         if self.wants_bytes.swap(false, Ordering::Relaxed) {
-            self.has_no_bytes.store(!send(), Ordering::Relaxed);
+            send();
         }
     }
 }

@@ -122,12 +122,7 @@ impl<D> Ordered<D> {
         let mut confirmed = Box::pin(self.probe.confirm(socket.as_fd()));
         loop {
             match timeout(PROBE_TIMEOUT, &mut confirmed).await {
-                Ok(is_proved) => {
-                    if is_proved? {
-                        *alive_after = newest;
-                    }
-                    return Ok(());
-                }
+                Ok(proved) => return proved.map(|()| *alive_after = newest),
                 Err(_) if !self.group.order.lock().is_awaited(newest_writer) => {}
                 Err(elapsed) => return Err(elapsed.into()),
             }
@@ -180,7 +175,7 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
         self.device.hang_up();
     }
 
-    fn probe_client(&self, send: impl FnOnce() -> bool) {
+    fn probe_client(&self, send: impl FnOnce()) {
         self.probe.send_if_wanted(send);
     }
 }

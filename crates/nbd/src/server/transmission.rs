@@ -6,7 +6,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::{BufMut, Bytes};
 use futures_util::future::FusedFuture;
@@ -67,6 +67,7 @@ pub(super) async fn run(
         reader: RequestReader::new(device, dialect),
         hang_up: HangUpWatch::default(),
         client_finished: false,
+        is_half_closed: false,
         running: FuturesUnordered::new(),
         running_bytes: 0,
         outbox: Outbox::default(),
@@ -86,6 +87,8 @@ struct Session<'a, Stream, Device, Running> {
     hang_up: HangUpWatch,
     /// The client has disconnected or hung up, so no more requests are read.
     client_finished: bool,
+    /// The client has since closed at least its sending side, and has been probed.
+    is_half_closed: bool,
     running: FuturesUnordered<Running>,
     /// The memory that is set aside for the running requests.
     running_bytes: usize,
@@ -121,15 +124,19 @@ where
                     break;
                 }
             }
-            self.device.probe_client(|| self.probe(context));
+            self.device.probe_client(|| self.probe_for_write(context));
+            if let Poll::Ready(error) = self.poll_gone_after_goodbye(context) {
+                self.fail(error);
+            }
             let unsent = self.outbox.len();
             let all_sent = self.send(context);
             self.reader.release_unused_buffers(self.load());
 
-            let over = stopped || self.stream.is_err() || (self.client_finished && all_sent);
+            let is_cut_off = stopped || self.stream.is_err();
+            let over = is_cut_off || (self.client_finished && all_sent);
             if over && self.running.is_empty() {
                 return Poll::Ready(());
-            } else if over {
+            } else if is_cut_off {
                 self.device.hang_up();
             }
             // If a request finished or a reply was sent, the reader may have room again. Nothing
@@ -171,7 +178,7 @@ where
             }
             Ok(Arrival::Refused(command, error)) => self.refuse(&command, &error),
             Ok(Arrival::End) => self.client_finished = true,
-            Ok(Arrival::NoRoom) => match self.hang_up.poll(context, stream.get_ref()) {
+            Ok(Arrival::NoRoom) => match self.hang_up.poll_close(context, stream.get_ref()) {
                 Poll::Pending => return false,
                 // Nobody waits for what is still unread, so it must not start.
                 Poll::Ready(Ok(())) => {
@@ -183,6 +190,30 @@ where
             Err(error) => self.fail(error),
         }
         true
+    }
+
+    /// Is ready once a client that sends nothing more can no longer receive its replies either.
+    ///
+    /// A client may say goodbye, close its sending side and wait, as libnbd does. On TCP that looks
+    /// just like a client that has died, until a probe is answered with a reset.
+    fn poll_gone_after_goodbye(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
+        while self.client_finished
+            && !self.running.is_empty()
+            && let Ok(stream) = &self.stream
+        {
+            if self.is_half_closed {
+                let reset = ready!(self.hang_up.poll_reset(context, stream.get_ref()));
+                return Poll::Ready(reset.err().unwrap_or(io::ErrorKind::ConnectionReset.into()));
+            }
+            if let Err(error) = ready!(self.hang_up.poll_close(context, stream.get_ref())) {
+                return Poll::Ready(error);
+            }
+            self.is_half_closed = true;
+            if !self.probe(context) {
+                self.device.hang_up();
+            }
+        }
+        Poll::Pending
     }
 
     /// Queues the replies of the requests that have finished. Returns whether there were any.
@@ -228,12 +259,21 @@ where
         self.outbox.push(reply.without_first(sent_early));
     }
 
-    /// Sees to it that the client is sent more bytes, and returns whether it will be.
+    /// Probes the client for a write that may not start without a sign of life.
+    ///
+    /// Once the magic number is used up, the reply to the write that first probed serves instead.
+    /// There is no such reply if all the probes were for the pieces of one command.
+    fn probe_for_write(&mut self, context: &mut Context<'_>) {
+        if !self.probe(context) && self.reader.is_running_piece() {
+            let why = "a newer connection has written, and this client can be probed no more";
+            self.fail(io::Error::other(why));
+        }
+    }
+
+    /// Sees to it that the client is sent more bytes, and returns false if there are none to send.
     ///
     /// NBD has no ping, so the start of the next reply's magic number is sent early. Linux delays
-    /// its acknowledgement of one small segment by 40 ms, so the first probe sends two. Once the
-    /// magic number is used up, the reply to the write that first probed serves instead. There is
-    /// no such reply only if all the probes were for the pieces of one command.
+    /// its acknowledgement of one small segment by 40 ms, so the first probe sends two.
     fn probe(&mut self, context: &mut Context<'_>) -> bool {
         if self.outbox.len() > 0 {
             return true;
@@ -247,7 +287,7 @@ where
             self.sent_early += 1;
             self.send(context);
         }
-        has_bytes || !self.reader.is_running_piece()
+        has_bytes
     }
 
     /// Returns whether nothing is left to send.

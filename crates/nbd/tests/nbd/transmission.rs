@@ -8,7 +8,7 @@ use tidewater_device::{Error, Reply, Request};
 use tidewater_nbd::{Client, transmit};
 use tidewater_transport::Connection;
 use tokio::io::{AsyncWriteExt, DuplexStream, duplex};
-use tokio::net::UnixStream;
+use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
@@ -141,6 +141,44 @@ async fn a_disconnect_request_waits_for_the_outstanding_replies() {
     disk.stalled.send_replace(false);
     assert_eq!(remainder(stream).await.len(), 20);
     server.await.unwrap().unwrap();
+}
+
+/// Serves a client on TCP that sends a flush, which stalls, and then says goodbye.
+async fn say_goodbye_over_tcp(disk: &Disk) -> TcpStream {
+    disk.stalled.send_replace(true);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut client = TcpStream::connect(address).await.unwrap();
+    let socket = Connection::from(listener.accept().await.unwrap().0);
+    let served = disk.clone();
+    tokio::spawn(async move { transmit(socket, &served, pending()).await });
+    let requests = [request(FLUSH, 0, 0), request(DISCONNECT, 0, 0)].concat();
+    client.write_all(&requests).await.unwrap();
+    until("the flush", async || disk.started.get() == 1).await;
+    client
+}
+
+#[tokio::test]
+async fn a_client_that_dies_after_its_goodbye_is_noticed() {
+    let disk = Disk::default();
+    drop(say_goodbye_over_tcp(&disk).await);
+    until("the hang-up", async || disk.hang_ups.get() > 0).await;
+}
+
+#[tokio::test]
+async fn a_client_that_says_goodbye_and_closes_only_its_sending_side_gets_its_replies() {
+    let disk = Disk::default();
+    let mut client = say_goodbye_over_tcp(&disk).await;
+    client.shutdown().await.unwrap();
+    until("the probe", async || {
+        client.peek(&mut [0]).now_or_never().is_some()
+    })
+    .await;
+    run_until_idle().await;
+    assert_eq!(disk.hang_ups.get(), 0);
+
+    disk.stalled.send_replace(false);
+    assert_eq!(remainder(client).await.len(), 20);
 }
 
 #[tokio::test]

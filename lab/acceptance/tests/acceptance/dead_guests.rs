@@ -1,6 +1,7 @@
 //! A guest dies with writes outstanding, and its successor uses the same export.
 
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -9,9 +10,9 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use tidewater_acceptance::Connection;
-use tidewater_device::Request;
-use tidewater_nbd::Client;
-use tidewater_rig::{Cluster, TIMEOUT, Thread, have_root, wait_for, wait_until};
+use tidewater_device::{PAYLOAD_BYTES_MAX, Request};
+use tidewater_nbd::{Client, SHARED_BUFFER_BYTES};
+use tidewater_rig::{Cluster, StoppedThread, TIMEOUT, Thread, have_root, wait_for, wait_until};
 use tidewater_transport::Security;
 use tokio::runtime::Builder;
 
@@ -236,5 +237,148 @@ fn a_client_that_cannot_show_that_it_is_alive_holds_up_no_successor_for_ever() -
         cedar.within(|| die_while_writing(&uri, overtake, succeed))?;
         ensure!(found.context("no successor")?? == NEW[..]);
         Ok(())
+    })
+}
+
+const WRITE: u16 = 1;
+const DISCONNECT: u16 = 2;
+const FLUSH: u16 = 3;
+
+fn raw_request(kind: u16, length: u32) -> Vec<u8> {
+    let magic_and_flags = [0x25, 0x60, 0x95, 0x13, 0, 0];
+    let cookie_and_offset = [0; 16];
+    let (kind, length) = (kind.to_be_bytes(), length.to_be_bytes());
+    [&magic_and_flags[..], &kind, &cookie_and_offset, &length].concat()
+}
+
+/// Connects to `follow/db` on `host`, and sends a flush and `more` in one segment. Returns once
+/// the flush has been answered, by when the server has also read `more`.
+fn raw_client(cluster: &Cluster, host: &str, more: &[u8]) -> Result<TcpStream> {
+    let mut client = TcpStream::connect(cluster.node(host).nbd_address())?;
+    client.set_read_timeout(Some(TIMEOUT))?;
+    client.set_nodelay(true)?;
+    client.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x09follow/db")?;
+    client.read_exact(&mut [0; 18 + 10])?;
+    client.write_all(&[&raw_request(FLUSH, 0), more].concat())?;
+    client.read_exact(&mut [0; 16])?;
+    Ok(client)
+}
+
+/// Returns the threads of `host` whose names begin with `name`.
+fn threads_named(cluster: &Cluster, host: &str, name: &str) -> Result<Vec<Thread>> {
+    let mut threads = cluster.node(host).threads()?;
+    threads.retain(|thread| thread.name.starts_with(name));
+    Ok(threads)
+}
+
+/// A successor on ash writes at `offset` while the thread that is `serving` a dead guest there is
+/// `stopped`. That thread then runs to its end, and the successor's write must still be there.
+fn succeed_on_the_owner(
+    cluster: &Cluster,
+    offset: u64,
+    serving: &Thread,
+    stopped: StoppedThread,
+) -> Result<()> {
+    let uri = cluster.node("ash").follow_uri("db");
+    let successor = Connection::open(&uri)?;
+    let (finish, finished) = mpsc::channel();
+    let write = move || {
+        successor.write(offset, &NEW)?;
+        successor.execute(Request::Flush)
+    };
+    thread::spawn(move || finish.send(write()));
+    let early_answer = finished.recv_timeout(HEAD_START);
+    drop(stopped);
+    early_answer.or_else(|_| finished.recv_timeout(TIMEOUT))??;
+    wait_until("the dead guest's connection to end", TIMEOUT, || {
+        let threads = cluster.node("ash").threads()?;
+        Ok(threads.iter().all(|thread| thread.id != serving.id))
+    })?;
+    ensure!(
+        Connection::open(&uri)?.read(offset, 512)? == NEW[..],
+        "the dead guest's write won"
+    );
+    Ok(())
+}
+
+/// One write waits for a probe, because a newer connection has written. The other is forwarded.
+#[test]
+fn a_guest_that_says_goodbye_and_waits_gets_its_write() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        for host in ["ash", "birch"] {
+            let mut guest = raw_client(cluster, host, &[])?;
+            let newer = Connection::open(&cluster.node("ash").follow_uri("db"))?;
+            newer.write(0, &NEW)?;
+            let goodbye = raw_request(DISCONNECT, 0);
+            guest.write_all(&[&raw_request(WRITE, 512), &OLD[..], &goodbye].concat())?;
+            guest.shutdown(Shutdown::Write)?;
+
+            let mut reply = Vec::new();
+            guest.read_to_end(&mut reply)?;
+            ensure!(reply.len() == 16, "{host} did not answer");
+            ensure!(newer.read(0, 512)? == OLD[..], "{host} dropped the write");
+        }
+        Ok(())
+    })
+}
+
+/// The owner's probe reaches only birch, so birch must notice that its guest has gone.
+#[test]
+fn the_write_of_a_guest_that_says_goodbye_and_dies_does_not_land_over_its_successors() -> Result<()>
+{
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let mut guest = raw_client(cluster, "birch", &[])?;
+        let serving = threads_named(cluster, "ash", "forwarded")?.pop();
+        let serving = serving.context("no thread serves the guest")?;
+        let stopped = serving.stop()?;
+        let goodbye = raw_request(DISCONNECT, 0);
+        guest.write_all(&[&raw_request(WRITE, 512), &OLD[..], &goodbye].concat())?;
+        thread::sleep(HEAD_START);
+        drop(guest);
+        thread::sleep(HEAD_START);
+
+        succeed_on_the_owner(cluster, 0, &serving, stopped)
+    })
+}
+
+/// A newer connection writes before each of the first three pieces, which uses up the probes.
+#[test]
+fn a_dead_guests_write_in_pieces_does_not_go_on_once_it_can_be_probed_no_more() -> Result<()> {
+    const PIECE_BYTES: usize = 256 << 10;
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let uri = cluster.node("ash").follow_uri("db");
+        let mut guest = raw_client(cluster, "ash", &[])?;
+        let serving = threads_named(cluster, "ash", "nbd")?.pop();
+        let serving = serving.context("no thread serves the guest")?;
+        let largest_write = raw_request(WRITE, PAYLOAD_BYTES_MAX);
+        let _holding_all_memory = (0..SHARED_BUFFER_BYTES / PAYLOAD_BYTES_MAX as usize)
+            .map(|_| raw_client(cluster, "ash", &largest_write))
+            .collect::<Result<Vec<_>>>()?;
+
+        guest.write_all(&largest_write)?;
+        let piece = OLD.repeat(PIECE_BYTES / OLD.len());
+        let mut offset = 0;
+        for _ in 0..3 {
+            let newer = Connection::open(&uri)?;
+            newer.write(GIB / 2, &NEW)?;
+            guest.write_all(&piece)?;
+            wait_until("the piece to land", TIMEOUT, || {
+                Ok(newer.read(offset, 512)? == OLD[..])
+            })?;
+            offset += PIECE_BYTES as u64;
+        }
+        // A close with unread bytes would be a reset, which overtakes the data.
+        guest.read_exact(&mut [0; 4])?;
+        Connection::open(&uri)?.write(GIB / 2, &NEW)?;
+        let stopped = serving.stop()?;
+        // The guest's close is stuck behind the pieces that the sockets have no room for.
+        guest.set_write_timeout(Some(HEAD_START))?;
+        while guest.write_all(&piece).is_ok() {}
+        drop(guest);
+
+        succeed_on_the_owner(cluster, offset, &serving, stopped)
     })
 }
