@@ -246,3 +246,76 @@ fn a_forced_start_skips_the_epochs_of_one_that_the_registry_has_forgotten() {
     });
     assert_eq!((first, second), (Epoch(5_000), Epoch(9_000)));
 }
+
+#[test]
+fn a_host_without_proof_gets_a_lost_owners_disk_only_after_every_host_has_answered() {
+    let mut liar = owner(CEDAR, at(9, 0));
+    liar.has_proof = false;
+    let mut answers = vec![stale(owner(ASH, at(1, 5))), liar];
+    let settled = settle(&record_after(&[]), COLD, &answers, Silent);
+    assert_eq!(
+        (settled.record, settled.wait),
+        (None, Some(Wait::EveryHost))
+    );
+
+    answers.push(rebooted(owner(BIRCH, at(2, 9))));
+    let settled = settle(&record_after(&[]), COLD, &answers, Answered);
+    let wait = Wait::Operator(Obstacle::Unproven(host(CEDAR)));
+    assert_eq!((settled.record, settled.wait), (None, Some(wait)));
+}
+
+#[test]
+fn a_standby_cannot_change_the_record_of_an_owner_that_is_not_in_doubt() {
+    let record = record_after(&[add_standby(BIRCH, Mode::Async)]);
+    let mut liar = replica(BIRCH, at(1, 5));
+    liar.size_bytes *= 2;
+    let settled = settle(&record, COLD, &[owner(ASH, at(1, 5)), liar], Answered);
+    assert_eq!(settled.record.unwrap().size_bytes, SIZE_BYTES);
+}
+
+#[test]
+fn an_owner_that_returns_late_does_not_wait_for_a_standby_that_was_removed_long_ago() {
+    let mut late = rebooted(owner(ASH, at(1, 5)));
+    late.notes.replicas.push(location(BIRCH));
+    late.notes.in_sync = Some((BIRCH, Epoch(1)));
+    let provisional = settle(&record_after(&[]), COLD, &[], Waived).record;
+    let settled = settle(&provisional.unwrap(), COLD, &[late], Answered);
+    assert_eq!(settled.wait, None);
+    assert!(settled.record.unwrap().approves_owner(Some(7)));
+}
+
+#[test]
+fn a_move_outlasts_a_cold_start_at_which_its_source_cannot_be_opened() {
+    let record = record_after(&[start_move(FIRST, BIRCH)]);
+    let settled = hold(COLD, &[], Answered, |call| {
+        let unreadable = &[location(ASH)];
+        record.settle(&RollCall {
+            unreadable,
+            ..*call
+        })
+    });
+    let wait = Wait::Operator(Obstacle::Unreadable(host(ASH)));
+    assert_eq!((settled.record, settled.wait), (None, Some(wait)));
+}
+
+#[test]
+fn a_move_whose_source_is_lost_is_forgotten_only_if_it_may_have_ended() {
+    let record = record_after(&[start_move(FIRST, BIRCH)]);
+    let answers = [replica(BIRCH, at(1, 5))];
+    let after = |others| settle(&record, COLD, &answers, others).record.unwrap();
+    assert_eq!(after(Answered).moving, record.moving);
+    assert_eq!(after(Waived).moving, None);
+}
+
+#[test]
+fn an_epoch_that_a_forgotten_moves_destination_may_have_won_is_skipped() {
+    let record = record_after(&[start_move(FIRST, BIRCH)]);
+    let mut source = owner(ASH, at(1, 5));
+    source.notes.seen.version = record.version + 1;
+    let mut destination = replica(BIRCH, at(1, 5));
+    destination.epochs.asked = Epoch(2);
+    let settled = settle(&record, COLD, &[rebooted(source), destination], Answered);
+    let record = settled.record.unwrap();
+    assert_eq!((record.epoch, &record.owner), (Epoch(3), &location(ASH)));
+    assert!(record.approves_owner(Some(7)));
+}

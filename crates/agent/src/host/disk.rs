@@ -248,20 +248,22 @@ impl Disk {
     ) -> Result<Volume, StoreError> {
         let store = self.store();
         let record = Arc::clone(record);
-        let is_replica = matches!(role, Role::Incoming | Role::Standby);
+        // While a roll call is undecided, an empty replica would answer in place of the lost one.
+        let may_make_replica = matches!(role, Role::Incoming | Role::Standby)
+            && (record.provisional.is_none() || record.is_rebuilding(id));
         let opener = store.clone();
         match unblock(move || opener.open(id)).await {
             Ok(Some(volume)) => return Ok(volume),
             // The owner sends a replica everything again. The image stays until it does, because the
             // owner may be lost too.
-            Err(error) if is_replica && error.kind() == io::ErrorKind::InvalidData => {
+            Err(error) if may_make_replica && error.kind() == io::ErrorKind::InvalidData => {
                 tracing::error!(disk = %record.name, %error, "starting a damaged replica over");
                 return Ok(unblock(move || store.create_replica(&record, id)).await?);
             }
             Err(error) => return Err(error.into()),
             Ok(None) => {}
         }
-        if is_replica {
+        if may_make_replica {
             let seeds = self
                 .roles(&record)
                 .into_iter()
@@ -332,8 +334,6 @@ impl Disk {
     /// Deletes the copies of a deleted disk, which a rollback of the data directory has brought
     /// back. A copy that cannot be deleted is found again at the agent's next start.
     async fn delete_all_copies(&self) {
-        self.missing.lock().clear();
-        self.unopened.lock().clear();
         let ids: Vec<_> = self.copies.borrow().keys().copied().collect();
         for id in ids {
             self.close(id).await;
@@ -343,6 +343,8 @@ impl Disk {
                 Err(error) => tracing::error!(copy = %id, %error, "cannot delete a copy"),
             }
         }
+        self.missing.lock().clear();
+        self.unopened.lock().clear();
     }
 
     /// Starts the task of a copy that has just been opened or made.

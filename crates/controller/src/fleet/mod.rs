@@ -62,7 +62,7 @@ pub(crate) struct Fleet {
     pub lags: HashMap<CopyId, Lag>,
     /// The standbys that have no recovery point yet, and their disks.
     pub seeding: HashMap<CopyId, DiskId>,
-    /// The highest durable position at which this leader has seen each copy.
+    /// The highest durable position at which this controller knows each copy to have been.
     pub high_water_marks: HashMap<CopyId, Position>,
     /// The one-off tasks in each host's orders, by their id.
     pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
@@ -173,9 +173,18 @@ impl Fleet {
         }
     }
 
-    /// A new fleet that keeps only the moves' statistics, so that these never fall.
-    pub(crate) fn renewed(&self, catalog: &Catalog) -> Self {
+    /// A new fleet for `catalog`, which replaces `old`. It keeps only what must never fall: the moves'
+    /// statistics, and the high-water marks, which the registry may have lost in a rollback.
+    pub(crate) fn renewed(&self, old: &Catalog, catalog: &Catalog) -> Self {
         let mut fleet = Self::new(catalog);
+        let copies = catalog.disks.values().flat_map(|record| record.copies());
+        for (location, _) in copies {
+            let stored = old.stored_high_water_marks.get(&location.host);
+            let stored = stored.and_then(|marks| marks.0.get(&location.copy));
+            if let Some(&mark) = stored.max(self.high_water_marks.get(&location.copy)) {
+                fleet.high_water_marks.insert(location.copy, mark);
+            }
+        }
         for (id, progress) in &mut fleet.progress {
             progress.move_stats = self
                 .progress

@@ -6,9 +6,12 @@ use tidewater_ownership::{CopyLocation, DiskRecord, HostName, KeepReason, Role};
 
 use super::standbys::standby;
 use crate::cluster::Cluster;
+use crate::roll_call::reported_copies;
 
 /// A disk as the API shows it.
 pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
+    let corrected = with_last_known_owner(cluster, record);
+    let record = corrected.as_ref().unwrap_or(record);
     let owner = cluster.copy_report(&record.owner);
     let attachments = &record.attachments;
     let fenced = record
@@ -53,6 +56,17 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
             .map_or(0, |copy| copy.write_bytes_per_second),
         recovered_from: None,
     }
+}
+
+/// A record that was rebuilt from the hosts' reports knows neither its epoch nor its owner's host,
+/// until a roll call has found the owner. This returns such a record with the last that are known.
+fn with_last_known_owner(cluster: &Cluster, record: &DiskRecord) -> Option<DiskRecord> {
+    let copies = reported_copies(cluster, record.id).filter(|_| record.is_written_off());
+    let owners = copies.map(|(location, copy)| (copy.epochs.won, &location.host));
+    let (epoch, host) = owners.max().filter(|(won, _)| *won >= record.epoch)?;
+    let mut corrected = record.clone();
+    (corrected.epoch, corrected.owner.host) = (epoch, host.clone());
+    Some(corrected)
 }
 
 /// One of a disk's copies as the API shows it, or `None` if the copy is not listed because it holds

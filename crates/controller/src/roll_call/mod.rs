@@ -152,9 +152,14 @@ pub(crate) fn hold<T>(
     })
 }
 
-fn answer(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> Answer {
+/// Returns whether `copy` can prove that the registry granted it the epoch that it says it has won.
+fn has_proof(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> bool {
     let generation = cluster.catalog.generation.as_ref();
     let proof = generation.map(|generation| generation.proof(copy.disk, location, copy.epochs.won));
+    proof.is_some() && proof == copy.proof
+}
+
+fn answer(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> Answer {
     Answer {
         location: location.clone(),
         epochs: copy.epochs,
@@ -163,7 +168,7 @@ fn answer(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> Answ
         doubt: copy.is_in_doubt.then_some(copy.open_id),
         is_serving: copy.state == CopyState::Serving,
         has_point: copy.point_taken_at.is_some(),
-        has_proof: proof.is_some() && proof == copy.proof,
+        has_proof: has_proof(cluster, location, copy),
         notes: copy.notes.clone(),
         kept: copy.kept,
         no_loss_since: copy.no_loss_since,

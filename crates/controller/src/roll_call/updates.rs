@@ -3,24 +3,27 @@
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
     CopyLocation, DiskId, DiskName, DiskRecord, Epoch, KeepReason, Origin, Outcome, Position,
-    Retired,
+    Retired, RollCall,
 };
 
-use super::reported_copies;
+use super::{has_proof, reported_copies};
 use crate::changes::{new_copy_on, reported_figures};
 use crate::clock;
 use crate::cluster::Cluster;
 use crate::store::{LostStandby, MoveEntry, NameEntry, RegistryUpdate, Tombstone, Versioned};
 
-/// Adds to `update` that the record `read` is replaced by `next`, which a roll call has made of it.
+/// Adds to `update` that the record `read` is replaced by `next`, which `call` has made of it.
 pub(crate) fn store_settlement(
     cluster: &Cluster,
     mut update: RegistryUpdate,
     read: &Versioned<DiskRecord>,
     mut next: DiskRecord,
+    call: &RollCall,
 ) -> RegistryUpdate {
     if let Some(job) = read.moving.as_ref().filter(|_| next.moving.is_none()) {
-        update = if cluster.catalog.is_settled(read) && read.provisional.is_none() {
+        update = if read.may_have_missed_ending(call) {
+            update.delete::<MoveEntry>(&job.id)
+        } else {
             let cause = "a roll call has replaced its source or its destination".to_owned();
             let ended = (job.clone(), Outcome::Aborted(Some(cause)));
             update.end_move(
@@ -30,9 +33,6 @@ pub(crate) fn store_settlement(
                 None,
                 reported_figures(cluster, job.id),
             )
-        } else {
-            // The move may have ended in any way, so it is forgotten.
-            update.delete::<MoveEntry>(&job.id)
         };
     }
     let is_found_standby = |(location, copy): &(&CopyLocation, &CopyReport)| {
@@ -99,21 +99,26 @@ pub(crate) fn record_unknown_disk(cluster: &Cluster, disk: DiskId) -> Option<Reg
         let update = update.delete::<Tombstone>(&disk);
         return Some(update.replace(&disk, None, &record));
     }
+    let is_proven = reported_copies(cluster, disk).any(|(at, copy)| has_proof(cluster, at, copy));
     match cluster.catalog.named(&copy.name) {
         None => {}
-        Some(namesake) if !cluster.catalog.is_settled(namesake) => return None,
-        // An older disk of this name has no owner, so it must have been deleted. Disk ids sort by
-        // their time of creation.
-        Some(namesake) if namesake.provisional.is_some() && namesake.id < disk => {
+        // The older disk of this name must have been deleted, if it has no owner or if the registry
+        // really made the newer one. Disk ids sort by their time of creation.
+        Some(namesake)
+            if namesake.id < disk
+                && (is_proven || namesake.provisional.is_some() || namesake.is_written_off()) =>
+        {
             let mut renamed = namesake.value.clone();
             renamed.name = spare_name(namesake);
-            renamed.version += 1;
+            // An unsettled record keeps the version with which a roll call compares the copies' notes.
+            renamed.version += u64::from(cluster.catalog.is_settled(namesake));
             update = update
                 .replace(&renamed.id, Some(namesake), &renamed)
                 .replace(&renamed.name, None, &NameEntry(renamed.id))
                 .put(&record.name, &NameEntry(disk));
             return Some(update.replace(&disk, None, &record));
         }
+        Some(namesake) if !cluster.catalog.is_settled(namesake) => return None,
         Some(_) => record.name = spare_name(&record),
     }
     Some(update.create(&record))

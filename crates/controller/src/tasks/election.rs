@@ -91,7 +91,7 @@ fn set_leading(controller: &Controller, leading: bool) {
         if leading { "leads" } else { "no longer leads" }
     );
     let mut state = controller.state.write();
-    state.fleet = state.fleet.renewed(&state.catalog);
+    state.fleet = state.fleet.renewed(&state.catalog, &state.catalog);
     state.leading = leading;
     controller.leader.send_replace(if leading {
         Leader::This

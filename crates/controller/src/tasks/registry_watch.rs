@@ -73,7 +73,7 @@ async fn load(controller: &Controller) -> ApiResult<Watch> {
     revoke(controller, &catalog);
     {
         let mut state = controller.state.write();
-        state.fleet = state.fleet.renewed(&catalog);
+        state.fleet = state.fleet.renewed(&state.catalog, &catalog);
         state.catalog = catalog;
     }
     *controller.confirmed_at.lock() = Some(Instant::now());

@@ -36,8 +36,7 @@ pub(super) async fn run(controller: &Controller) {
 
 async fn run_round(controller: &Controller) -> ApiResult<()> {
     let seen = std::mem::take(&mut controller.state.write().fleet.roll_calls.latest_seen);
-    let (mark, due) = controller.read(|cluster| (cluster.catalog.mark(), due(cluster)));
-    if due.is_empty() && seen <= mark {
+    if controller.read(|cluster| seen <= cluster.catalog.mark() && due(cluster).next().is_none()) {
         return Ok(());
     }
     // After this, a report that is ahead of the catalog is ahead of the registry itself.
@@ -51,7 +50,13 @@ async fn run_round(controller: &Controller) -> ApiResult<()> {
             .begin_generation(seen.generation, why)
             .await;
     }
+    // Whichever hosts count as present have had their unknown disks recorded first. A deleted disk
+    // that has come back is then never served under a name that a newer disk has taken.
     let absentees = controller.read(Absentees::of);
+    let unknown = record_unknown_disks(&mut controller.state.write());
+    controller.commit_all(unknown, "controller").await?;
+
+    let due = controller.read(due_by_owner);
     let mut updates = Vec::new();
     for disks in due.chunks(DISKS_AT_ONCE) {
         {
@@ -66,37 +71,63 @@ async fn run_round(controller: &Controller) -> ApiResult<()> {
     controller.commit_all(updates, "controller").await
 }
 
-/// Returns the disks that may need a roll call.
-fn due(cluster: &Cluster) -> Vec<DiskId> {
+/// Returns the disks that may need a roll call. One may be listed more than once.
+fn due<'a>(cluster: &'a Cluster) -> impl Iterator<Item = &'a DiskId> {
     let Cluster { catalog, fleet, .. } = cluster;
     let troubled = fleet.hosts.values().flat_map(|host| {
         let copies = host.troubled.iter();
-        copies.filter_map(|copy| Some(host.copies.get(copy)?.disk))
+        copies.filter_map(|copy| Some(&host.copies.get(copy)?.disk))
     });
-    let mut due = BTreeSet::from_iter(troubled);
-    due.extend(&fleet.roll_calls.unaccounted);
-    due.extend(catalog.unsettled());
-    due.extend(&catalog.index.ownerless);
-    due.extend(fleet.roll_calls.open.keys());
-    Vec::from_iter(due)
+    troubled
+        .chain(&fleet.roll_calls.unaccounted)
+        .chain(catalog.unsettled())
+        .chain(&catalog.index.ownerless)
+        .chain(fleet.roll_calls.open.keys())
 }
 
-/// Holds the roll call of each of `disks` once, and returns the updates that follow.
-fn settle_disks(state: &mut State, absentees: &Absentees, disks: &[DiskId]) -> Vec<RegistryUpdate> {
+/// Returns the recorded disks that are due, with those of each owner's host together. A host then
+/// gets its new orders once or twice, and not once for every disk.
+fn due_by_owner(cluster: &Cluster) -> Vec<DiskId> {
+    let records = cluster.catalog.records(due(cluster));
+    let sorted = BTreeSet::from_iter(records.map(|record| (&record.owner.host, record.id)));
+    sorted.into_iter().map(|(_, disk)| disk).collect()
+}
+
+/// Returns the updates that make records for the due disks which have none.
+fn record_unknown_disks(state: &mut State) -> Vec<RegistryUpdate> {
+    let cluster = &state.current();
+    let is_unknown = |disk: &&DiskId| !cluster.catalog.disks.contains_key(*disk);
+    let unknown = BTreeSet::from_iter(due(cluster).filter(is_unknown).copied());
     let mut updates = Vec::new();
+    let mut finished = Vec::new();
+    for disk in unknown {
+        let update = roll_call::record_unknown_disk(cluster, disk);
+        // The update may conflict, or wait for another disk of the same name. So it is tried again.
+        let is_reported = roll_call::reported_copies(cluster, disk).next().is_some();
+        if update.is_none() && !(is_reported && cluster.catalog.unsettled().next().is_some()) {
+            finished.push(disk);
+        }
+        updates.extend(update);
+    }
+    for disk in finished {
+        state.fleet.roll_calls.open.remove(&disk);
+        state.fleet.roll_calls.unaccounted.remove(&disk);
+    }
+    updates
+}
+
+/// Holds the roll call of each of `disks` once, and returns the update that follows.
+fn settle_disks(
+    state: &mut State,
+    absentees: &Absentees,
+    disks: &[DiskId],
+) -> Option<RegistryUpdate> {
     let mut settled = None;
     for &disk in disks {
         let earlier = state.fleet.roll_calls.open.remove(&disk);
         state.fleet.roll_calls.unaccounted.remove(&disk);
         let cluster = &state.current();
         let Some(record) = cluster.catalog.disks.get(&disk) else {
-            let update = roll_call::record_unknown_disk(cluster, disk);
-            // The update may conflict, or wait for another disk of the same name. So it is tried again.
-            let is_reported = roll_call::reported_copies(cluster, disk).next().is_some();
-            if update.is_some() || (is_reported && cluster.catalog.unsettled().next().is_some()) {
-                state.fleet.roll_calls.unaccounted.insert(disk);
-            }
-            updates.extend(update);
             continue;
         };
         let mut call = continue_or_open(cluster, record, earlier);
@@ -104,6 +135,12 @@ fn settle_disks(state: &mut State, absentees: &Absentees, disks: &[DiskId]) -> V
         let (settlement, waiting) = roll_call::hold(cluster, record, absentees, since, |call| {
             let settlement = record.settle(call);
             let waiting = render::waiting(cluster, record, absentees, since, call, &settlement);
+            if let Some(next) = settlement.record.clone() {
+                let update = settled.take().unwrap_or_else(|| cluster.new_update());
+                settled = Some(roll_call::store_settlement(
+                    cluster, update, record, next, call,
+                ));
+            }
             (settlement, waiting)
         });
         // A host that is up will answer within a second, so it is not worth telling the operator.
@@ -121,17 +158,11 @@ fn settle_disks(state: &mut State, absentees: &Absentees, disks: &[DiskId]) -> V
         if call.is_complete || (is_approved && waiting.is_none()) {
             call.waiting = waiting;
         }
-        let stays_open = is_answer_due || settlement != Default::default();
-        if let Some(next) = settlement.record {
-            let update = settled.take().unwrap_or_else(|| cluster.new_update());
-            settled = Some(roll_call::store_settlement(cluster, update, record, next));
-        }
-        if stays_open {
+        if is_answer_due || settlement != Default::default() {
             state.fleet.roll_calls.open.insert(disk, call);
         }
     }
-    updates.extend(settled);
-    updates
+    settled
 }
 
 /// Returns the `earlier` roll call if it is still about the same question, and otherwise a new one.

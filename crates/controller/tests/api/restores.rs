@@ -29,6 +29,8 @@ on_both_registries! {
     a_move_that_was_completed_after_the_backup_is_forgotten_and_never_aborted,
     an_evacuation_completes_though_its_move_is_forgotten,
     a_registry_or_a_backup_of_the_old_format_is_refused_and_left_alone,
+    a_name_stays_with_the_newer_disk_when_a_deleted_one_comes_back,
+    a_rebuilt_record_shows_the_last_owner_that_is_known,
 }
 
 async fn a_former_owner_wins_nothing_from_a_restored_registry(mut cluster: Cluster) {
@@ -536,4 +538,28 @@ async fn a_registry_or_a_backup_of_the_old_format_is_refused_and_left_alone(mut 
     let refusal = restored.unwrap_err().to_string();
     assert!(refusal.contains("its format is 1"), "{refusal}");
     assert!(!store.exists());
+}
+
+async fn a_name_stays_with_the_newer_disk_when_a_deleted_one_comes_back(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let (backup, snapshot) = (cluster.backup().await, cluster.agents["ash"].copies());
+    cluster.client.delete_disk(&name("db")).await.unwrap();
+    until(async || cluster.agents["ash"].copies().is_empty().then_some(())).await;
+    let newer = cluster.create("db", "birch").await;
+
+    cluster.kill_controllers().await;
+    cluster.agent("ash").revert(snapshot).await;
+    cluster.restore(Some(&backup)).await;
+    let served = cluster.disk_until("db", |disk| disk.serving).await;
+    assert_eq!(served.id, newer.id);
+}
+
+async fn a_rebuilt_record_shows_the_last_owner_that_is_known(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.hand_over("db", "birch").await;
+    cluster.hand_over("db", "beech").await;
+    cluster.agent("beech").stop().await;
+    cluster.restore(None).await;
+    let shown = cluster.disk_until("db", |disk| disk.epoch > Epoch(1)).await;
+    assert_eq!((shown.owner.as_str(), shown.epoch), ("birch", Epoch(2)));
 }

@@ -23,6 +23,7 @@ on_both_registries! {
     a_standby_in_doubt_replaces_a_dead_owner_only_by_a_forced_start,
     a_move_does_not_give_up_on_a_destination_that_its_rebooted_source_has_yet_to_hear,
     a_destination_is_kept_whenever_its_move_is_aborted_after_the_source_is_lost,
+    a_forced_start_after_a_cold_start_aborts_a_move_that_cannot_have_ended,
 }
 
 /// Creates `db` on `ash`, with an asynchronous standby on `birch`. Returns the standby's copy.
@@ -381,4 +382,26 @@ async fn many_disks_that_wait_for_one_host_share_one_alert() {
         assert_eq!(waiting_alerts().await, []);
     })
     .await;
+}
+
+async fn a_forced_start_after_a_cold_start_aborts_a_move_that_cannot_have_ended(
+    mut cluster: Cluster,
+) {
+    create_with_standby(&cluster).await;
+    let held = StartMove {
+        hold: true,
+        ..move_to("db", "beech")
+    };
+    let id = cluster.client.start_move(&held).await.unwrap().id;
+    cluster.move_until(id, MoveState::Ready).await;
+    let backup = cluster.backup().await;
+    cluster.kill_controllers().await;
+    cluster.agent("ash").revert(Default::default()).await;
+    cluster.restore(Some(&backup)).await;
+
+    let command = "disk force-start db --use birch";
+    cluster.until_waiting("db", command).await;
+    cluster.force_start("db", Some("birch")).await.unwrap();
+    let job = cluster.client.show_move(id).await.unwrap();
+    assert_eq!(job.state, MoveState::Aborted);
 }

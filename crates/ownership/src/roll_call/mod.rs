@@ -211,6 +211,19 @@ impl Answer {
     fn has_owned(&self) -> bool {
         self.epochs.won > Epoch::UNINITIALIZED
     }
+
+    /// A source stores that it may ask for the next epoch before it closes its gate for a handoff,
+    /// and it opens the gate again only once that handoff cannot succeed.
+    fn may_have_handed_over(&self) -> bool {
+        self.epochs.asked > self.epochs.won && !self.is_serving
+    }
+
+    /// Returns the replicas that could have taken the disk from this owner without its knowledge.
+    fn possible_successors(&self) -> impl Iterator<Item = &CopyLocation> {
+        self.notes.replicas.iter().filter(|noted| {
+            self.may_have_handed_over() || self.notes.in_sync == Some((noted.copy, self.epochs.won))
+        })
+    }
 }
 
 impl DiskRecord {

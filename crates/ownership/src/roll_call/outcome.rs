@@ -47,6 +47,17 @@ impl DiskRecord {
         self.succeeded_by(next, call)
     }
 
+    /// Returns whether this record's move may have ended without its knowledge. A roll call or a
+    /// forced start that drops such a move must forget it, and not say how it ended.
+    pub fn may_have_missed_ending(&self, call: &RollCall) -> bool {
+        let has_later_epoch = |answer: &Answer| answer.epochs.won > self.epoch;
+        self.is_in_doubt(call)
+            && (call.everyone != Attendance::Answered
+                || self.unreadable_copy(call).is_some()
+                || self.is_outdated(call)
+                || self.copies_in_use(call).any(has_later_epoch))
+    }
+
     fn succeeded_by(&self, mut next: Self, call: &RollCall) -> Self {
         assert!(next.epoch >= self.epoch, "a disk's epoch never falls");
         next.version += 1;
@@ -79,7 +90,13 @@ impl DiskRecord {
             Err(obstacle) if self.other_claimants(call).next().is_some() => {
                 Some(Wait::Operator(obstacle))
             }
-            Err(obstacle) => self.go_without_owner(next, obstacle, verdict.is_overruled, call),
+            Err(obstacle) => match self.unreadable_copy(call) {
+                // Going on without that copy would forget the move, and the copy may yet be opened.
+                Some(unreadable) if self.moving.is_some() && self.generation != call.generation => {
+                    Some(Wait::Operator(unreadable))
+                }
+                _ => self.go_without_owner(next, obstacle, verdict.is_overruled, call),
+            },
         }
     }
 
@@ -91,9 +108,12 @@ impl DiskRecord {
             next.gaps
                 .adopt(&owner.notes.gaps, epoch.max(owner.position.epoch));
             next.learn_from(owner);
-            next.learn_from_replicas(call);
+            if owner.doubt.is_some() || is_new_owner {
+                next.learn_from_replicas(call);
+            }
         }
-        if is_new_owner || epoch > self.epoch || self.is_outdated(call) {
+        let is_outdated = self.is_outdated(call);
+        if is_new_owner || epoch > self.epoch || is_outdated {
             next.forget_move(call);
         }
         if is_new_owner {
@@ -103,13 +123,18 @@ impl DiskRecord {
             next.jump_to(epoch);
             next.no_loss_since = owner.no_loss_since.map_or(epoch, |since| since.min(epoch));
         }
+        // Another copy may have won the next epoch and never learnt of it. No two copies share one.
+        let is_rival = |other: &Answer| other != owner && other.epochs.asked > epoch;
+        let skips_epoch = is_outdated && self.copies_in_use(call).any(is_rival);
         if is_overruled {
             next.jump_to(self.unused_epoch(epoch, call));
+        } else if skips_epoch {
+            next.jump_to(epoch.next().next());
         }
         if is_new_owner {
             next.owner_since = next.epoch;
         }
-        if is_overruled || self.doubts(owner.doubt) {
+        if is_overruled || skips_epoch || self.doubts(owner.doubt) {
             next.approve(owner, is_overruled);
         }
         next.confirm(call);
@@ -208,11 +233,11 @@ impl DiskRecord {
         let positions = self.copies_in_use(call).map(|answer| answer.furthest);
         let later = positions.filter(|position| position.epoch > self.epoch);
         next.reached = later.fold(self.reached, Position::max);
-        let may_be_outdated = self.is_outdated(call) || call.unreadable.contains(&self.owner);
-        if may_be_outdated {
+        if self.is_outdated(call) || call.unreadable.contains(&self.owner) {
             next.clear_in_sync();
         }
-        if may_be_outdated || self.generation != call.generation {
+        let is_first = self.generation != call.generation;
+        if self.is_outdated(call) || (is_first && self.may_have_missed_ending(call)) {
             // No owner can say how the move ended. Its destination is not retired, because an
             // operator may want to start the disk from it.
             next.moving = None;

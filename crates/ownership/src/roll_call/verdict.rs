@@ -62,7 +62,12 @@ impl DiskRecord {
         self.other_claimants(call)
             .filter(|claimant| claimant.has_proof || has_given_up)
             .chain(recorded)
-            .max_by_key(|owner| self.epoch_of(owner))
+            .max_by_key(|owner| (self.is_proven(owner), self.epoch_of(owner)))
+    }
+
+    /// Returns whether the registry has made `owner` an owner, by this record or by its proof.
+    fn is_proven(&self, owner: &Answer) -> bool {
+        owner.location == self.owner || owner.has_proof
     }
 
     /// Returns the last epoch that `owner` has won. The recorded owner may have won the record's
@@ -86,32 +91,25 @@ impl DiskRecord {
                     .answer(successor)
                     .is_some_and(|answer| answer.doubt.is_none() && !answer.has_owned())
         };
+        let is_ruled_out = |successor: &CopyLocation| {
+            never_won(successor)
+                || (self.provisional.is_none() && self.has_dropped(owner, successor))
+        };
         call.has_answered(&owner.location.host)
+            && self.is_proven(owner)
             && !self.doubts(owner.doubt)
             && self.epoch_of(owner) >= self.known_epoch().max(Epoch::UNINITIALIZED.next())
-            && (!self.is_in_doubt(call) || self.possible_successors(owner).all(never_won))
+            && (!self.is_in_doubt(call) || owner.possible_successors().all(is_ruled_out))
     }
 
-    /// Returns the replicas that could have taken the disk from `owner` without its knowledge.
-    fn possible_successors<'a>(
-        &'a self,
-        owner: &'a Answer,
-    ) -> impl Iterator<Item = &'a CopyLocation> {
-        let Answer { epochs, notes, .. } = owner;
-        // A source stores that it may ask for the next epoch before it closes its gate for a
-        // handoff, and it opens the gate again only once that handoff cannot succeed.
-        let may_have_handed_over = epochs.asked > epochs.won && !owner.is_serving;
-        // A record that is newer than the notes has dropped the replicas that it does not list.
-        let is_record_newer = owner.location == self.owner && self.mark() >= notes.seen;
-        let is_dropped = move |noted: &CopyLocation| {
-            is_record_newer
-                && self.provisional.is_none()
-                && self.replicas().all(|replica| replica != noted)
-        };
-        notes.replicas.iter().filter(move |noted| {
-            !is_dropped(noted)
-                && (may_have_handed_over || notes.in_sync == Some((noted.copy, epochs.won)))
-        })
+    /// Returns whether this record dropped a replica after `owner` had noted it.
+    fn has_dropped(&self, owner: &Answer, noted: &CopyLocation) -> bool {
+        // A provisional record may have forgotten a move, which says nothing about its destination.
+        let may_be_forgotten = self.provisional.is_some() && owner.may_have_handed_over();
+        owner.location == self.owner
+            && self.mark() >= owner.notes.seen
+            && self.replicas().all(|replica| replica != noted)
+            && !may_be_forgotten
     }
 
     /// Fails unless every host that could contradict `owner` has answered or has been waived.
@@ -173,20 +171,24 @@ impl DiskRecord {
         if is_behind {
             return Some(Obstacle::Behind(owner.location.host.clone()));
         }
-        if let Some(unreadable) = call
-            .unreadable
-            .iter()
-            .find(|location| self.retired_copy(location.copy).is_none())
-        {
-            return Some(Obstacle::Unreadable(unreadable.host.clone()));
+        if let Some(unreadable) = self.unreadable_copy(call) {
+            return Some(unreadable);
         }
         // The successor may have passed the disk on to the very machine that was lost together with
         // the registry. An operator who has started this owner has accepted that already.
         let may_have_succeeded = self.is_in_doubt(call) && !self.was_approved(owner);
-        self.possible_successors(owner)
-            .filter(|_| may_have_succeeded)
+        owner
+            .possible_successors()
+            .filter(|noted| may_have_succeeded && !self.has_dropped(owner, noted))
             .find(|noted| call.has_answered(&noted.host) && call.answer(noted).is_none())
             .map(|gone| Obstacle::SuccessorGone(gone.host.clone()))
+    }
+
+    /// Returns the obstacle of a copy that cannot be opened, unless that copy is retired.
+    pub(super) fn unreadable_copy(&self, call: &RollCall) -> Option<Obstacle> {
+        let mut unreadable = call.unreadable.iter();
+        let in_use = unreadable.find(|location| self.retired_copy(location.copy).is_none())?;
+        Some(Obstacle::Unreadable(in_use.host.clone()))
     }
 
     /// Returns whether a roll call has approved `owner`, and it has won no epoch since.

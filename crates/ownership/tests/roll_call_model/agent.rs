@@ -68,7 +68,8 @@ impl World {
 
         let mut discarded = Vec::new();
         for (at, role) in record.copies().filter(|(at, _)| host_id(&at.host) == host) {
-            let is_wanted = matches!(role, Role::Standby | Role::Incoming)
+            let is_wanted = (matches!(role, Role::Standby | Role::Incoming)
+                && (record.provisional.is_none() || record.is_rebuilding(at.copy)))
                 || record.epoch == Epoch::UNINITIALIZED;
             let unreadable = self.hosts[host].unreadable.as_ref();
             if unreadable.is_some_and(|copy| copy.id == at.copy) {

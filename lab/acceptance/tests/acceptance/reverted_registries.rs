@@ -1,17 +1,19 @@
 //! The registry goes back in time, and nobody tells the controllers.
 
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_rig::{
-    Builder, Cli, Cluster, MoveState, Node, PowerLoss, Store, TIMEOUT, built_binary, wait_for,
-    wait_until,
+    Builder, Cli, Cluster, MoveState, Node, PowerLoss, StandbyState, Store, TIMEOUT, built_binary,
+    wait_for, wait_until,
 };
 
 use crate::harness::{ClusterExt, MIB, three_hosts, with_cluster};
 use crate::kept_copies::await_alert;
 use crate::registries::back_up;
+use crate::reverted_devices::flush_across_reports;
 use crate::reverted_machines::with_machines;
 use crate::rollbacks::{NEW, OLD, add_standby, connect, create_disk, write_and_flush};
 use crate::waits::{Wait, assert_serves_nothing, ensure_kept, ensure_served};
@@ -401,5 +403,67 @@ fn a_sync_standby_is_offered_when_its_owner_is_emptied_and_the_registry_is_lost(
         wait.run_command(cluster.cli())?;
         ensure_served(cluster, "birch", NEW)?;
         write_and_flush(cluster, "birch", 3)
+    })
+}
+
+#[test]
+fn a_restore_does_not_revive_an_aborted_move_to_the_standbys_host() -> Result<()> {
+    with_cluster(|cluster| {
+        create_disk(cluster)?;
+        add_standby(cluster, "")?;
+        let job = cluster.hold("db", "birch")?;
+        let restore = back_up(cluster)?;
+        cluster.operate(&format!("move abort {}", job.id))?;
+        // This returns only once the owner has seen a later record than the abort's.
+        cluster.operate("disk resize db --size 2G")?;
+        restore()?;
+        cluster.node("controller-0").start()?;
+        wait_until("the move to be forgotten", TIMEOUT, || {
+            Ok(cluster.cli().moves()?.is_empty())
+        })?;
+        ensure_served(cluster, "ash", OLD)
+    })
+}
+
+#[test]
+fn a_surviving_controller_notices_an_owner_that_went_back_with_the_registry() -> Result<()> {
+    let hosts = three_hosts()?.store(ONE_MEMBER).machine("ash", &["etcd-0"]);
+    with_machines(hosts, |cluster| {
+        let ash = cluster.node("ash");
+        create_disk(cluster)?;
+        let snapshot = ash.snapshot_device()?;
+        flush_across_reports(cluster, &cluster.image("db", "ash")?, NEW)?;
+        ash.roll_back_device(&snapshot)?;
+        cluster.start_machine("ash")?;
+        Wait::for_choice(&["ash"]).await_shown(cluster).map(drop)
+    })
+}
+
+#[test]
+fn a_standby_that_took_over_and_was_lost_is_not_replaced_by_an_empty_witness() -> Result<()> {
+    with_machines(three_hosts()?, |cluster| {
+        create_disk(cluster)?;
+        add_standby(cluster, "--sync")?;
+        let restore = back_up(cluster)?;
+        cluster.partition(&["ash"], &["birch", "controller-0"])?;
+        cluster.operate("standby promote db")?;
+        write_and_flush(cluster, "birch", NEW)?;
+        cluster.node("birch").wipe()?;
+        restore()?;
+        cluster.heal()?;
+        cluster.node("controller-0").start()?;
+        cluster.node("birch").start()?;
+
+        let wait = Wait::for_choice(&["ash"]).await_shown(cluster)?;
+        let until = Instant::now() + Duration::from_secs(5);
+        while Instant::now() < until {
+            wait.check(cluster.cli())?;
+        }
+        wait.run_command(cluster.cli())?;
+        ensure_served(cluster, "ash", OLD)?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)
+            .map(drop)
     })
 }

@@ -70,18 +70,20 @@ fn forced_start(
         return Err(ApiError::unavailable(format!("{disk} has just changed")));
     }
     let absentees = Absentees::of(cluster);
-    let next = roll_call::hold(cluster, record, &absentees, open.since, |call| {
+    let note = format!("an operator has started {disk} from the copy on {host}");
+    let update = roll_call::hold(cluster, record, &absentees, open.since, |call| {
         let mut candidates = record.candidates(call).into_iter();
         let chosen = candidates.find(|answer| answer.location.host == *host && cluster.is_up(host));
-        chosen.map(|chosen| record.force_start(chosen, call))
+        let next = record.force_start(chosen?, call);
+        let update = cluster.new_update().note(note);
+        Some(roll_call::store_settlement(
+            cluster, update, record, next, call,
+        ))
     });
-    let next = next.ok_or_else(|| {
+    update.ok_or_else(|| {
         refuse(&format!(
             "{host} has offered no copy that can serve. `tidewater disk show {disk}` lists the \
              candidates for --use"
         ))
-    })?;
-    let note = format!("an operator has started {disk} from the copy on {host}");
-    let update = cluster.new_update().note(note);
-    Ok(roll_call::store_settlement(cluster, update, record, next))
+    })
 }
