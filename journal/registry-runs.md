@@ -20,7 +20,8 @@ lost, and a run ends whenever nobody can rule a loss out. A needless new run cos
 | Read from a majority after every commit | It adds a round trip to every handoff's pause, and still cannot tell that a member restarted. |
 | **A run lasts while some client keeps its connections to a majority** | Chosen. A member can forget only by restarting, and that closes its connections. |
 
-The embedded store needs none of this. It draws a new name whenever its file is opened, also when it is opened again after a failure.
+The embedded store needs none of this. It draws a new name whenever a process opens it. For a failure within one process, see
+[below](#an-embedded-store-that-opens-its-file-again).
 
 ## The rules for etcd
 
@@ -41,6 +42,20 @@ leader and the size of etcd's member list. A client that was given fewer address
 
 Every read and commit is a transaction that also reads the name. If its response has the confirmed name and term, and came on a connection
 that took part in the last confirmation, `status` needs no round trip. This takes one of etcd's 128 operations, so a transaction may have 127.
+
+## An embedded store that opens its file again
+
+After a failed write, the embedded store closes its file and opens it again. At first that began a new run. So a moment without space caused
+a roll call, and a guest whose sync standby was dead stayed frozen until an operator waived that host. But the process has stayed up, and
+remembers what it committed. It only has to check that the file still holds that.
+
+| check | verdict |
+| --- | --- |
+| The same inode | A file that is overwritten in place, or whose device is reverted, keeps its inode. |
+| A revision that has not gone back | The file's lock is free while it is closed. A backup from elsewhere, or another controller's commits, can have any revision. |
+| **The same revision, and the same random number, which every commit stores** | Chosen. It costs one more small entry in each commit. |
+
+Two states pass: that of the last commit that succeeded, and that of a later one whose outcome was unknown. Any other begins a new run.
 
 ## Measured
 

@@ -86,7 +86,8 @@ pub struct Status {
     ///
     /// A new name does not mean that anything was lost, because a store that has restarted cannot
     /// tell whether it was restored meanwhile. The embedded store begins a new run whenever it is
-    /// opened. In etcd, a run lasts while some client stays connected to a majority of the members.
+    /// opened, and after a failure if its file has changed meanwhile. In etcd, a run lasts while some
+    /// client stays connected to a majority of the members.
     pub identity: String,
 }
 

@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition};
 
 use crate::{
@@ -23,18 +24,38 @@ const ENTRIES: TableDefinition<&str, Record> = TableDefinition::new("entries");
 const META: TableDefinition<&str, u64> = TableDefinition::new("meta");
 const FORMAT: &str = "format";
 const REVISION: &str = "revision";
+const STAMP: &str = "stamp";
 
 /// The open redb database. It holds a lock that keeps other processes out.
 #[derive(Debug)]
 pub(super) struct StoreFile {
     database: Database,
-    /// The name of this run. Anything may have happened to the file while it was closed, so each
-    /// opening has a new one.
-    identity: String,
+    run: Mutex<Run>,
+}
+
+/// A period in which the store has lost no commit, and what its file must hold for it to go on.
+#[derive(Clone, Debug)]
+pub(super) struct Run {
+    name: String,
+    /// The latest state that anybody can have read.
+    latest: State,
+    /// The state that the latest commit was to make. If that commit failed, the file may hold either.
+    attempted: State,
+}
+
+/// Identifies the file's contents. A revision alone does not, because a restored store reaches the
+/// same revision by other commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct State {
+    revision: Revision,
+    /// A random number that each commit stores. A store that has had no commit has none.
+    stamp: Option<u64>,
 }
 
 impl StoreFile {
-    pub(super) fn open(directory: &Path) -> Result<Self, OpenError> {
+    /// Opens the file. Anything may have happened to it while it was closed, so this begins a new
+    /// run, unless the file holds exactly what the `interrupted` run left in it.
+    pub(super) fn open(directory: &Path, interrupted: Option<&Run>) -> Result<Self, OpenError> {
         let failed = |error| open_error(directory, error);
         let path = directory.join(FILE_NAME);
         fs::create_dir_all(directory).map_err(|error| failed(error.into()))?;
@@ -64,10 +85,14 @@ impl StoreFile {
             }
         }
         sync_names(directory).map_err(failed)?;
-        Ok(Self {
-            database,
-            identity: random_name(),
-        })
+        let found = state(&database).map_err(failed)?;
+        let resumed = interrupted.filter(|run| found == run.latest || found == run.attempted);
+        let run = Mutex::new(Run {
+            name: resumed.map_or_else(random_name, |run| run.name.clone()),
+            latest: found,
+            attempted: found,
+        });
+        Ok(Self { database, run })
     }
 
     /// Creates a store that holds `listing`. The file is written under a temporary name, so that a
@@ -90,8 +115,12 @@ impl StoreFile {
 
     pub(super) fn status(&self) -> Status {
         Status {
-            identity: self.identity.clone(),
+            identity: self.run.lock().name.clone(),
         }
+    }
+
+    pub(super) fn run(&self) -> Run {
+        self.run.lock().clone()
     }
 
     pub(super) fn revision(&self) -> Result<Revision, redb::Error> {
@@ -127,7 +156,7 @@ impl StoreFile {
         let write = self.database.begin_write()?;
         let mut outcomes = Vec::with_capacity(group.len());
         let mut changes = Vec::new();
-        {
+        let next = {
             let mut entries = write.open_table(ENTRIES)?;
             let mut meta = write.open_table(META)?;
             let mut revision = Revision(number(&meta, REVISION)?);
@@ -140,12 +169,20 @@ impl StoreFile {
                     Outcome::Conflict
                 });
             }
+            let stamp = fastrand::u64(..);
             meta.insert(REVISION, revision.0)?;
-        }
+            meta.insert(STAMP, stamp)?;
+            State {
+                revision,
+                stamp: Some(stamp),
+            }
+        };
         if changes.is_empty() {
             write.abort()?;
         } else {
+            self.run.lock().attempted = next;
             write.commit()?;
+            self.run.lock().latest = next;
         }
         Ok((outcomes, changes))
     }
@@ -201,6 +238,14 @@ fn entry(key: &str, record: (u64, &[u8])) -> Entry {
 fn number(meta: &impl ReadableTable<&'static str, u64>, name: &str) -> Result<u64, redb::Error> {
     let found = meta.get(name)?.map(|number| number.value());
     found.ok_or_else(|| redb::Error::Corrupted(format!("the store's {name} is missing")))
+}
+
+fn state(database: &Database) -> Result<State, redb::Error> {
+    let meta = database.begin_read()?.open_table(META)?;
+    Ok(State {
+        revision: Revision(number(&meta, REVISION)?),
+        stamp: meta.get(STAMP)?.map(|stamp| stamp.value()),
+    })
 }
 
 /// Returns the file's format, or `None` if the file was never initialised.
@@ -260,13 +305,13 @@ mod tests {
     #[test]
     fn a_store_of_another_format_is_refused() {
         let directory = tempfile::tempdir().unwrap();
-        let store = StoreFile::open(directory.path()).unwrap();
+        let store = StoreFile::open(directory.path(), None).unwrap();
         let write = store.database.begin_write().unwrap();
         write.open_table(META).unwrap().insert(FORMAT, 2).unwrap();
         write.commit().unwrap();
         drop(store);
 
-        let error = StoreFile::open(directory.path()).unwrap_err();
+        let error = StoreFile::open(directory.path(), None).unwrap_err();
         assert!(
             matches!(error, OpenError::Format { found: 2, .. }),
             "{error}"

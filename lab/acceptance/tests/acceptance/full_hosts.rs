@@ -11,7 +11,7 @@ use tidewater_rig::{
 };
 
 use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts};
-use crate::kept_copies::await_no_alerts;
+use crate::kept_copies::{await_no_alerts, write_mark};
 
 /// XFS cannot be much smaller.
 const DRIVE_BYTES: u64 = 320 * MIB;
@@ -242,22 +242,28 @@ fn a_full_sync_standby_is_not_shown_as_promotable_and_its_promotion_gives_up() -
     })
 }
 
+/// Fills the controller's file system, and makes changes until one fails for lack of space.
+fn fill_store(cluster: &Cluster) -> Result<()> {
+    cluster.node("controller-0").fill_file_system()?;
+    // The store's file has some unused pages, which the first changes take.
+    let failure = (0..1000)
+        .find_map(|number| {
+            cluster
+                .operate(&format!("disk create d{number} --size 1M --host ash"))
+                .err()
+        })
+        .context("the store never ran out of space")?;
+    ensure!(format!("{failure:#}").contains("space"), failure);
+    Ok(())
+}
+
 #[test]
 fn a_controller_whose_store_was_full_says_so_and_recovers_by_itself() -> Result<()> {
     on_drives(FileSystem::Ext4, |cluster| {
         let guest = cluster.small_disk("db", "ash")?;
         let controller = cluster.with_role(Role::Controller).next().context("none")?;
         let health = || http(controller.listen_address(), "GET /healthz", "", TIMEOUT);
-        controller.fill_file_system()?;
-        // The store's file has some unused pages, which the first changes take.
-        let failure = (0..1000)
-            .find_map(|number| {
-                cluster
-                    .operate(&format!("disk create d{number} --size 1M --host ash"))
-                    .err()
-            })
-            .context("the store never ran out of space")?;
-        ensure!(format!("{failure:#}").contains("space"), failure);
+        fill_store(cluster)?;
         wait_until(
             "the health check to fail",
             TIMEOUT,
@@ -270,5 +276,22 @@ fn a_controller_whose_store_was_full_says_so_and_recovers_by_itself() -> Result<
         cluster.move_to("db", "birch")?;
         await_no_alerts(cluster)?;
         cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
+fn a_store_that_was_full_holds_no_roll_call_which_a_dead_standby_would_block() -> Result<()> {
+    on_drives(FileSystem::Ext4, |cluster| {
+        cluster.small_disk("db", "ash")?;
+        cluster.operate("standby add db --to birch --sync")?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        let controller = cluster.node("controller-0");
+        fill_store(cluster)?;
+        cluster.node("birch").kill();
+        controller.free_file_system()?;
+        // The owner answers this write only once the registry has dropped the standby.
+        write_mark(cluster, "db", "ash", 7)
     })
 }
