@@ -62,12 +62,27 @@ That leaves a replica which is known to differ, and something must remember it.
 | --- | --- |
 | The owner's mirror remembers it | A restart of the owner forgets it, and the owner is dead exactly when the standby is promoted. |
 | The leader remembers it | An election forgets it. |
-| A field of the disk record | No agent needs it, and every record and cutover would carry it. |
-| An entry of its own in the registry (kept) | It outlives both. It raises `copy_differs`, and keeps that replica from becoming the owner. |
+| An entry of its own in the registry | It outlives both, and we built it first. But every path had to remember to look it up, and several did not. |
+| A field of the disk record (kept) | The record's rules see it in the same compare-and-swap that would use the replica. It is empty on a healthy disk. |
 
-A repair lifts the refusals at once, since a handoff first sends every dirty block, but only another verification ends the alert. Two gaps
-remain. A move that is not held can hand over before the finding is stored, and an emptied owner is still rebuilt from a standby that
-differs, because no other copy is left. In the first case the alert goes on naming the copy.
+**A wrong guess.** We thought that no agent needs the finding, so that the record need not carry it. A review then found that a destination's
+commit, a standby's failover and a rebuild all ignored the separate entry, and that replacing a standby or ending a move threw away what might
+be the only good copy. `ownership/src/rules/differences.rs` now has the rules, and one step after every change keeps a retired copy that differs.
+
+**A second one.** A repair used to lift every refusal, since a handoff first sends every dirty block. But a failover sends nothing, and an owner
+that crashes forgets which blocks it was to send. The finding therefore stores the epoch of the repair, and allows only a handoff from that
+epoch. The cost is that a standby which was in fact repaired cannot fail over until another verification has confirmed it. If the owner dies
+first, the operator must use `disk recover`.
+
+`standby remove` keeps a standby that differs, too. It could count as the operator's verdict, but other alerts advise that command, and
+keeping the copy costs only one `disk discard-copy`.
+
+Three gaps remain.
+
+- A move that is not held can hand over before the finding is stored. The finding then passes to the former owner's copy, which is kept.
+  After a promotion that copy is the new standby, and the alert names it.
+- A registry that is restored to before the verification forgets the finding.
+- The models in `ownership/tests` have no damaged blocks, so these rules are tested by example only.
 
 ## What is left
 

@@ -17,7 +17,7 @@ use tidewater_ownership::{
 };
 
 /// The version of this protocol. A controller refuses the reports of an agent with another.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 
 /// The directory in which a host keeps a copy's files.
 pub fn copy_directory(data_directory: &Path, copy: CopyId) -> PathBuf {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attachments::{AttachMode, AttachmentNumber, NewcomerStep};
 use crate::ids::{CopyId, Epoch, HostName, MoveId, Position};
-use crate::record::{CopyLocation, KeepReason, Mode, Move, MoveStats};
+use crate::record::{CopyLocation, Difference, KeepReason, Mode, Move, MoveStats};
 
 /// One change to a [`crate::DiskRecord`], which [`crate::DiskRecord::apply`] carries out or
 /// refuses.
@@ -128,6 +128,13 @@ pub enum Change {
     ReplaceStandby {
         /// The replacement's copy.
         with: CopyId,
+    },
+    /// Stores the result of a verification.
+    Verified {
+        /// The replicas in which it found no difference.
+        equal: Vec<CopyId>,
+        /// The differences that it found.
+        found: Vec<Difference>,
     },
     /// Lets a retired copy's host delete it. This is refused for a copy that is kept.
     Discard {

@@ -55,8 +55,8 @@ pub use machine::ownership::{Action, DurableEpochs, Event, OwnershipMachine, Val
 pub use machine::timing::{Doubling, Timing};
 pub use machine::{CopyMachine, Effect, Input, Situation, StreamState};
 pub use record::{
-    CopyLocation, DiskRecord, KeepReason, Mode, Move, MoveStats, Origin, Outcome, Retired, Role,
-    Standby, UnixSeconds,
+    CopyLocation, Difference, DiskRecord, KeepReason, Mode, Move, MoveStats, Origin, Outcome,
+    Retired, Role, Standby, UnixSeconds,
 };
 pub use refusal::Refusal;
 pub use roll_call::{

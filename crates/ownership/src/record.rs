@@ -54,10 +54,14 @@ pub struct DiskRecord {
     /// The disk's standby, if it has one.
     pub standby: Option<Standby>,
     /// A new copy on the owner's host, which is filled from the standby and then replaces an
-    /// owner's copy that was lost. It is discarded if the standby stops being listed as in sync.
+    /// owner's copy that was lost. It is discarded if the standby stops being listed as in sync, or
+    /// is found to differ.
     pub rebuilding: Option<CopyLocation>,
     /// The copies that no longer have a role, and whose hosts have not yet deleted them.
     pub retired: Vec<Retired>,
+    /// The copies that a verification has found to differ from their owner, until they are retired.
+    #[serde(default)]
+    pub differences: Vec<Difference>,
     /// The owner's copy has held every epoch from this one on.
     pub owner_since: Epoch,
     /// The registry's generation in which a roll call last settled this record, or in which the
@@ -204,6 +208,18 @@ pub enum Mode {
     Sync,
 }
 
+/// A verification's finding that a replica differs from its owner.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Difference {
+    /// The replica.
+    pub replica: CopyLocation,
+    /// The owner's host at that time.
+    pub owner: HostName,
+    /// The epoch in which the owner was told to send the blocks again, if it was. It forgets them if
+    /// it crashes first, so only another verification shows that the repair was made.
+    pub repaired_in: Option<Epoch>,
+}
+
 /// A copy that will never serve again.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Retired {
@@ -244,6 +260,8 @@ pub enum KeepReason {
     Diverged,
     /// It has got further than an owner that was rolled back or lost, or may have.
     AheadOfOwner,
+    /// A verification found that it differs from the owner, and either may be the damaged one.
+    Differs,
 }
 
 /// The role that a record gives to a copy.
@@ -284,6 +302,7 @@ impl DiskRecord {
             standby: None,
             rebuilding: None,
             retired: Vec::new(),
+            differences: Vec::new(),
             owner_since: Epoch::UNINITIALIZED,
             generation: 0,
             provisional: None,

@@ -26,6 +26,12 @@ pub enum Refusal {
     /// The change would discard or reuse a copy that is kept for an operator.
     #[error("copy {0} may hold flushed writes that the owner lacks, so it is kept")]
     Kept(CopyId),
+    /// The change would lead to the disk being served from this host's copy, which differs.
+    #[error(
+        "a verification found that the copy on {0} differs from the owner. `tidewater alerts` says \
+         what to do"
+    )]
+    Differs(HostName),
     /// The change must wait until this move has ended.
     #[error("move {0} is under way; wait for it, or end it with `tidewater move abort {0}`")]
     Moving(MoveId),

@@ -7,8 +7,8 @@ use common::{
     start_move, uninitialized_disk,
 };
 use tidewater_ownership::{
-    AttachMode, Change, CopyId, DiskRecord, Epoch, KeepReason, Mode, Move, MoveStats, Outcome,
-    Position, Refusal, Role, Sequence,
+    AttachMode, Change, CopyId, Difference, DiskRecord, Epoch, KeepReason, Mode, Move, MoveId,
+    MoveStats, Outcome, Position, Refusal, Role, Sequence,
 };
 
 fn claim(copy: CopyId, from: u64, lost_writes: bool) -> Change {
@@ -384,4 +384,127 @@ fn a_copy_that_has_won_an_epoch_which_the_record_does_not_know_of_is_spared() {
     assert!(!overlooks(CEDAR, 0), "a replica");
     assert!(overlooks(ASH, 2), "a second winner of the owner's epoch");
     assert!(overlooks(CEDAR, 5), "a successor");
+}
+
+/// A verification on ash that finds `copy` to differ, and repairs it in this epoch, if any.
+fn differs(copy: CopyId, repaired_in: Option<u64>) -> Change {
+    let difference = Difference {
+        replica: location(copy),
+        owner: location(ASH).host,
+        repaired_in: repaired_in.map(Epoch),
+    };
+    Change::Verified {
+        equal: Vec::new(),
+        found: vec![difference],
+    }
+}
+
+fn hold(id: MoveId, to: CopyId) -> Change {
+    Change::StartMove(Move {
+        held: true,
+        ..job(id, to)
+    })
+}
+
+#[track_caller]
+fn assert_move_fails(record: &DiskRecord, change: &Change) {
+    let applied = record.apply(change, 0).unwrap();
+    assert!(matches!(applied.ended, Some((_, Outcome::Failed(_)))));
+    assert_eq!(applied.record.moving, None);
+}
+
+#[test]
+fn a_copy_that_differs_gets_no_handoff_until_it_is_found_equal() {
+    let refused = Refusal::Differs(location(BIRCH).host);
+    let standby = after(&[add_standby(BIRCH, Mode::Sync), differs(BIRCH, None)]);
+    assert_eq!(refusal(&standby, &promote(FIRST, BIRCH)), refused);
+    let held = after(&[hold(FIRST, BIRCH), differs(BIRCH, None)]);
+    assert_eq!(refusal(&held, &Change::ReleaseHold(FIRST)), refused);
+    assert_eq!(refusal(&held, &commit(BIRCH, 1)), refused);
+
+    let equal = |copy| Change::Verified {
+        equal: vec![copy],
+        found: Vec::new(),
+    };
+    assert!(held.apply(&equal(CEDAR), 0).unwrap().record.differs(BIRCH));
+    assert!(!held.apply(&equal(BIRCH), 0).unwrap().record.differs(BIRCH));
+}
+
+#[test]
+fn a_move_that_no_operator_holds_fails_with_the_finding() {
+    assert_move_fails(&after(&[start_move(FIRST, BIRCH)]), &differs(BIRCH, None));
+
+    let of_evacuation = Change::StartMove(Move {
+        held: true,
+        evacuation: Some("rack".into()),
+        ..job(FIRST, BIRCH)
+    });
+    assert_move_fails(&after(&[of_evacuation]), &differs(BIRCH, None));
+}
+
+#[test]
+fn a_repair_allows_only_a_handoff_from_the_same_epoch() {
+    let repaired = after(&[
+        add_standby(BIRCH, Mode::Sync),
+        mark_in_sync(BIRCH, 1),
+        differs(BIRCH, Some(1)),
+        promote(FIRST, BIRCH),
+    ]);
+    let handed_over = repaired.apply(&commit(BIRCH, 1), 0).unwrap().record;
+    assert_eq!(handed_over.differences, []);
+
+    let refused = Refusal::Differs(location(BIRCH).host);
+    assert_eq!(refusal(&repaired, &fail_over(BIRCH, 1)), refused);
+    assert_move_fails(&repaired, &claim(ASH, 1, false));
+}
+
+#[test]
+fn a_copy_that_differs_is_kept_however_it_loses_its_role() {
+    let standby = add_standby(BIRCH, Mode::Async);
+    let rehome = |to| Change::RehomeStandby(Some(location(to)));
+    let redirect = Change::Redirect {
+        id: FIRST,
+        to: location(CEDAR),
+    };
+    let cases = [
+        (vec![hold(FIRST, BIRCH)], Change::Abort(FIRST)),
+        (vec![hold(FIRST, BIRCH)], redirect),
+        (vec![standby.clone()], Change::RemoveStandby),
+        (
+            vec![standby, rehome(CEDAR)],
+            Change::ReplaceStandby { with: CEDAR },
+        ),
+        (
+            vec![add_standby(CEDAR, Mode::Async), rehome(BIRCH)],
+            Change::RehomeStandby(None),
+        ),
+    ];
+    for (mut changes, last) in cases {
+        changes.extend([differs(BIRCH, None), last]);
+        let kept = after(&changes).keep_reason(BIRCH);
+        assert_eq!(kept, Some(KeepReason::Differs), "{changes:?}");
+    }
+}
+
+#[test]
+fn deleting_a_disk_discards_a_replica_that_differs() {
+    let record = after(&[
+        add_standby(BIRCH, Mode::Async),
+        differs(BIRCH, None),
+        Change::Delete,
+    ]);
+    assert_eq!(record.role(BIRCH), Some(Role::Discarded));
+}
+
+#[test]
+fn a_finding_that_a_handoff_has_overtaken_passes_to_the_former_owner() {
+    let late = [
+        start_move(FIRST, BIRCH),
+        commit(BIRCH, 1),
+        differs(BIRCH, None),
+    ];
+    assert_eq!(after(&late).keep_reason(ASH), Some(KeepReason::Differs));
+
+    let promoted = after(&[&[add_standby(BIRCH, Mode::Async)], &late[..]].concat());
+    assert!(promoted.differs(ASH_AGAIN) && !promoted.differs(BIRCH));
 }

@@ -9,8 +9,8 @@ use std::cell::Cell;
 use common::{ASH, BIRCH, CEDAR, FIRST, SIZE_BYTES, add_standby, location, start_move};
 use tidewater_ownership::Attendance::{Answered, Silent, Waived};
 use tidewater_ownership::{
-    Answer, Attendance, Change, CopyId, DiskRecord, DurableEpochs, Epoch, HostName, KeepReason,
-    Mode, Obstacle, Position, Role, RollCall, Sequence, Settlement, Validity, Wait,
+    Answer, Attendance, Change, CopyId, Difference, DiskRecord, DurableEpochs, Epoch, HostName,
+    KeepReason, Mode, Obstacle, Position, Role, RollCall, Sequence, Settlement, Validity, Wait,
 };
 
 /// The generation in which the records are made, and the one after a cold start.
@@ -150,6 +150,29 @@ fn an_owner_that_is_behind_is_rebuilt_only_from_a_standby_that_is_not_in_doubt()
     let settled = settle(&record, WARM, &[old, rebooted(standby)], Silent);
     let obstacle = Obstacle::StandbyInDoubt(host(BIRCH));
     assert_eq!(settled.wait, Some(Wait::Operator(obstacle)));
+}
+
+#[test]
+fn a_standby_that_differs_replaces_its_owner_only_if_an_operator_says_so() {
+    let verified = Change::Verified {
+        equal: Vec::new(),
+        found: vec![Difference {
+            replica: location(BIRCH),
+            owner: host(ASH),
+            repaired_in: None,
+        }],
+    };
+    let answers = [rebooted(owner(ASH, at(1, 5))), replica(BIRCH, at(1, 9))];
+    let settled = settle(&with_standby_in_sync(), WARM, &answers, Silent);
+    let record = settled.record.unwrap().apply(&verified, 0).unwrap().record;
+    assert_eq!(record.rebuilding, None, "the rebuild goes on");
+
+    let wait = settle(&record, WARM, &answers, Silent).wait;
+    assert_eq!(wait, Some(Wait::Operator(Obstacle::Behind(host(ASH)))));
+    let forced = hold(WARM, &answers, Silent, |call| {
+        record.force_start(&answers[1], call)
+    });
+    assert!(forced.keep_reason(ASH).is_some() && !forced.differs(BIRCH));
 }
 
 #[test]

@@ -16,6 +16,6 @@ pub(crate) use moves::{
 };
 pub(crate) use space::{is_short_of_space, shortage};
 pub(crate) use standbys::{
-    awaits_successor, differs, has_lost_point, has_unrecorded_point, is_caught_up, is_lag_reported,
+    awaits_successor, has_lost_point, has_unrecorded_point, is_caught_up, is_lag_reported,
     is_seeded, is_seeding, measured_lag, point_taken_at, standby_error, standby_report,
 };

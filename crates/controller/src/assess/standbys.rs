@@ -179,10 +179,3 @@ pub(crate) fn point_taken_at(cluster: &Cluster, standby: &CopyLocation) -> Optio
         .point_taken_at
         .map(clock::from_unix_millis)
 }
-
-/// Whether a verification found that `replica` differs from its owner, and no repair was ordered.
-/// Such a replica must not become the owner, because nobody has said which copy is right.
-pub(crate) fn differs(cluster: &Cluster, record: &DiskRecord, replica: &CopyLocation) -> bool {
-    let found = cluster.catalog.differences.get(&record.id);
-    found.is_some_and(|found| !found.was_repair && found.replicas.contains(replica))
-}

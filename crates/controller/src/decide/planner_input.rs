@@ -141,6 +141,11 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         writes_per_second: owner.map_or(0, |copy| copy.writes_per_second),
         flushes_per_second: owner.map_or(0, |copy| copy.flushes_per_second),
         standby: standby.map(|standby| standby.location.host.clone()),
+        standby_differs: standby.is_some_and(|standby| {
+            record
+                .expect_equal_after_handoff(&standby.location)
+                .is_err()
+        }),
         replacement: standby.and_then(|standby| Some(standby.replacement.as_ref()?.host.clone())),
         seeds: seeds
             .map(|location| (location.host.clone(), cluster.allocated_bytes(location)))

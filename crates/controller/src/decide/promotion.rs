@@ -12,13 +12,11 @@ use crate::cluster::Cluster;
 /// Why a standby cannot be promoted now.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum PromotionObstacle {
-    /// The disk has no standby, or another move is under way.
+    /// The disk has no standby, its standby differs, or another move is under way.
     #[error(transparent)]
     Refused(Refusal),
     #[error("the registry has restarted, and no roll call has settled the disk yet")]
     Unsettled,
-    #[error("a verification found that the standby differs from the owner")]
-    Differs,
     #[error("{0} is down")]
     StandbyDown(HostName),
     #[error("the standby is asynchronous, so it may lack flushed writes")]
@@ -63,6 +61,9 @@ pub(crate) fn check_failover<'a>(
 ) -> Result<&'a CopyLocation, PromotionObstacle> {
     let standby = usable_standby(cluster, record)?;
     let location = &standby.location;
+    record
+        .expect_no_difference(location)
+        .map_err(PromotionObstacle::Refused)?;
     if standby.in_sync_from.is_none() {
         return Err(match standby.mode {
             Mode::Sync => PromotionObstacle::OutOfSync,
@@ -94,9 +95,9 @@ fn usable_standby<'a>(
     if !cluster.catalog.is_settled(record) {
         return Err(PromotionObstacle::Unsettled);
     }
-    if assess::differs(cluster, record, &standby.location) {
-        return Err(PromotionObstacle::Differs);
-    }
+    record
+        .expect_equal_after_handoff(&standby.location)
+        .map_err(PromotionObstacle::Refused)?;
     if !cluster.is_up(&standby.location.host) {
         return Err(PromotionObstacle::StandbyDown(
             standby.location.host.clone(),

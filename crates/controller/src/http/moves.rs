@@ -11,10 +11,10 @@ use super::reply::{Reply, Routes, Shared, after, page};
 use crate::changes::GIVE_UP_SECONDS;
 use crate::changes::new_move;
 use crate::controller::{Caller, Controller};
+use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::planner::Purpose;
 use crate::render;
-use crate::{assess, decide};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -215,14 +215,7 @@ async fn steer(
     }
     let decision = controller.decide(caller, |cluster| {
         let entry = cluster.move_entry(id)?;
-        if let Some((record, job)) = cluster.under_way(entry) {
-            if change == Change::ReleaseHold(id) && assess::differs(cluster, record, &job.to) {
-                return Err(ApiError::conflict(format!(
-                    "the copy on {} was found to differ. Abort the move, or run `tidewater disk \
-                     verify {} --repair`",
-                    job.to.host, record.name
-                )));
-            }
+        if let Some((record, _)) = cluster.under_way(entry) {
             return Ok((
                 decide::revise(cluster, record, std::slice::from_ref(&change))?,
                 (),

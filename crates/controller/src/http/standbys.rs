@@ -189,7 +189,6 @@ fn promotion(
         let disk = &record.name;
         let advice = match &obstacle {
             PromotionObstacle::Refused(_) => String::new(),
-            PromotionObstacle::Differs => ". `tidewater alerts` says what to do".to_owned(),
             PromotionObstacle::StandbyDown(_) => {
                 ". Start its agent, and check that it can reach a controller".to_owned()
             }

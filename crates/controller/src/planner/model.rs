@@ -65,6 +65,8 @@ pub struct Disk {
     pub flushes_per_second: u64,
     /// The host of the disk's standby.
     pub standby: Option<HostName>,
+    /// Whether a verification has found the standby to differ, so that it must not become the owner.
+    pub standby_differs: bool,
     /// The host on which a replacement for the standby is being seeded.
     pub replacement: Option<HostName>,
     /// The hosts that have a stale copy, with that copy's size. A move to one of them sends only

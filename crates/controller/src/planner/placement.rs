@@ -171,6 +171,7 @@ fn is_occupied(disk: &Disk, host: &HostName, purpose: Purpose) -> bool {
     disk.replacement.as_ref() == Some(host)
         || match purpose {
             Purpose::Standby => is_standby || is_destination,
+            Purpose::Move if disk.standby_differs => is_standby,
             // A new move may go to the standby's host, but an existing move cannot be redirected
             // there.
             Purpose::Move => is_standby && disk.job.is_some() && !is_destination,

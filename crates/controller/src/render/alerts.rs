@@ -10,7 +10,7 @@ use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_api::units::show_size;
 use tidewater_api::{AlertKind, MoveState, Waiting};
-use tidewater_ownership::{CopyLocation, DiskId, DiskRecord, Epoch, HostName, Role};
+use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, Epoch, HostName, Role};
 
 use super::disks::explain;
 use super::guest_alerts::check_guests;
@@ -264,13 +264,16 @@ fn check_lost_standbys(cluster: &Cluster, firing: &mut Firing) {
 
 /// Alerts on each copy that a verification found to differ, for as long as the disk relies on it.
 fn check_differences(cluster: &Cluster, firing: &mut Firing) {
-    for record in cluster.catalog.records(cluster.catalog.differences.keys()) {
-        let found = &cluster.catalog.differences[&record.id];
-        let (disk, owner) = (&record.name, &found.owner);
-        let in_use = record.replicas().chain([&record.owner]);
-        for CopyLocation { host, .. } in in_use.filter(|copy| found.replicas.contains(copy)) {
-            let advice = if found.was_repair {
-                format!("A repair was started. Run `tidewater disk verify {disk}` to confirm it")
+    for record in cluster.catalog.records(&cluster.catalog.index.differing) {
+        let is_in_use = |found: &&Difference| record.role(found.replica.copy).is_some();
+        for found in record.differences.iter().filter(is_in_use) {
+            let (disk, owner, host) = (&record.name, &found.owner, &found.replica.host);
+            let advice = if found.repaired_in.is_some() {
+                format!(
+                    "A repair was started. Run `tidewater disk verify {disk}` to confirm it. If the \
+                     owner is lost, `tidewater disk recover {disk} --as NEW` makes a disk of a \
+                     standby, which may still be damaged"
+                )
             } else {
                 format!(
                     "Either may be the wrong one, so check the storage of both hosts. If the \

@@ -130,6 +130,7 @@ pub(super) fn explain(reason: KeepReason) -> &'static str {
         KeepReason::HostRemoved => "its host was removed while it may have had the newest data",
         KeepReason::DeletedWhileAway => "the disk was deleted while its host was down",
         KeepReason::Diverged => "it has owned the disk, and may not have handed it on",
+        KeepReason::Differs => "it was found to differ from the owner, and either may be damaged",
         KeepReason::AheadOfOwner => "the owner's copy may be older than it, or lost",
     }
 }

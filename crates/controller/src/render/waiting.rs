@@ -57,6 +57,14 @@ pub(crate) fn waiting(
         .as_ref()
         .unwrap_or(record)
         .candidates(call);
+    for answer in candidates
+        .iter()
+        .filter(|answer| record.differs(answer.location.copy))
+    {
+        let host = &answer.location.host;
+        reason +=
+            &format!(" (a verification found that the copy on {host} differs from the owner's)");
+    }
     let command = match (wait, candidates.first()) {
         (Wait::Operator(_), newest) => {
             let host = &newest?.location.host;

@@ -30,7 +30,6 @@ pub(crate) struct Catalog {
     pub names: BTreeMap<DiskName, Versioned<NameEntry>>,
     pub tombstones: BTreeMap<DiskId, Versioned<Tombstone>>,
     pub lost_standbys: BTreeMap<DiskId, Versioned<LostStandby>>,
-    pub differences: BTreeMap<DiskId, Versioned<Difference>>,
     pub moves: HashMap<MoveId, Versioned<MoveEntry>>,
     pub evacuations: BTreeMap<String, Versioned<EvacuationEntry>>,
     pub hosts: BTreeMap<HostName, Versioned<HostEntry>>,
@@ -54,6 +53,8 @@ pub(crate) struct Index {
     pub deleted: BTreeSet<DiskId>,
     /// Disks with a move, queued or under way.
     pub moving: BTreeSet<DiskId>,
+    /// Disks with a copy that a verification found to differ.
+    pub differing: BTreeSet<DiskId>,
     /// Disks with a standby.
     pub protected: BTreeSet<DiskId>,
     /// Disks whose standby is being replaced by one on another host.
@@ -161,9 +162,6 @@ impl Catalog {
             }
             LostStandby::PREFIX => {
                 set(&mut self.lost_standbys, change)?;
-            }
-            Difference::PREFIX => {
-                set(&mut self.differences, change)?;
             }
             HighWaterMarksEntry::PREFIX => {
                 set(&mut self.stored_high_water_marks, change)?;
@@ -371,6 +369,7 @@ impl Index {
             ),
             (&mut self.deleted, record.deleted),
             (&mut self.moving, record.moving.is_some()),
+            (&mut self.differing, !record.differences.is_empty()),
             (&mut self.protected, record.standby.is_some()),
             (&mut self.rehoming, record.standby_locations().count() > 1),
             (

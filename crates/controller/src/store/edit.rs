@@ -155,9 +155,6 @@ impl RegistryUpdate {
         if needs_no_standby && catalog.lost_standbys.contains_key(&record.id) {
             self = self.delete::<LostStandby>(&record.id);
         }
-        if record.deleted && catalog.differences.contains_key(&record.id) {
-            self = self.delete::<Difference>(&record.id);
-        }
         self = self.expect(&record.id, Some(read));
         let edit = match record.is_gone() {
             true => self

@@ -47,7 +47,6 @@ entries! {
     "name" / DiskName => NameEntry,
     "deleted" / DiskId => Tombstone,
     "lost-standby" / DiskId => LostStandby,
-    "difference" / DiskId => Difference,
     "move" / MoveId => MoveEntry,
     "evacuation" / str => EvacuationEntry,
     "host" / HostName => HostEntry,
@@ -110,18 +109,6 @@ impl Tombstone {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LostStandby {
     pub host: HostName,
-}
-
-/// Says that the latest verification of a disk found replicas that differ from the owner. The entry
-/// lasts until a verification finds no difference, or the disk is deleted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Difference {
-    /// The owner's host at that time.
-    pub owner: HostName,
-    pub replicas: Vec<CopyLocation>,
-    /// Whether the owner was told to send the blocks again. It forgets them if it crashes first, so
-    /// only another verification shows that the repair was made.
-    pub was_repair: bool,
 }
 
 /// The history of one move. It is written together with the disk's record when the move starts, and

@@ -6,7 +6,7 @@
 
 use jiff::Timestamp;
 use tidewater_api::EvacuationState;
-use tidewater_ownership::{Change, DiskId, DiskRecord, Move};
+use tidewater_ownership::{Change, DiskId, DiskRecord, Move, Refusal};
 
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, HostEntry, RegistryUpdate, Versioned};
@@ -144,6 +144,8 @@ fn why_promotion_fails(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Op
         Some(format!(
             "{owner} does not serve it, and the standby may lack flushed writes"
         ))
+    } else if cluster.is_owner_lost(record) && record.differs(job.to.copy) {
+        Some(Refusal::Differs(job.to.host.clone()).to_string())
     } else if cluster.is_known_down(&job.to.host) {
         Some(format!("{} went down", job.to.host))
     } else if cluster.now - advanced >= PROMOTION_STALL_SECONDS {
@@ -157,8 +159,7 @@ fn why_promotion_fails(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Op
     }
 }
 
-/// Why the move gives up, if its destination is known to be wrong, or if it has been without
-/// contact for its `--give-up` time. A held move's destination can still be repaired.
+/// Why the move gives up, if it has been without contact for its `--give-up` time.
 fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String> {
     // Without its destination the owner would stop waiting, and only an operator may decide that.
     // The wait of an owner in doubt is shown only after some seconds, but it begins at once.
@@ -166,9 +167,6 @@ fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String
     let is_in_doubt = cluster.is_up(&record.owner.host) && owner.is_some_and(|own| own.is_in_doubt);
     if is_in_doubt || cluster.waiting(record).is_some() {
         return None;
-    }
-    if !job.held && assess::differs(cluster, record, &job.to) {
-        return Some(format!("its copy on {} was found to differ", job.to.host));
     }
     let seconds = job.give_up_seconds;
     if assess::silent_seconds(cluster, record, job) < seconds.max(1) as f64 {

@@ -52,6 +52,7 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         abandoned: Vec::new(),
         siblings: None,
         order: Some(Order::default()),
+        standby_differs: false,
         standby_must_leave: false,
         job: None,
     };

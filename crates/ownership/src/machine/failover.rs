@@ -145,6 +145,7 @@ fn wanted_promotion(situation: &Situation, context: &Context) -> Option<Promotio
     let is_wanted = job.may_fail_over
         && job.to.copy == context.ownership.copy()
         && record.in_sync().is_some()
+        && !record.differs(job.to.copy)
         && context.ownership.is_idle_replica();
     is_wanted.then_some(Promotion {
         id: job.id,

@@ -62,6 +62,7 @@ impl DiskRecord {
         assert!(next.epoch >= self.epoch, "a disk's epoch never falls");
         next.version += 1;
         next.discard_pointless_rebuild(call.now);
+        next.keep_differing_copies();
         next
     }
 
@@ -206,7 +207,9 @@ impl DiskRecord {
             Some((_, host)) if is_lost && (call.attendance)(&host) == Attendance::Silent => {
                 return Some(Wait::Replicas(vec![host]));
             }
-            Some((Some(answer), _)) if is_lost && answer.has_point && !is_overruled => {
+            Some((Some(answer), _))
+                if is_lost && answer.has_point && next.can_rebuild() && !is_overruled =>
+            {
                 // This is refused if a rebuild is under way already.
                 next.rebuild((call.new_copy_id)()).ok();
                 return None;

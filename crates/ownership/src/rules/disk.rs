@@ -26,6 +26,7 @@ impl DiskRecord {
         for retired in &mut self.retired {
             retired.discard |= retired.kept.is_none();
         }
+        self.differences.clear();
         self.deleted = true;
         ended
     }

@@ -30,6 +30,9 @@ impl DiskRecord {
         move_stats: MoveStats,
         now: UnixSeconds,
     ) -> Result<(Move, Outcome), Refusal> {
+        if let Some(job) = &self.moving {
+            self.expect_equal_after_handoff(&job.to)?;
+        }
         self.advance(from, false)?;
         self.hand_over(id, copy, from, move_stats, now)
     }
@@ -45,6 +48,8 @@ impl DiskRecord {
         let standby = self.standby_mut()?;
         require(standby.location.copy == copy, Refusal::Copy(copy))?;
         require(standby.in_sync_from.is_some(), Refusal::OutOfSync)?;
+        let standby = standby.location.clone();
+        self.expect_no_difference(&standby)?;
         require(self.move_mut(id)?.may_fail_over, Refusal::Held(id))?;
         let is_provisional = self.provisional.is_some();
         self.advance(from, lost_writes)?;

@@ -5,6 +5,7 @@
 
 mod attachments;
 mod copies;
+mod differences;
 mod disk;
 mod epochs;
 mod moves;
@@ -38,6 +39,7 @@ impl DiskRecord {
         let mut record = self.clone();
         record.version += 1;
         let ended = record.change(change, now)?;
+        let ended = ended.or_else(|| record.fail_move_to_differing_copy(now));
         assert!(
             record.epoch >= self.epoch,
             "a disk's epoch never falls, but {change:?} lowered it"
@@ -53,6 +55,7 @@ impl DiskRecord {
             };
         }
         record.discard_pointless_rebuild(now);
+        record.keep_differing_copies();
         Ok(Applied { record, ended })
     }
 
@@ -95,7 +98,7 @@ impl DiskRecord {
             Change::StartMove(job) => self.start_move(job)?,
             Change::Admit(id) => self.move_mut(*id)?.admitted = true,
             Change::Redirect { id, to } => self.redirect(*id, to, now)?,
-            Change::ReleaseHold(id) => self.move_mut(*id)?.held = false,
+            Change::ReleaseHold(id) => self.release_hold(*id)?,
             Change::SetLimit {
                 id,
                 bytes_per_second,
@@ -115,6 +118,7 @@ impl DiskRecord {
             Change::RehomeStandby(to) => self.rehome_standby(to.as_ref(), now)?,
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
 
+            Change::Verified { equal, found } => self.store_verification(equal, found),
             Change::Discard { copy } => self.discard(*copy)?,
             Change::Keep {
                 location,

@@ -11,8 +11,16 @@ impl DiskRecord {
         if !self.is_promotion(job) {
             self.expect_room_for(&job.to)?;
         }
+        self.expect_equal_after_handoff(&job.to)?;
         self.moving = Some(job.clone());
         Ok(())
+    }
+
+    pub(super) fn release_hold(&mut self, id: MoveId) -> Result<(), Refusal> {
+        let job = self.move_mut(id)?;
+        job.held = false;
+        let to = job.to.clone();
+        self.expect_equal_after_handoff(&to)
     }
 
     pub(super) fn redirect(

@@ -79,9 +79,15 @@ impl DiskRecord {
         Ok(())
     }
 
-    /// Tells the owner's host to make a new copy from the standby, which must be in sync.
+    /// Returns whether the standby is listed as in sync, and is not known to differ from the owner.
+    pub(crate) fn can_rebuild(&self) -> bool {
+        self.in_sync()
+            .is_some_and(|standby| !self.differs(standby.copy))
+    }
+
+    /// Tells the owner's host to make a new copy from the standby.
     pub(crate) fn rebuild(&mut self, copy: CopyId) -> Result<(), Refusal> {
-        require(self.in_sync().is_some(), Refusal::OutOfSync)?;
+        require(self.can_rebuild(), Refusal::OutOfSync)?;
         let host = self.owner.host.clone();
         let is_new = self.rebuilding.is_none() && self.role(copy).is_none();
         require(is_new, Refusal::Occupied(host.clone()))?;
@@ -89,9 +95,9 @@ impl DiskRecord {
         Ok(())
     }
 
-    /// Discards a copy that is being rebuilt from a standby which is no longer listed as in sync.
+    /// Discards a copy that is being rebuilt from a standby which is no longer fit for that.
     pub(crate) fn discard_pointless_rebuild(&mut self, now: UnixSeconds) {
-        if self.in_sync().is_none()
+        if !self.can_rebuild()
             && let Some(unfinished) = self.rebuilding.take()
         {
             self.retire(unfinished, None, now).discard = true;

@@ -4,13 +4,13 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_acceptance::{Connection, Pattern};
 use tidewater_rig::{Cluster, Role, StandbyState, TIMEOUT, wait_until};
 
 use crate::harness::{ClusterExt, finish, with_cluster};
-use crate::kept_copies::{await_alert, read_mark};
+use crate::kept_copies::{await_alert, await_no_alerts, read_mark, write_mark};
 
 /// Outlasts every test, so whatever waits for the stalled thread fails the test.
 const FOR_GOOD: Duration = Duration::from_secs(3600);
@@ -29,6 +29,12 @@ fn damage(cluster: &Cluster, host: &str) -> Result<File> {
     let image = File::options().read(true).write(true).open(path)?;
     image.write_all_at(&[1], 1 << 20)?;
     Ok(image)
+}
+
+/// Reads the byte that [`damage`] changes, as a guest would.
+fn damaged_byte(cluster: &Cluster, disk: &str, host: &str) -> Result<u8> {
+    read_mark(cluster, disk, host)?;
+    Ok(Connection::open(&cluster.node(host).copy_uri(disk))?.read(1 << 20, 512)?[0])
 }
 
 #[test]
@@ -73,6 +79,101 @@ fn a_move_does_not_hand_over_to_a_copy_that_differs_until_it_is_repaired() -> Re
         image.read_exact_at(&mut byte, 1 << 20)?;
         assert_eq!(byte, [0]);
         cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
+fn a_repair_that_the_owner_forgot_allows_neither_a_failover_nor_a_handoff() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        let owner = cluster.node("ash");
+        let image = damage(cluster, "birch")?;
+        cluster.refusal("disk verify db --repair")?;
+        owner.kill();
+        await_alert(cluster, "host_down", "ash")?;
+        ensure!(cluster.refusal("standby promote db")?.contains("differs"));
+
+        owner.start()?;
+        read_mark(cluster, "db", "ash")?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        // Whether or not the repair was made in time, the standby is now as if it had not been.
+        image.write_all_at(&[1], 1 << 20)?;
+        ensure!(cluster.refusal("standby promote db")?.contains("differs"));
+
+        cluster.refusal("disk verify db --repair")?;
+        cluster.cli().standby_promote("db")?;
+        assert_eq!(damaged_byte(cluster, "db", "birch")?, 0);
+        // Both hosts are in one rack, so that alert stays.
+        wait_until("every other alert to end", TIMEOUT, || {
+            Ok(cluster.alert_kinds()? == ["standby_shares_rack"])
+        })
+    })
+}
+
+#[test]
+fn a_standby_that_differs_is_kept_when_it_is_removed() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        damage(cluster, "ash")?;
+        cluster.refusal("disk verify db")?;
+        cluster.operate("standby remove db")?;
+
+        await_alert(cluster, "copy_kept", "found to differ")?;
+        cluster
+            .cli()
+            .disk_recover("db", "again", &["--from", "birch"])?;
+        assert_eq!(damaged_byte(cluster, "again", "birch")?, 0);
+        cluster.operate("disk discard-copy db --host birch")?;
+        await_no_alerts(cluster)
+    })
+}
+
+#[test]
+fn a_lost_owner_is_not_rebuilt_from_a_standby_that_differs() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        write_mark(cluster, "db", "ash", 7)?;
+        damage(cluster, "birch")?;
+        cluster.refusal("disk verify db")?;
+        let owner = cluster.node("ash");
+        let image = cluster.image("db", "ash")?;
+        owner.kill();
+        std::fs::remove_dir_all(image.parent().context("the image has no directory")?)?;
+        owner.start()?;
+
+        await_alert(cluster, "disk_waiting", "the copy on birch differs")?;
+        cluster.operate("disk force-start db --use birch")?;
+        assert_eq!(read_mark(cluster, "db", "birch")?, 7);
+        Ok(())
+    })
+}
+
+#[test]
+fn an_evacuation_does_not_go_to_a_standby_that_differs() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        damage(cluster, "birch")?;
+        cluster.refusal("disk verify db")?;
+        ensure!(
+            cluster
+                .refusal("move start db --to birch")?
+                .contains("differs")
+        );
+        cluster.operate("host cordon cedar")?;
+        ensure!(
+            cluster
+                .refusal("evacuate --host ash")?
+                .contains("1 hold a copy already")
+        );
+        cluster.operate("host uncordon cedar")?;
+        cluster.operate("evacuate --host ash --wait")?;
+        cluster.ensure_owner("db", "cedar", &guest)
     })
 }
 

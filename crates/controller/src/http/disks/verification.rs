@@ -4,13 +4,13 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::agent::HostTask;
 use tidewater_api::{Verification, VerifyOptions};
-use tidewater_ownership::{CopyLocation, DiskName};
+use tidewater_ownership::{Change, CopyLocation, Difference, DiskName};
 
 use super::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::controller::Caller;
+use crate::decide;
 use crate::failure::ApiError;
 use crate::http::reply::{Reply, Shared};
-use crate::store::Difference;
 
 /// Has the owner compare each replica with what it should hold. A difference raises an alert, which
 /// lasts until a later verification finds none.
@@ -23,11 +23,11 @@ pub(super) async fn verify_disk(
     Query(VerifyOptions { repair }): Query<VerifyOptions>,
 ) -> Reply<Verification> {
     controller.await_hosts().await;
-    let (id, owner) = controller
+    let (id, owner, epoch) = controller
         .read_current(|cluster| {
             cluster
                 .record(&disk)
-                .map(|record| (record.id, record.owner.clone()))
+                .map(|record| (record.id, record.owner.clone(), record.epoch))
         })
         .await?;
     let refuse = |why: &str| ApiError::conflict(format!("cannot verify {disk}: {why}"));
@@ -58,30 +58,32 @@ pub(super) async fn verify_disk(
     let differing = compared
         .iter()
         .filter(|replica| replica.bytes_different > 0);
-    let difference = Difference {
+    let found = Vec::from_iter(differing.map(|replica| Difference {
+        replica: CopyLocation {
+            host: replica.host.clone(),
+            copy: replica.copy,
+        },
         owner: owner.host.clone(),
-        replicas: differing
-            .map(|replica| CopyLocation {
-                host: replica.host.clone(),
-                copy: replica.copy,
-            })
-            .collect(),
-        was_repair: repair,
-    };
-    let equal = difference.replicas.is_empty();
+        repaired_in: repair.then_some(epoch),
+    }));
+    let equal = found.is_empty();
+    let replicas = compared
+        .iter()
+        .filter(|replica| replica.bytes_different == 0);
+    let change = [Change::Verified {
+        equal: replicas.map(|replica| replica.copy).collect(),
+        found,
+    }];
     // A retry compares the copies anew, so it must store its own finding.
     let caller = Caller {
         is_retry: false,
         ..caller.without_request()
     };
-    if !equal || controller.read(|cluster| cluster.catalog.differences.contains_key(&id)) {
+    if !equal || controller.read(|cluster| cluster.catalog.index.differing.contains(&id)) {
         let decision = controller.decide(&caller, |cluster| {
-            let record = cluster.record(&disk)?;
-            let update = cluster.new_update().expect(&record.id, Some(record));
-            Ok(match equal {
-                true => (update.delete::<Difference>(&id), ()),
-                false => (update.put(&id, &difference), ()),
-            })
+            let record = cluster.catalog.disks.get(&id);
+            let record = record.ok_or_else(|| refuse("it has been deleted"))?;
+            Ok((decide::revise(cluster, record, &change)?, ()))
         });
         decision.await?;
     }
