@@ -79,6 +79,9 @@ pub(crate) struct State {
     pub staging: Staging,
     /// A value that the image's sync counter has durably reached, or 0 if it never had one.
     pub sync_counter: u64,
+    /// The highest position from which an owner has sent data straight into the image. Like that
+    /// data, it is durable only from the next checkpoint on.
+    pub reached: Position,
 }
 
 /// Where a copy's acknowledged writes are. It tells a restart of the agent, which loses nothing,
@@ -234,6 +237,20 @@ impl StateFile {
             }
         })?;
         *self.durable.lock() = state;
+        Ok(())
+    }
+
+    /// Raises [`State::reached`], and writes the state without a sync.
+    pub(crate) fn raise_reached(&self, position: Position) -> io::Result<()> {
+        let mut slot = self.slot.lock();
+        let slot = slot.as_mut().ok_or(VolumeError::Closed)?;
+        let mut state = self.get();
+        // After a failure the file may hold a later state, which must not be overwritten.
+        if position > state.reached && self.failure().is_none() {
+            state.reached = position;
+            slot.store_without_sync(&state)?;
+            *self.durable.lock() = state;
+        }
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
-    Answer, Attendance, CopyLocation, DiskId, DiskRecord, Epoch, HostName, RollCall,
+    Answer, Attendance, CopyId, CopyLocation, DiskId, DiskRecord, Epoch, HostName, RollCall,
 };
 pub(crate) use updates::{record_unknown_disk, store_settlement};
 
@@ -107,6 +107,28 @@ fn is_opening(cluster: &Cluster, disk: DiskId, host: &HostName) -> bool {
 pub(crate) fn is_overdue(cluster: &Cluster, disk: DiskId, since: Seconds, host: &HostName) -> bool {
     cluster.is_known_down(host)
         || (cluster.now - since >= OPENING_SECONDS && is_opening(cluster, disk, host))
+}
+
+/// An epoch that a copy can prove it was granted.
+pub(crate) type Grant = (DiskId, CopyId, Epoch);
+
+/// Returns the grants that copies have reported, and that their records lack.
+pub(crate) fn unrecorded_grants(cluster: &Cluster) -> Vec<Grant> {
+    let disks = cluster.fleet.roll_calls.unaccounted.iter();
+    disks
+        .flat_map(|disk| reported_copies(cluster, *disk))
+        .map(|(location, copy)| (location, copy, (copy.disk, copy.copy, copy.epochs.won)))
+        .filter(|(at, copy, grant)| lacks_grant(cluster, *grant) && has_proof(cluster, at, copy))
+        .map(|(.., grant)| grant)
+        .collect()
+}
+
+/// Returns whether a record that is in no doubt has neither reached this epoch nor kept its copy.
+pub(crate) fn lacks_grant(cluster: &Cluster, (disk, copy, won): Grant) -> bool {
+    cluster.catalog.disks.get(&disk).is_some_and(|record| {
+        let is_confirmed = cluster.catalog.is_settled(record) && record.provisional.is_none();
+        is_confirmed && !record.deleted && record.epoch < won && record.keep_reason(copy).is_none()
+    })
 }
 
 /// Calls `decide` with all that the hosts have said about `record` since `since`.

@@ -39,15 +39,19 @@ async fn run_round(controller: &Controller) -> ApiResult<()> {
     if controller.read(|cluster| seen <= cluster.catalog.mark() && due(cluster).next().is_none()) {
         return Ok(());
     }
-    // After this, a report that is ahead of the catalog is ahead of the registry itself.
-    let mark = controller
-        .read_current(|cluster| Ok(cluster.catalog.mark()))
+    // Once the catalog is current, an earlier report that is ahead of it is ahead of the registry.
+    let grants = controller.read(roll_call::unrecorded_grants);
+    let (mark, is_contradicted) = controller
+        .read_current(|cluster| {
+            let is_unrecorded = |grant: &_| roll_call::lacks_grant(cluster, *grant);
+            Ok((cluster.catalog.mark(), grants.iter().any(is_unrecorded)))
+        })
         .await?;
-    if seen > mark {
+    if seen > mark || is_contradicted {
         let why = "a host has seen a later state of it";
         return controller
             .store
-            .begin_generation(seen.generation, why)
+            .begin_generation(seen.max(mark).generation, why)
             .await;
     }
     // Whichever hosts count as present have had their unknown disks recorded first. A deleted disk

@@ -14,6 +14,7 @@ on_both_registries! {
     a_registry_that_is_lost_for_good_is_rebuilt_from_the_hosts,
     a_stale_copy_rejoins_a_record_that_was_rebuilt_without_it,
     a_rollback_that_keeps_the_stores_identity_is_noticed,
+    a_rollback_that_only_an_owners_epoch_shows_is_corrected,
     the_next_leader_knows_where_a_silent_hosts_copy_was_seen,
     a_destination_that_may_have_won_gets_the_disk_only_from_an_operator,
     a_standby_that_has_owned_the_disk_since_starts_over,
@@ -143,6 +144,26 @@ async fn a_rollback_that_keeps_the_stores_identity_is_noticed(mut cluster: Clust
     until(async || (cluster.client.status().await.ok()?.generation > generation).then_some(()))
         .await;
     assert_eq!(cluster.record("db").await.owner.host.as_str(), "birch");
+}
+
+/// The store's revision has passed the one that the hosts saw before any of them reports.
+async fn a_rollback_that_only_an_owners_epoch_shows_is_corrected(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let id = start_held_move(&cluster).await;
+    let old = cluster.record("db").await;
+    cluster.client.complete_move(id).await.unwrap();
+    cluster.until_served_by("db", "birch").await;
+    cluster.until_stale("ash", old.owner.copy).await;
+
+    let rollback = Transaction::new().put("head", "").put(
+        format!("disk/{}", old.id),
+        serde_json::to_vec(&old).unwrap(),
+    );
+    let _ = cluster.registry.commit(rollback).await.unwrap();
+    until(async || (cluster.stored_record("db").await != old).then_some(())).await;
+    let record = cluster.record("db").await;
+    assert_eq!(record.owner.host.as_str(), "birch", "{record:?}");
+    cluster.until_served_by("db", "birch").await;
 }
 
 async fn the_next_leader_knows_where_a_silent_hosts_copy_was_seen(mut cluster: Cluster) {

@@ -74,6 +74,9 @@ pub enum Message {
     Prepare(Epoch),
     /// Tells the receiver to become the owner. It is the last message of its stream.
     Cutover(Box<CutoverMessage>),
+    /// Tells a receiver with no recovery point how far the disk has got, before it gets the data.
+    /// The receiver can then tell if its owner is rolled back to before a write that it holds.
+    Reached(Position),
 }
 
 /// A range of the disk within a [`Message::Blocks`], and what the frame carries for it.

@@ -204,6 +204,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 Message::Start { .. }
                 | Message::Blocks(_)
                 | Message::CatchUp
+                | Message::Reached(_)
                 | Message::Cutover(_) => false,
             };
             is_catching_up |= matches!(message, Message::CatchUp);

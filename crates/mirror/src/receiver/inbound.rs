@@ -249,6 +249,7 @@ impl Inbound {
             }
             Message::Checkpoint(_) => return Err(ProtocolError::ForeignCheckpoint.into()),
             Message::Ping => {}
+            Message::Reached(position) => replica.note_reached(position)?,
             Message::Prepare(epoch) => return Ok(Step::Prepare(epoch)),
             Message::Cutover(cutover)
                 if cutover.frames == frames_before && cutover.checkpoint.lineage == lineage =>

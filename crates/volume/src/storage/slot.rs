@@ -46,7 +46,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
                 revision: 0,
                 value: PhantomData,
             };
-            slot.write(value, COPY_BYTES)?;
+            slot.store_large(value)?;
             directory.rename(&draft, name)?;
             Ok(slot)
         })?;
@@ -95,13 +95,20 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
 
     /// Durably replaces the value with one that fits in a sector, with a single sync.
     pub fn store(&mut self, value: &T) -> io::Result<()> {
+        self.store_without_sync(value)?;
+        self.file.sync()
+    }
+
+    /// Like [`Slot::store`], but a power cut may bring back the last value that was synced.
+    pub fn store_without_sync(&mut self, value: &T) -> io::Result<()> {
         self.write(value, 512)
     }
 
     /// Like [`Slot::store`], for a value that may outgrow a sector. If it does, each of the two
     /// copies takes a sync of its own.
     pub fn store_large(&mut self, value: &T) -> io::Result<()> {
-        self.write(value, COPY_BYTES)
+        self.write(value, COPY_BYTES)?;
+        self.file.sync()
     }
 
     fn write(&mut self, value: &T, bytes_max: usize) -> io::Result<()> {
@@ -124,8 +131,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         if copy.len() > 512 {
             self.file.sync()?;
         }
-        self.file.write_at(&[&copy], COPY_BYTES as u64)?;
-        self.file.sync()
+        self.file.write_at(&[&copy], COPY_BYTES as u64)
     }
 }
 

@@ -286,6 +286,7 @@ impl Volume {
         let point = self.replica.point().map(|point| point.position);
         self.durable_position()
             .max(checkpoint.max(point).unwrap_or_default())
+            .max(self.state.get().reached)
     }
 
     /// Returns a number that is chosen at random each time the copy is opened. The controller uses

@@ -9,7 +9,6 @@ use tidewater_rig::{
 };
 
 use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
-use crate::reverted_devices::flush_across_reports;
 use crate::rollbacks::{NEW, OLD, add_standby, create_disk, read, write_and_flush};
 use crate::waits::{Wait, assert_serves_nothing, ensure_kept, ensure_served};
 
@@ -151,10 +150,6 @@ fn revert_owner_of_late_replica(
             replica.read_exact_at(&mut first, 0)?;
             Ok(first == [NEW])
         })?;
-        if !cluster.cli().moves()?.is_empty() {
-            // A move's destination learns how far the disk has got only from its checkpoints.
-            flush_across_reports(cluster, &image, NEW)?;
-        }
         birch.kill();
         ash.roll_back_device(&snapshot)?;
         cluster.heal()?;

@@ -25,7 +25,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_ownership::CopyId;
+use tidewater_ownership::{CopyId, Sequence};
 use tidewater_volume::{
     Backlog, COUNT_MAX, Checkpoint, CopyBatch, PeerTracker, ResumeState, Runs, StandbyProgress,
     Tracker, Volume,
@@ -124,6 +124,8 @@ pub struct Outbound {
     planned_cost_bytes: u64,
     /// The peer has applied the writes up to this value. It is at most `planned_cost_bytes`.
     arrived_cost_bytes: u64,
+    /// The sequence number in the last [`Message::Reached`].
+    announced: Option<Sequence>,
     /// Whether the peer has been silent for [`STALL_TIMEOUT`].
     is_stalled: bool,
     preparation: Preparation,
@@ -247,6 +249,7 @@ impl Outbound {
             checkpoints: Checkpoints::after(number, now),
             planned_cost_bytes: cost_bytes,
             arrived_cost_bytes: cost_bytes,
+            announced: None,
             is_stalled: false,
             preparation: Preparation::Done,
             verification: None,

@@ -169,6 +169,7 @@ impl Outbound {
             standby.is_catching_up = true;
             self.plan(Message::CatchUp.into(), AckAction::Nothing);
         }
+        self.plan_position(backlog);
         let queued_write_bytes = self.plan_queued_writes(backlog, allowance.frame_bytes);
 
         // However much the guest writes, copying gets a share of the stream.
@@ -203,6 +204,16 @@ impl Outbound {
         }
         self.plan_checkpoint(backlog, now, is_forced && !self.is_prepared());
         Ok(())
+    }
+
+    /// Announces the owner's position, if it has changed and no recovery point will carry it.
+    fn plan_position(&mut self, backlog: &Backlog) {
+        let sequence = backlog.sequence();
+        let has_points = (self.standby.as_ref()).is_some_and(|standby| standby.has_sealed_point);
+        if !has_points && self.announced.replace(sequence) != Some(sequence) {
+            let position = self.tracker.position(sequence);
+            self.plan(Message::Reached(position).into(), AckAction::Nothing);
+        }
     }
 
     /// Plans all writes in the mirror queue, and returns their cost in bytes.

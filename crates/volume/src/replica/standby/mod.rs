@@ -176,6 +176,15 @@ impl Replica {
         })
     }
 
+    /// Notes that the following writes may come from as late as `position`. A copy with a recovery
+    /// point notes nothing, because those writes stay out of its image until the next point.
+    pub fn note_reached(&self, position: Position) -> io::Result<()> {
+        match self.point() {
+            None => self.state.raise_reached(position),
+            Some(_) => Ok(()),
+        }
+    }
+
     /// Stages the following writes in the spill, because there may be any amount of them before the
     /// next recovery point.
     pub fn begin_catch_up(&self) -> io::Result<()> {
