@@ -13,11 +13,11 @@ Under libvirt each of the four routes took the disk from the running VM, and thr
 ## The decision
 
 The source of a migration stops before its destination reads. So a newcomer is a second boot if the writer writes after the newcomer's
-first read, or if an older guest is running. Reads within the first 4 KiB do not count, because over NBD the destination's QEMU reads the
+first read, or if another guest is running. Reads within the first 4 KiB do not count, because over NBD the destination's QEMU reads the
 first sector as soon as it starts.
 
-**The registry holds what is known of each newcomer**: that it has not read, that it is reading, or that it is a second boot. The stage
-only rises, so lists of attachments still merge in any order.
+**The registry holds what is known of each newcomer**: that it has not read, that it is reading, that it has become the writer, or that it is
+a second boot. The stage only rises, so lists of attachments still merge in any order.
 
 | where the fact is kept | cost | why not |
 | --- | --- | --- |
@@ -32,7 +32,7 @@ controller answers, so that wait is long only if the controllers fail between th
 **A second boot is fenced at its own first write**, and not at the writer's. Either would be safe. With the later moment, a client that
 only reads through a newcomer's export is never disturbed, and one step of the registry decides between the two guests.
 
-**The owner asks whether an older guest is running**, at the newcomer's first read and at its first write. Only vhost-user can tell: a
+**The owner asks whether another guest is running**, at the newcomer's first read and at its first write. Only vhost-user can tell: a
 guest is running while a queue is started, and the server notes a stop before it answers the hypervisor.
 
 | option | why not |
@@ -41,6 +41,11 @@ guest is running while a queue is started, and the server notes a stop before it
 | Have the host write "running" into the record | It goes out of date when that agent dies, and a VM must be able to migrate away from a dead agent. |
 | Take the old guest's reads as a sign of life | Not chosen, because both guests are promised that they may read. |
 | **Ask the host over the peer port** | Chosen. It costs one connection each time, or 2 s if the host is silent. Silence means "not known", and the rule about writes still holds. |
+
+**The age of an attachment does not show where the VM is.** A VM can migrate past an attachment that an abandoned migration left behind.
+So a newcomer's rivals include later attachments, and an attachment becomes the writer only by its first write or by being the disk's only
+one. A newcomer that has read does not yield to a later one that has not, because no other guest was known to be running when it read.
+The writer's own writes ask nobody, as before.
 
 **`disk attach` no longer takes an existing attachment for a retry.** The controller already recognises a retry by its request's id.
 A plain attach is now refused whenever another host is attached. With `--migrating`, the host's attachment is used again only if it is
@@ -51,7 +56,8 @@ but it would fence a VM that is running on it.
 
 The fence's model has two new properties. No guest writes if another has written since it first read, and a newcomer is taken for a second
 boot only if another guest wrote or was running. They hold through a move, a promotion and a crash with two guests (349,584 states), and
-through a promotion with three (650,612 states). A fence that ignores reads is caught.
+through a promotion with three (650,612 states). A further search lets the writer be detached at any moment while
+there are two newcomers. A fence that ignores reads is caught.
 
 `second_boots.rs` in `lab/acceptance` and in `lab/guests` take all four routes. Their 17 tests all fail with the earlier binary.
 
@@ -74,9 +80,19 @@ The guest rewrote, synced and checked files on ext4. The lab for them is not in 
   attachments made and has no crash.
 - I assumed that an owner knew the address of every attached host. It knew only those with a copy, so its question went unanswered and the
   second boot won. The tests with real QEMU found that, because their second guest writes without having read beyond 4 KiB.
+- I asked only about older attachments, and took the oldest for the writer. A review showed that a second boot on a leftover attachment
+  then took the disk from a running VM that had migrated past it and had only read, whether or not the source had been detached.
 
 ## What remains
 
 An idle VM on NBD, a paused VM, and an idle VM whose agent is out of reach are not known to be running, so a second boot takes their disk.
 The rule also judges only newcomers. A second boot on the host that an idle VM has just left uses the attachment that may still write.
 [docs/guests.md](../docs/guests.md#a-second-boot) describes both, and an alert asks for the old host to be detached.
+
+These ways of going further were considered and left out.
+
+| option | why not |
+| --- | --- |
+| Refuse the writer's write if a newcomer that has read is running | The owner cannot tell a second boot on the old host from a real VM there that is on NBD or was paused. That VM is promised that its write wins, so a second boot on the new host would take its disk. |
+| Count the start of a newcomer's queues as its first read | It would keep an idle VM from taking the disk back with a cache that is out of date. But it would also fence a newcomer that has read nothing and whose rival has stopped, which is promised that it may write. |
+| Drop a write whose sender has died, instead of marking a reading newcomer | A write that the source's dead agent left on the network can arrive after the migrated VM has read, and that VM is then fenced. A probe of the connection would help only if the sender's host answered it, and the fence would have to know about connections. The outcome today is an outage that `--force` ends, and it loses no acknowledged write. |

@@ -55,7 +55,7 @@ pub struct Attachment {
     pub number: AttachmentNumber,
     /// The only host through which the attachment may be used.
     pub host: HostName,
-    /// What was learned of the guest while the attachment was a newcomer.
+    /// Whether the attachment is still a newcomer, and what is known of its guest if so.
     pub stage: NewcomerStage,
 }
 
@@ -66,6 +66,9 @@ pub enum NewcomerStage {
     Unread,
     /// The guest has read further, and no other guest has written since.
     Reading,
+    /// The attachment is no longer a newcomer, because its guest has taken the disk over or because
+    /// it has been the disk's only attachment. Every older attachment has ended.
+    Writer,
     /// Another guest went on running after this one had begun to use the disk. This guest therefore
     /// did not migrate here, and what it has read may be out of date. It will never write.
     SecondBoot,
@@ -75,7 +78,7 @@ pub enum NewcomerStage {
 /// once, the owner takes them in this order, which favours the guest that writes now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum NewcomerStep {
-    /// The writer is about to write after the newcomer has read, or an older guest is still running.
+    /// The writer is about to write after the newcomer has read, or another guest is running.
     MarkSecondBoot,
     /// The newcomer is a second boot and has tried to write, so it is fenced.
     Fence,
@@ -104,8 +107,9 @@ pub enum AttachMode {
 pub struct Attachments {
     /// The highest number that any attachment of the disk has had.
     issued: AttachmentNumber,
-    /// The attachments, oldest first. Only the oldest may write. The others are *newcomers*: a live
-    /// migration has added them, and their guests have not written yet.
+    /// The attachments, oldest first. Only the oldest can be the writer. The others are
+    /// *newcomers*: a live migration has added them, and their guests have not written yet. If the
+    /// writer is detached and several newcomers remain, they all stay newcomers until one writes.
     live: Vec<Attachment>,
 }
 
@@ -120,14 +124,18 @@ impl Attachments {
         &self.live
     }
 
-    /// The attachment that may write. If there is none, the disk's plain exports may.
+    /// The oldest attachment, which is the only one that can write without fencing another. If
+    /// there is none, the disk's plain exports may write.
     pub fn writer(&self) -> Option<AttachmentNumber> {
         self.live.first().map(|attachment| attachment.number)
     }
 
     /// The attachments that may not write yet, oldest first.
     pub fn newcomers(&self) -> &[Attachment] {
-        self.live.get(1..).unwrap_or_default()
+        match self.live.as_slice() {
+            [oldest, others @ ..] if oldest.stage == NewcomerStage::Writer => others,
+            all => all,
+        }
     }
 
     /// A newcomer that must be marked as a second boot before the writer may write again.
@@ -185,7 +193,7 @@ impl Attachments {
             issued: newer.issued,
             live: newer.live.iter().filter_map(combine).collect(),
         };
-        merged.fence_leading_second_boots();
+        merged.settle_oldest();
         merged
     }
 
@@ -225,6 +233,7 @@ impl Attachments {
             host: host.clone(),
             stage: NewcomerStage::Unread,
         });
+        self.settle_oldest();
         Ok(())
     }
 
@@ -240,33 +249,39 @@ impl Attachments {
         number: AttachmentNumber,
         step: NewcomerStep,
     ) -> Result<(), Refusal> {
-        require(self.get(number).is_some(), Refusal::Fenced(number))?;
-        let mut newcomers = self.live.iter_mut().skip(1);
-        let Some(Attachment { stage, .. }) = newcomers.find(|found| found.number == number) else {
-            return Ok(());
-        };
+        let found = self.live.iter_mut().find(|found| found.number == number);
+        let Attachment { stage, .. } = found.ok_or(Refusal::Fenced(number))?;
         match (step, *stage) {
+            (_, NewcomerStage::Writer) => {}
             (NewcomerStep::MarkReading, _) => *stage = NewcomerStage::Reading.max(*stage),
             (NewcomerStep::MarkSecondBoot, _) => *stage = NewcomerStage::SecondBoot,
             (NewcomerStep::Fence, _) | (NewcomerStep::TakeOver, NewcomerStage::SecondBoot) => {
-                self.keep_only(|attachment| attachment.number != number);
+                self.live.retain(|attachment| attachment.number != number);
             }
-            (NewcomerStep::TakeOver, _) => self.keep_only(|attachment| attachment.number >= number),
+            (NewcomerStep::TakeOver, _) => {
+                *stage = NewcomerStage::Writer;
+                self.live.retain(|attachment| attachment.number >= number);
+            }
         }
+        self.settle_oldest();
         Ok(())
     }
 
     /// Fences every attachment that `stays` rejects.
     fn keep_only(&mut self, stays: impl FnMut(&Attachment) -> bool) {
         self.live.retain(stays);
-        self.fence_leading_second_boots();
+        self.settle_oldest();
     }
 
-    /// Keeps a second boot from becoming the writer when the attachments before it end.
-    fn fence_leading_second_boots(&mut self) {
+    /// Fences a second boot once the attachments before it have ended, and makes an attachment that
+    /// is left alone the writer.
+    fn settle_oldest(&mut self) {
         let is_second_boot =
             |attachment: &&Attachment| attachment.stage == NewcomerStage::SecondBoot;
         let leading = self.live.iter().take_while(is_second_boot).count();
         self.live.drain(..leading);
+        if let [only] = self.live.as_mut_slice() {
+            only.stage = NewcomerStage::Writer;
+        }
     }
 }

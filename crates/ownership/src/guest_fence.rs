@@ -7,7 +7,7 @@
 //!
 //! A newcomer's first write normally fences the older guests. But the newcomer may be a second boot
 //! of a VM that still runs elsewhere. The source of a migration stops before the destination reads,
-//! so a newcomer is a second boot if the writer writes after the newcomer has read, or if an older
+//! so a newcomer is a second boot if the writer writes after the newcomer has read, or if another
 //! guest is found to be running. Its first write then fences only itself. The registry records the
 //! first such read and the first such write before either is served, so every later owner knows
 //! of them.
@@ -150,15 +150,12 @@ impl GuestFence {
         let Some(&Attachment { stage, .. }) = self.known.get(number) else {
             return Admission::Wait;
         };
-        let is_writer = self.known.writer() == Some(number);
         match (access, stage) {
             (Access::Probe, _) => Admission::Admit,
             (Access::Read, _) if self.may_read(number) => Admission::Admit,
-            (Access::Read, NewcomerStage::Unread) if !is_writer => {
-                self.ask(NewcomerStep::MarkReading, number)
-            }
+            (Access::Read, NewcomerStage::Unread) => self.ask(NewcomerStep::MarkReading, number),
             (Access::Read, _) => Admission::Wait,
-            (Access::Write, _) if is_writer => self.admit_write(),
+            (Access::Write, NewcomerStage::Writer) => self.admit_write(),
             (Access::Write, NewcomerStage::SecondBoot) => self.ask(NewcomerStep::Fence, number),
             (Access::Write, _) => self.ask(NewcomerStep::TakeOver, number),
         }
@@ -167,7 +164,7 @@ impl GuestFence {
     /// Whether no other guest's write can land after this guest's read without being recorded.
     fn may_read(&self, number: AttachmentNumber) -> bool {
         let is_marked = |attachment: &Attachment| attachment.stage != NewcomerStage::Unread;
-        self.enforced.writer() == Some(number) || self.enforced.get(number).is_some_and(is_marked)
+        self.enforced.get(number).is_some_and(is_marked)
     }
 
     /// Decides a write from the guest that may write according to the known list.
@@ -175,7 +172,7 @@ impl GuestFence {
         if let Some(newcomer) = self.known.reading_newcomer() {
             return self.ask(NewcomerStep::MarkSecondBoot, newcomer);
         }
-        if self.known.writer() != self.enforced.writer()
+        if self.known.live().first() != self.enforced.live().first()
             || self.enforced.reading_newcomer().is_some()
         {
             return Admission::Wait;
@@ -225,11 +222,17 @@ impl GuestFence {
     }
 
     /// Returns what the registry must record before a waiting request can be decided.
+    ///
+    /// A newcomer yields to a running guest on any other attachment, since a VM may have migrated
+    /// past an attachment that was left behind. The exception is a newcomer that has read, which
+    /// was there before a later one that has not.
     pub fn newcomer_request(&self) -> Option<NewcomerRequest> {
         let (step, attachment) = self.due?;
+        let stage = self.known.get(attachment)?.stage;
         let is_rival = |other: &&Attachment| {
             matches!(step, NewcomerStep::MarkReading | NewcomerStep::TakeOver)
-                && other.number < attachment
+                && other.number != attachment
+                && (other.number < attachment || other.stage >= stage)
                 && other.stage != NewcomerStage::SecondBoot
         };
         Some(NewcomerRequest {

@@ -299,3 +299,65 @@ fn the_writer_goes_first_when_it_and_a_newcomer_that_has_read_both_want_to_write
         );
     }
 }
+
+/// The attachments whose hosts are asked about their guests when `guest` makes this request.
+fn rivals(changes: &[Change], guest: Requester, access: Access) -> Vec<u32> {
+    let mut fence = GuestFence::new(list_after(changes));
+    assert_eq!(fence.admit(guest, access), Admission::WaitAndAsk);
+    let rivals = fence.newcomer_request().unwrap().rivals;
+    rivals.iter().map(|rival| rival.number.0).collect()
+}
+
+#[test]
+fn a_guest_on_a_leftover_attachment_yields_to_a_running_guest_on_a_later_one() {
+    let history = [
+        migrate("birch"),
+        migrate("cedar"),
+        step(3, NewcomerStep::MarkReading),
+        step(2, NewcomerStep::MarkReading),
+    ];
+    for access in [READ, WRITE] {
+        assert_eq!(rivals(&history[..2], SECOND, access), [1, 3]);
+        assert_eq!(rivals(&history[..3], SECOND, access), [1, 3]);
+    }
+    assert_eq!(rivals(&history, SECOND, WRITE), [1, 3]);
+}
+
+#[test]
+fn a_newcomer_that_has_read_does_not_yield_to_a_later_one_that_has_not() {
+    let reading = step(2, NewcomerStep::MarkReading);
+    let history = [migrate("birch"), reading, migrate("cedar")];
+    assert_eq!(rivals(&history, SECOND, WRITE), [1]);
+}
+
+#[test]
+fn detaching_the_writer_does_not_decide_between_two_newcomers() {
+    let history = [
+        migrate("birch"),
+        migrate("cedar"),
+        Change::Detach(host("ash")),
+    ];
+    for access in [READ, WRITE] {
+        assert_eq!(rivals(&history, SECOND, access), [3]);
+    }
+    let mut fence = GuestFence::new(list_after(&history));
+    assert_eq!(fence.admit(Requester::Plain, WRITE), Admission::ReadOnly);
+
+    let ending = |last| {
+        apply(after(&history).unwrap(), &[last])
+            .unwrap()
+            .attachments
+    };
+    let second_boot = ending(step(2, NewcomerStep::MarkSecondBoot));
+    assert_eq!(numbers(&second_boot), [3]);
+    let mut fence = GuestFence::new(ending(take_over(2)));
+    assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
+}
+
+#[test]
+fn a_newcomer_that_a_detach_leaves_alone_writes_without_asking() {
+    let list = list_after(&[migrate("birch"), Change::Detach(host("ash"))]);
+    let mut fence = GuestFence::new(list);
+    assert_eq!(fence.admit(SECOND, READ), Admission::Admit);
+    assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
+}

@@ -19,7 +19,7 @@ use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, dial};
 /// The longest pause between two tries. It is a judgement, kept short because a guest's write
 /// waits.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
-/// How long a newcomer's request waits for an older guest's host to say whether that guest is
+/// How long a newcomer's request waits for another guest's host to say whether that guest is
 /// running. It is a judgement: a VM that has migrated away from a silent host pauses for this long.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 

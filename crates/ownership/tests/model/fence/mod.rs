@@ -57,6 +57,8 @@ struct Search {
     attached_at_start: usize,
     /// Whether either owner may crash, once.
     may_crash: bool,
+    /// Whether the first guest's host may be detached, once every guest is attached.
+    may_detach: bool,
     flaw: Option<Flaw>,
 }
 
@@ -159,6 +161,7 @@ enum Gate {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     AttachNextGuest,
+    DetachFirstGuest,
     Receive { list: usize },
     AdvanceStore,
     OfferRead,
@@ -297,7 +300,7 @@ impl World {
                 self.broken_promise = Some(IN_ORDER);
             }
             Requester::Attached(number) => self.newest_writer = number,
-            // No story detaches a guest, so the first attachment ends plain writes for good.
+            // No story detaches every guest, so the first attachment ends plain writes for good.
             Requester::Plain if self.confirmed.writer().is_some() => {
                 self.broken_promise = Some(CONFIRMED);
             }
@@ -345,6 +348,9 @@ impl World {
                     "the record accepts {attach:?}"
                 );
                 self.guests_attached += 1;
+            }
+            Step::DetachFirstGuest => {
+                self.compare_and_swap(&Change::Detach(location(ASH).host));
             }
             Step::Receive { list } => {
                 self.copy.fence.learn(&self.lists[list]);
@@ -483,6 +489,7 @@ impl Model for Search {
         steps.extend(
             (self.has_reads && is_attached && owner.gate == Gate::Open).then_some(Step::OfferRead),
         );
+        steps.extend((self.may_detach && is_attached).then_some(Step::DetachFirstGuest));
         steps.extend(owner.writes.iter().copied().map(Step::LandWrite));
         let may_change_owner = self.succession == Succession::Promotion || owner.writes.is_empty();
         steps.extend((world.owner() == ASH && may_change_owner).then_some(Step::ChangeOwner));

@@ -24,6 +24,7 @@ impl Search {
             has_reads: false,
             attached_at_start: 0,
             may_crash: true,
+            may_detach: false,
             flaw: None,
         }
     }
@@ -94,6 +95,18 @@ fn a_second_boot_is_told_from_a_migration_while_an_earlier_migration_is_undecide
         modes: TWO_MIGRATIONS,
         attached_at_start: 3,
         may_crash: false,
+        ..Search::migration_or_second_boot(Succession::Promotion)
+    }
+    .keeps_every_promise();
+}
+
+#[test]
+fn two_newcomers_are_kept_apart_when_the_writer_is_detached() {
+    Search {
+        modes: TWO_MIGRATIONS,
+        attached_at_start: 3,
+        may_crash: false,
+        may_detach: true,
         ..Search::migration_or_second_boot(Succession::Promotion)
     }
     .keeps_every_promise();
