@@ -33,7 +33,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [registry](registry.md) | the embedded store, and etcd |
 | [registry-runs](registry-runs.md) | a store is trusted only while some controller stays connected to it |
 | [controller](controller.md) | what a controller keeps, and how it stays exact |
-| [restores](restores.md) | one owner after the registry is restored |
+| [restores](restores.md) | superseded: one owner after the registry is restored |
 | [kept-copies](kept-copies.md) | copies that only an operator may delete |
 | [tallies](tallies.md) | superseded: three hosts kept what a move has sent; now only its source does |
 | [admission](admission.md) | which moves copy, and in what order |
@@ -46,8 +46,9 @@ One file for each key decision: the problem, the options with their numbers, and
 | [clocks](clocks.md) | lag without a wall clock, and what else a wrong clock can do |
 | [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
 | [revocation](revocation.md) | revoking any certificate, and knowing that it exists |
-| [rollback](rollback.md) | when a starting owner waits; how a replica recognizes an owner that was rolled back; a flush moves the position |
-| [silent-rollbacks](silent-rollbacks.md) | a store or a standby that is put back without a word; a displaced owner; a flush under a sync standby |
+| [rollback](rollback.md) | whatever has rebooted is in doubt until a roll call; what a replica can contradict |
+| [evidence-of-rollback](evidence-of-rollback.md) | superseded: when a starting owner waited, and how a replica recognized one that was rolled back |
+| [silent-rollbacks](silent-rollbacks.md) | superseded: a store or a standby that is put back without a word; a displaced owner; a flush under a sync standby |
 | [checkpoint-numbers](checkpoint-numbers.md) | no number names two checkpoints, even after a peer's rollback |
 | [space](space.md) | a reserve, so that a full host can be evacuated |
 | [volume-bounds](volume-bounds.md) | long checkpoints, locks held over I/O, and queued slices of long writes |
@@ -60,13 +61,13 @@ One file for each key decision: the problem, the options with their numbers, and
 | [seeding-in-doubt](seeding-in-doubt.md) | an owner that has lost its sync standby starts no stream to another replica until it wins an epoch |
 | [retries-after-restore](retries-after-restore.md) | a retry that a replaced registry refuses exits 3, not 1 |
 | [unreadable-blocks](unreadable-blocks.md) | a block that a replica cannot read counts as different; a replica that cannot be opened is not erased |
-| [newer-standbys](newer-standbys.md) | a standby that outlives both its owner and the registry is kept |
+| [newer-standbys](newer-standbys.md) | superseded: a standby that outlives both its owner and the registry is kept |
 | [names](names.md) | the code uses the field's ordinary words; a table of the old ones |
-| [confirming-a-restore](confirming-a-restore.md) | `new-generation` counts even when a host reports the restore at the same moment |
+| [confirming-a-restore](confirming-a-restore.md) | superseded: `new-generation` counts even when a host reports the restore at the same moment |
 | [narrower-excuses](narrower-excuses.md) | when the torture rig excuses a refused write or forces a start, and what the stricter rules found |
-| [forced-starts-and-claims](forced-starts-and-claims.md) | `disk force-start` is refused while another host claims a later epoch |
+| [forced-starts-and-claims](forced-starts-and-claims.md) | superseded: `disk force-start` is refused while another host claims a later epoch |
 | [simulated-failover](simulated-failover.md) | the simulation runs a sync standby's enrollment and failover, with attached guests |
-| [newer-destinations](newer-destinations.md) | a move's destination that outlives the owner's data is kept |
-| [reverted-standbys](reverted-standbys.md) | a former owner is kept if its standby took over without writes that it had confirmed |
+| [newer-destinations](newer-destinations.md) | superseded: a move's destination that outlives the owner's data is kept |
+| [reverted-standbys](reverted-standbys.md) | superseded: a former owner is kept if its standby took over without writes that it had confirmed |
 | [late-loss-after-failed-sync](late-loss-after-failed-sync.md) | a failed sync loses unflushed writes when the copy is reopened, and the checker allows for that |
 | [campaigns](campaigns.md) | every long torture run and what it reported; which checks catch which mutants; the handoff's pause |

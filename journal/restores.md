@@ -1,6 +1,6 @@
 # One owner after the registry is restored
 
-Date: 2027-01-04. Status: in force.
+Date: 2027-01-04. Status: superseded by [the rule of doubt](rollback.md). The code that it names is in 94616d9.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A standby that takes over after its device was reverted
 
-Date: 2027-01-04. Status: in force.
+Date: 2027-01-04. Status: superseded by [the rule of doubt](rollback.md). The code that it names is in 94616d9.
 
 ## The problem
 

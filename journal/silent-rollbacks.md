@@ -1,8 +1,8 @@
 # Rollbacks that nobody announces
 
-Date: 2027-01-04. Status: in force.
+Date: 2027-01-04. Status: superseded by [the rule of doubt](rollback.md). The code that it names is in 94616d9.
 
-A review of [restores](restores.md) and [rollback](rollback.md) found several ways to lose flushed writes with no alert. Each was first
+A review of [restores](restores.md) and [rollback](evidence-of-rollback.md) found several ways to lose flushed writes with no alert. Each was first
 reproduced by a test in `restored_owners.rs`, `rollbacks.rs` or `reverted_devices.rs`.
 
 ## The store is copied back in place

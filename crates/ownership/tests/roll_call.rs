@@ -335,6 +335,7 @@ fn an_epoch_that_a_forgotten_moves_destination_may_have_won_is_skipped() {
     let record = record_after(&[start_move(FIRST, BIRCH)]);
     let mut source = owner(ASH, at(1, 5));
     source.notes.seen.version = record.version + 1;
+    source.notes.replicas.push(location(BIRCH));
     let mut destination = replica(BIRCH, at(1, 5));
     destination.epochs.asked = Epoch(2);
     let settled = settle(&record, COLD, &[rebooted(source), destination], Answered);

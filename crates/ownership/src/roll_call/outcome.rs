@@ -124,8 +124,10 @@ impl DiskRecord {
             next.jump_to(epoch);
             next.no_loss_since = owner.no_loss_since.map_or(epoch, |since| since.min(epoch));
         }
-        // Another copy may have won the next epoch and never learnt of it. No two copies share one.
-        let is_rival = |other: &Answer| other != owner && other.epochs.asked > epoch;
+        // A replica may have won the next epoch and never learnt of it. No two copies share one.
+        let is_rival = |other: &Answer| {
+            other.epochs.asked > epoch && owner.notes.replicas.contains(&other.location)
+        };
         let skips_epoch = is_outdated && self.copies_in_use(call).any(is_rival);
         if is_overruled {
             next.jump_to(self.unused_epoch(epoch, call));
