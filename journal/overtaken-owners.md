@@ -28,12 +28,20 @@ offered. But only the registry knew that the copy had not handed over, and the r
    in series for every write, to protect a copy that is normally deleted.
 3. Have the restored registry discard the displaced owner. That deletes data on an inference, and
    depends on the order in which hosts report.
-4. Have the copy note that it was overtaken, and refuse to recover from it. This was chosen. It costs
-   one small synced file when such a copy becomes stale, and nothing in a write or a handoff.
+4. Have the copy note that it was overtaken, and refuse to recover from it. This was the first fix. It
+   needed another synced write, and a guess by a copy that had restarted. It was dropped by mistake when
+   roll calls were introduced, and a review found that the bug was back.
+5. Have the controller refuse, from what is stored already. This was chosen. It costs one flag in the
+   record, and no write on any host.
 
-A copy was overtaken if it becomes stale with its gate open and a sync standby engaged. A restarted copy
-cannot tell, so it assumes the worst if it had replicas and the registry's generation has changed. That
-also refuses a source that crashed in a clean handoff during the outage. Its image is still there to import.
+An owner notes its sync standby, and the epoch, before that standby can fail over. So a former owner
+may have been overtaken only if that note names the last epoch that it won. `disk recover` refuses such a
+copy, unless the record itself retired it by a handoff or a rebuild (`Retired::stopped_first`). A failover
+discards the former owner, so the rule matters only after the registry has forgotten something.
+
+The rule also refuses the source of a clean move that the registry has forgotten, if the disk had a sync
+standby. Its image is still there to import. A quarantined owner is not refused, because it stopped
+serving when it was rolled back.
 
 A kept copy is exempt, because it may hold flushed writes that exist nowhere else. An overtaken owner
 that is also kept can therefore still yield an inconsistent image. Reusing the image as a seed is safe

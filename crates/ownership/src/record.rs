@@ -239,6 +239,9 @@ pub struct Retired {
     /// Whether the copy is listed only because its host has reported it in a roll call. That gives
     /// the host no right to read the disk.
     pub was_found: bool,
+    /// Whether this record saw the copy stop serving before another copy took the disk from it.
+    /// Any other former owner may have been overtaken by a failover.
+    pub stopped_first: bool,
 }
 
 impl Retired {

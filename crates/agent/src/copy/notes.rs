@@ -36,7 +36,10 @@ impl LocalCopy {
     /// has dropped, and stores the proof of its epoch. Any copy notes the gaps that operators have
     /// caused, and whether it is being kept. After a failure the old notes stay, and the next record
     /// leads to another try.
-    pub(super) async fn reconcile_notes(&self, record: &Arc<DiskRecord>) {
+    ///
+    /// `has_move_ended` says that `record` lacks the move of the record before it. An owner then
+    /// notes the record's version, so that a restored registry cannot give that move another ending.
+    pub(super) async fn reconcile_notes(&self, record: &Arc<DiskRecord>, has_move_ended: bool) {
         let record = Arc::clone(record);
         let kept = record.keep_reason(self.id());
         let grant = self.status.borrow().grant;
@@ -51,7 +54,8 @@ impl LocalCopy {
                 noted.gaps = record.gaps.overruled();
             }
             let is_listed = |noted: &CopyLocation| record.replicas().any(|listed| listed == noted);
-            if is_owner && record.mark() >= noted.seen && !noted.replicas.iter().all(is_listed) {
+            let has_news = has_move_ended || !noted.replicas.iter().all(is_listed);
+            if is_owner && record.mark() >= noted.seen && has_news {
                 noted.replicas.retain(is_listed);
                 noted.seen = record.mark();
             }

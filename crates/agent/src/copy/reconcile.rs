@@ -23,10 +23,13 @@ impl CopyTask {
         if self.must_grow(record) {
             self.grow(record.size_bytes).await;
         }
-        self.record = Some(Arc::clone(record));
+        let previous = self.record.replace(Arc::clone(record));
+        let move_in = |record: &DiskRecord| record.moving.as_ref().map(|job| job.id);
+        let previous_move = previous.as_deref().and_then(move_in);
+        let has_move_ended = previous_move.is_some() && previous_move != move_in(record);
         self.raise(Event::RecordReceived(DiskRecord::clone(record)))
             .await;
-        self.copy.reconcile_notes(record).await;
+        self.copy.reconcile_notes(record, has_move_ended).await;
 
         // A record from before this copy won the disk would have it drop the standbys it inherited.
         let is_owner = record.owner.copy == self.copy.id()

@@ -218,6 +218,8 @@ pub struct RecoveredFrom {
     pub point_taken_at: Option<Timestamp>,
     /// The old disk had these contents at most this long ago. Only a standby's age is measured.
     pub age_seconds: Option<f64>,
+    /// Whether the copy was still being filled, so that its image may be incomplete.
+    pub is_unfinished: bool,
 }
 
 /// The query of a request to attach a disk.

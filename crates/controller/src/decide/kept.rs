@@ -10,6 +10,7 @@ use tidewater_ownership::{
 
 use crate::changes::keep;
 use crate::cluster::Cluster;
+use crate::roll_call::reported_copies;
 use crate::store::Versioned;
 
 /// Whether the owner's copy is out of reach or unusable, so that any other copy of the disk may
@@ -99,7 +100,7 @@ pub(crate) fn kept_copies<'a>(
 }
 
 /// The copy on `host` that is kept for a disk of this name, which may have been deleted. If
-/// there are several, this is the newest that the host still has.
+/// there are several, this is the newest that the host still has, and a whole one if there is any.
 pub(crate) fn kept_copy<'a>(
     cluster: &'a Cluster,
     disk: &DiskName,
@@ -112,9 +113,35 @@ pub(crate) fn kept_copy<'a>(
             (
                 !cluster.is_missing(&retired.location),
                 record.id,
+                !is_unfinished(cluster, &retired.location),
                 retired.owned,
             )
         })
+}
+
+/// Whether the copy has never owned the disk and has no recovery point, so that its image may be
+/// incomplete.
+pub(crate) fn is_unfinished(cluster: &Cluster, location: &CopyLocation) -> bool {
+    cluster.copy_report(location).is_some_and(|copy| {
+        copy.epochs.won == Epoch::UNINITIALIZED && copy.point_taken_at.is_none()
+    })
+}
+
+/// The newest standby that is a candidate of a waiting disk, and that its record does not list. If
+/// `host` is given, only the standby there counts.
+pub(crate) fn forgotten_standby<'a>(
+    cluster: &'a Cluster,
+    record: &DiskRecord,
+    host: Option<&HostName>,
+) -> Option<&'a CopyLocation> {
+    let candidates = &cluster.waiting(record)?.candidates;
+    let standbys = reported_copies(cluster, record.id).filter(|(location, copy)| {
+        record.role(location.copy).is_none()
+            && copy.point_taken_at.is_some()
+            && host.is_none_or(|host| location.host == *host)
+            && candidates.iter().any(|listed| listed.host == location.host)
+    });
+    Some(standbys.max_by_key(|(_, copy)| copy.durable)?.0)
 }
 
 /// Whether the host of a kept copy still has it, as far as this leader can tell. A host that

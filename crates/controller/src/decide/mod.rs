@@ -19,7 +19,10 @@ pub(crate) use checks::{
     expect_usable,
 };
 pub(crate) use grants::{rack_grant, rack_grants};
-pub(crate) use kept::{deletion, has_kept_copy, keep_unreached_copy, kept_copies, kept_copy};
+pub(crate) use kept::{
+    deletion, forgotten_standby, has_kept_copy, is_unfinished, keep_unreached_copy, kept_copies,
+    kept_copy,
+};
 pub(crate) use move_stats::{
     LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats,
 };

@@ -10,7 +10,7 @@ use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_api::units::show_size;
 use tidewater_api::{AlertKind, MoveState, Waiting};
-use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, Epoch, HostName, Role};
+use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, HostName, Role};
 
 use super::disks::explain;
 use super::guest_alerts::check_guests;
@@ -35,7 +35,9 @@ const WAITING_DISKS_LISTED_MAX: usize = 100;
 
 /// What the image of a copy is worth if the copy has never owned the disk and has no recovery point.
 const UNFINISHED_IMAGE_WARNING: &str = "Its image may be incomplete, and may not match the disk as \
-    it was at any one moment, so check the file system of a disk that is made from it";
+    it was at any one moment, so check the file system of a disk that is made from it. If \
+    its host has a whole copy too, `disk recover` uses that one. To read this one then, copy the image \
+    file that `disk show` lists, and import it";
 
 /// The alerts whose conditions hold, each with its message.
 #[derive(Debug, Default)]
@@ -88,7 +90,7 @@ impl Firing {
 
 /// Tells the operator how to get the disk back when its owner's copy, which is in `state`, cannot
 /// serve. It names the newest copies that are known.
-fn advice_for_lost_owner(record: &DiskRecord, state: CopyState) -> String {
+fn advice_for_lost_owner(cluster: &Cluster, record: &DiskRecord, state: CopyState) -> String {
     let disk = &record.name;
     let host = &record.owner.host;
     if let Some(standby) = record.in_sync().filter(|_| record.rebuilding.is_some()) {
@@ -100,7 +102,7 @@ fn advice_for_lost_owner(record: &DiskRecord, state: CopyState) -> String {
     }
     let recover = format!("`tidewater disk recover {disk} --as NEW");
     let mut ways = Vec::new();
-    if record.standby.is_some() {
+    if record.standby.is_some() || decide::forgotten_standby(cluster, record, None).is_some() {
         ways.push(format!("from the standby's point with {recover}`"));
     }
     let kept = record
@@ -301,10 +303,7 @@ fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
              --host {host}`",
             explain(reason)
         );
-        let is_unfinished = cluster.copy_report(&retired.location).is_some_and(|copy| {
-            copy.epochs.won == Epoch::UNINITIALIZED && copy.point_taken_at.is_none()
-        });
-        if is_unfinished {
+        if decide::is_unfinished(cluster, &retired.location) {
             message = format!("{message}. {UNFINISHED_IMAGE_WARNING}");
         }
         firing.about_disk(AlertKind::CopyKept, record, host, message);
@@ -392,7 +391,7 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
     };
     let disk = &record.name;
     let advice = match record.role(copy.copy) {
-        Some(Role::Owner) => advice_for_lost_owner(record, copy.state),
+        Some(Role::Owner) => advice_for_lost_owner(cluster, record, copy.state),
         Some(Role::Standby) => {
             "If it does not catch up, remove the standby and add it again".to_owned()
         }

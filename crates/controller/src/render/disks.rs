@@ -6,6 +6,7 @@ use tidewater_ownership::{CopyLocation, DiskRecord, HostName, KeepReason, Role};
 
 use super::standbys::standby;
 use crate::cluster::Cluster;
+use crate::decide;
 use crate::roll_call::reported_copies;
 
 /// A disk as the API shows it.
@@ -102,7 +103,12 @@ fn copy(
         })
     });
     let kept = record.keep_reason(location.copy).map(explain);
-    let problem = problem.or(kept.map(|why| format!("kept, because {why}")));
+    let problem = problem.or(
+        kept.map(|why| match decide::is_unfinished(cluster, location) {
+            true => format!("kept, because {why}. Its image may be incomplete"),
+            false => format!("kept, because {why}"),
+        }),
+    );
     Some(DiskCopy {
         host: location.host.clone(),
         role,

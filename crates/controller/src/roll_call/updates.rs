@@ -95,6 +95,7 @@ pub(crate) fn record_unknown_disk(cluster: &Cluster, disk: DiskId) -> Option<Reg
             discard: false,
             kept: Some(KeepReason::DeletedWhileAway),
             was_found: true,
+            stopped_first: false,
         });
         let update = update.delete::<Tombstone>(&disk);
         return Some(update.replace(&disk, None, &record));

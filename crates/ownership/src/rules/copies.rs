@@ -38,6 +38,7 @@ impl DiskRecord {
             discard: false,
             kept: None,
             was_found: false,
+            stopped_first: false,
         })
     }
 

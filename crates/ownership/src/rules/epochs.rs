@@ -77,7 +77,7 @@ impl DiskRecord {
         let old = std::mem::replace(&mut self.owner, new.ok_or(Refusal::Copy(copy))?);
         // The write session ends, because the standby may have lost power along with the owner.
         self.advance(from, true)?;
-        self.retire(old, Some(from), now);
+        self.retire(old, Some(from), now).stopped_first = true;
         self.rehome_standby(None, now)
     }
 
@@ -126,7 +126,7 @@ impl DiskRecord {
             // The new standby reuses the old owner's data, unless that is in an imported file.
             self.retire(old, Some(from), now).discard = true;
         } else {
-            self.retire(old, Some(from), now);
+            self.retire(old, Some(from), now).stopped_first = true;
         }
         self.moving = None;
         Ok((job, Outcome::Completed(move_stats)))

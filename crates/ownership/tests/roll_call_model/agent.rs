@@ -31,7 +31,7 @@ impl LocalCopy {
     }
 
     /// `copy/reconcile.rs` and `copy/notes.rs`.
-    fn reconcile(&mut self, record: &DiskRecord) {
+    fn reconcile(&mut self, record: &DiskRecord, has_move_ended: bool) {
         self.attachments = self.attachments.merge(&record.attachments);
         let is_named_owner = record.role(self.id) == Some(Role::Owner);
         if is_named_owner && !record.approves_owner(self.doubt()) {
@@ -46,7 +46,8 @@ impl LocalCopy {
         if record.provisional.is_none() {
             notes.gaps = record.gaps.overruled();
         }
-        if is_owner && record.mark() >= notes.seen && !notes.replicas.iter().all(is_listed) {
+        let has_news = has_move_ended || !notes.replicas.iter().all(is_listed);
+        if is_owner && record.mark() >= notes.seen && has_news {
             notes.replicas.retain(is_listed);
             notes.seen = record.mark();
         }
@@ -65,6 +66,8 @@ impl World {
         let earlier = self.hosts[host].record.replace(record.clone());
         let job = earlier.and_then(|earlier| earlier.moving.clone());
         let ending = ending.filter(|ending| job.as_ref().is_some_and(|job| job.id == ending.id));
+        let current = record.moving.as_ref().map(|job| job.id);
+        let has_move_ended = job.as_ref().is_some_and(|job| Some(job.id) != current);
 
         let mut discarded = Vec::new();
         for (at, role) in record.copies().filter(|(at, _)| host_id(&at.host) == host) {
@@ -89,9 +92,9 @@ impl World {
                 let is_noted = copy.notes.replicas.contains(to);
                 (is_noted || copy.id == to.copy).then(|| copy.machine.is_live())
             };
-            let before = stored(copy);
-            copy.reconcile(&record);
-            if stored(copy) != before && record.moving.is_none() {
+            let before = (stored(copy), copy.notes.seen);
+            copy.reconcile(&record, has_move_ended);
+            if (stored(copy), copy.notes.seen) != before && record.moving.is_none() {
                 copy.seen_ending = ending.or(copy.seen_ending);
             }
         }

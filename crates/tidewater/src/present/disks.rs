@@ -49,6 +49,9 @@ impl ForPeople for Disk {
         });
         let origin = self.recovered_from.as_ref().map(|from| {
             let age = match (from.age_seconds, from.point_taken_at) {
+                _ if from.is_unfinished => {
+                    "which may be incomplete. Check the file system".to_owned()
+                }
                 (Some(age), _) => format!("as the disk was at most {} ago", show_seconds(age)),
                 (None, Some(at)) => format!("dated {}", moment(at)),
                 (None, None) => "of unknown age".to_owned(),

@@ -175,3 +175,40 @@ fn a_damaged_standby_keeps_its_image_while_no_owner_can_send_it_again() -> Resul
         cluster.operate("disk verify db").map(drop)
     })
 }
+
+/// A move that starts while its owner is lost does not take the stale copy on its host as a seed.
+#[test]
+fn a_whole_stale_copy_is_recovered_from_before_an_unfinished_one_on_its_host() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        write_mark(cluster, "db", "ash", 1)?;
+        cluster.move_to("db", "birch")?;
+        let whole = cluster.image("db", "ash")?;
+        cluster.node("birch").wipe()?;
+        cluster.node("birch").start()?;
+        await_alert(cluster, "copy_missing", "birch")?;
+        let job = cluster.cli().move_start("db", &["--to", "ash"])?;
+        wait_until("the destination to be made", TIMEOUT, || {
+            let copies = cluster.cli().disk("db")?.copies;
+            let mut here = copies.iter().filter(|copy| copy.host == "ash");
+            Ok(here.any(|copy| copy.path != whole && copy.path.with_file_name("state").exists()))
+        })?;
+        lose_host(cluster, "ash")?;
+        cluster.operate(&format!("move abort {}", job.id))?;
+        cluster.node("ash").start()?;
+        await_alert(cluster, "copy_kept", "may be incomplete")?;
+
+        let made = cluster.operate("disk recover db --as whole --from ash")?;
+        assert_eq!(read_mark(cluster, "whole", "ash")?, 1);
+        assert_eq!(made["recovered_from"]["is_unfinished"], false);
+        // The other image can be imported, so the operator must be able to tell which it is.
+        let shown = cluster.operate("disk show db")?["copies"].to_string();
+        assert_eq!(shown.matches("may be incomplete").count(), 1, "{shown}");
+
+        cluster.cli().disk_delete("db")?;
+        let made = cluster.operate("disk recover db --as partial --from ash")?;
+        assert_eq!(read_mark(cluster, "partial", "ash")?, 0);
+        assert_eq!(made["recovered_from"]["is_unfinished"], true);
+        Ok(())
+    })
+}

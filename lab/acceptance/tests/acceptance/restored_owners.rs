@@ -435,10 +435,68 @@ fn an_owner_that_outlived_a_forgotten_promotion_seeds_no_standby() -> Result<()>
     })
 }
 
-/// The disk has been settled by then, so the former owner may learn of its successor before any roll
-/// call hears from it. It is then stale, and need not be kept.
+/// The former owner's image has a write that was never acknowledged, and lacks one that was flushed
+/// before it. Only a kept copy may be in that state, because its alert warns the operator.
 #[test]
-fn an_owner_that_restarts_after_a_forgotten_promotion_never_serves() -> Result<()> {
+fn an_overtaken_owner_that_is_not_kept_is_not_recovered_from() -> Result<()> {
+    const UNACKNOWLEDGED: u8 = 4;
+    run_scenario(three_hosts()?.namespaces(), |cluster| {
+        create(cluster)?;
+        cluster.operate("standby add db --to birch --sync")?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        let image = File::open(cluster.image("db", "ash")?)?;
+        let guest = Connection::open(&cluster.node("ash").copy_uri("db"))?;
+        cluster.partition(&["ash"], &["birch", "cedar", "controller-0"])?;
+        cluster.operate("standby promote db")?;
+        write_mark(cluster, "db", "birch", AFTER_FAILOVER)?;
+        thread::spawn(move || guest.write(512, &[UNACKNOWLEDGED; 512]));
+        wait_until("the write to reach the old image", TIMEOUT, || {
+            let mut byte = [0];
+            image.read_exact_at(&mut byte, 512)?;
+            Ok(byte == [UNACKNOWLEDGED])
+        })?;
+
+        // The former owner learns of its successor before any roll call has heard from it.
+        lose_registry(cluster)?;
+        cluster.node("controller-0").start()?;
+        ensure_served(cluster, "birch", AFTER_FAILOVER)?;
+        cluster.heal()?;
+        wait_until("the old copy to be listed as stale", TIMEOUT, || {
+            let disk = cluster.cli().disk("db")?;
+            Ok(disk
+                .copy_on("ash")
+                .is_some_and(|copy| copy.role == CopyRole::Stale))
+        })?;
+
+        ensure_kept_or_refused(cluster)
+    })
+}
+
+/// Checks that no disk is recovered from the former owner on `ash`, unless its copy is kept.
+fn ensure_kept_or_refused(cluster: &Cluster) -> Result<()> {
+    wait_for("the copy to be kept or refused", TIMEOUT, || {
+        let recovered = cluster.operate("disk recover db --as old --from ash");
+        if cluster.alert_kinds()?.contains(&"copy_kept".into()) {
+            return Ok(());
+        }
+        let Err(refusal) = recovered else {
+            let old = Connection::open(&cluster.node("ash").copy_uri("old"))?.read(0, 1024)?;
+            panic!("a disk was recovered with {} and {}", old[0], old[512]);
+        };
+        let refusal = format!("{refusal:#}");
+        ensure!(refusal.contains("no point of the disk"), refusal);
+        Ok(())
+    })
+}
+
+/// The disk has been settled by then, so the former owner may learn of its successor before any roll
+/// call hears from it. It is then stale, and need not be kept. It cannot tell whether it took writes
+/// after the promotion.
+#[test]
+fn an_owner_that_restarts_after_a_forgotten_promotion_never_serves_and_is_not_recovered_from()
+-> Result<()> {
     with_cluster(|cluster| {
         create(cluster)?;
         fail_over(cluster)?;
@@ -453,6 +511,7 @@ fn an_owner_that_restarts_after_a_forgotten_promotion_never_serves() -> Result<(
                 .copy_on("ash")
                 .is_some_and(|copy| copy.role == CopyRole::Stale))
         })?;
+        ensure_kept_or_refused(cluster)?;
         ensure_served(cluster, "birch", AFTER_FAILOVER)
     })
 }
@@ -473,6 +532,11 @@ fn a_standby_that_outlives_its_owner_and_the_registry_is_offered() -> Result<()>
         cluster.node("controller-0").start()?;
 
         let wait = Wait::for_choice(&["cedar"]).await_shown(cluster)?;
+        await_alert(cluster, "copy_missing", "standby's point")?;
+        // An operator may look at the standby's data first, and the disk then still waits.
+        cluster.operate("disk recover db --as db-2")?;
+        assert_eq!(read_mark(cluster, "db-2", "cedar")?, AFTER_MOVE);
+        wait.check(cluster.cli())?;
         wait.run_command(cluster.cli())?;
         ensure_served(cluster, "cedar", AFTER_MOVE)
     })

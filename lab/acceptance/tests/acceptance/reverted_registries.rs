@@ -417,7 +417,11 @@ fn a_restore_does_not_revive_an_aborted_move_to_the_standbys_host() -> Result<()
         // This returns only once the owner has seen a later record than the abort's.
         cluster.operate("disk resize db --size 2G")?;
         restore()?;
+        // A running agent reports the version of its cached record. Only its notes outlive it.
+        cluster.node("ash").restart()?;
+        cluster.node("birch").restart()?;
         cluster.node("controller-0").start()?;
+        ensure_served(cluster, "ash", OLD)?;
         wait_until("the move to be forgotten", TIMEOUT, || {
             Ok(cluster.cli().moves()?.is_empty())
         })?;

@@ -49,19 +49,12 @@ async fn recover_disk(
         if let Some(host) = &request.from {
             decide::expect_host(cluster, host)?;
         }
-        let kept = request
-            .from
-            .as_ref()
-            .and_then(|host| decide::kept_copy(cluster, &disk, host));
-        let (old, (source, from)) =
-            match kept.filter(|(_, kept)| !cluster.is_missing(&kept.location)) {
-                Some((old, kept)) => (old, described(&kept.location, CopyRole::Stale, None)),
-                None => {
-                    let old = cluster.record(&disk)?;
-                    (old, choose_source(cluster, old, request.from.as_ref())?)
-                }
-            };
+        let (old, (source, mut from)) = choose_copy(cluster, &disk, request.from.as_ref())?;
         decide::expect_up(cluster, &source.host)?;
+        if from.role != CopyRole::Standby {
+            expect_not_overtaken(cluster, old, source)?;
+            from.is_unfinished = decide::is_unfinished(cluster, source);
+        }
         // A kept copy may have grown without the registry's knowledge.
         let copy_bytes = cluster
             .copy_report(source)
@@ -144,16 +137,69 @@ fn choose_discard<'a>(
     ))
 }
 
-/// Chooses the copy to recover from. The standby's recovery point is preferred. Any other copy is
-/// used only if `from` names its host.
-fn choose_source<'a>(
+/// A copy to recover from, and its description for the operator.
+type Source<'a> = (&'a CopyLocation, RecoveredFrom);
+
+/// Chooses the copy to recover from, and the record that it belongs to. A copy that is kept on
+/// `from` comes first, unless it is unfinished and that host has a whole copy too.
+fn choose_copy<'a>(
+    cluster: &'a Cluster,
+    disk: &DiskName,
+    from: Option<&HostName>,
+) -> ApiResult<(&'a Versioned<DiskRecord>, Source<'a>)> {
+    let kept = from.and_then(|host| decide::kept_copy(cluster, disk, host));
+    let Some((record, kept)) = kept.filter(|(_, kept)| !cluster.is_missing(&kept.location)) else {
+        let record = cluster.record(disk)?;
+        return Ok((record, choose_unkept(cluster, record, from)?));
+    };
+    let whole = choose_unkept(cluster, record, from)
+        .ok()
+        .filter(|(other, _)| {
+            decide::is_unfinished(cluster, &kept.location)
+                && expect_not_overtaken(cluster, record, other).is_ok()
+        });
+    let kept = described(&kept.location, CopyRole::Stale, None);
+    Ok((record, whole.unwrap_or(kept)))
+}
+
+/// Refuses a former owner that may have put writes in its image after its sync standby had taken
+/// the disk. A kept copy is exempt, because it may hold flushed writes that no other copy has.
+fn expect_not_overtaken(
     cluster: &Cluster,
+    record: &DiskRecord,
+    source: &CopyLocation,
+) -> ApiResult<()> {
+    let retired = record.retired_copy(source.copy);
+    let is_exempt = retired.is_some_and(|old| old.stopped_first || old.kept.is_some());
+    let is_sound = cluster.copy_report(source).is_some_and(|copy| {
+        let could_fail_over = copy
+            .notes
+            .in_sync
+            .is_some_and(|(_, epoch)| epoch == copy.epochs.won);
+        !could_fail_over || copy.state == CopyState::Quarantined
+    });
+    if is_exempt || is_sound {
+        return Ok(());
+    }
+    let (disk, host) = (&record.name, &source.host);
+    Err(ApiError::conflict(format!(
+        "cannot recover {disk}: the copy on {host} may have taken writes after its standby was \
+         promoted, so it may match no point of the disk. If nothing better is left, copy the image \
+         file that `tidewater disk show {disk}` lists, import it, and check its file system"
+    )))
+}
+
+/// Chooses among the copies that are not kept. The standby's recovery point is preferred. Any other
+/// copy is used only if `from` names its host.
+fn choose_unkept<'a>(
+    cluster: &'a Cluster,
     record: &'a DiskRecord,
     from: Option<&HostName>,
-) -> ApiResult<(&'a CopyLocation, RecoveredFrom)> {
+) -> ApiResult<Source<'a>> {
     let standby = record.standby.as_ref().map(|standby| &standby.location);
     let standby = standby.filter(|location| from.is_none_or(|from| location.host == *from));
-    if let Some(standby) = standby.filter(|location| assess::is_seeded(cluster, record, location)) {
+    let seeded = standby.filter(|location| assess::is_seeded(cluster, record, location));
+    if let Some(standby) = seeded.or_else(|| decide::forgotten_standby(cluster, record, from)) {
         let (_, from) = described(
             standby,
             CopyRole::Standby,
@@ -186,7 +232,7 @@ fn choose_source<'a>(
         .filter(|retired| !cluster.is_missing(&retired.location));
     let named = stale
         .clone()
-        .filter(|retired| Some(&retired.location.host) == from);
+        .filter(|retired| retired.kept.is_none() && Some(&retired.location.host) == from);
     if let Some(newest) = named.max_by_key(|retired| retired.owned) {
         let retired_at = clock::from_unix_seconds(newest.since);
         return Ok(described(
@@ -218,7 +264,7 @@ fn described(
     source: &CopyLocation,
     role: CopyRole,
     point_taken_at: Option<Timestamp>,
-) -> (&CopyLocation, RecoveredFrom) {
+) -> Source<'_> {
     (
         source,
         RecoveredFrom {
@@ -226,6 +272,7 @@ fn described(
             role,
             point_taken_at,
             age_seconds: None,
+            is_unfinished: false,
         },
     )
 }
