@@ -3,7 +3,7 @@
 use super::{Answer, Attendance, Obstacle, RollCall, Settlement, Wait};
 use crate::gaps::Gap;
 use crate::ids::{Epoch, Position, Sequence};
-use crate::record::{CopyLocation, DiskRecord, KeepReason, Outcome, Role};
+use crate::record::{CopyLocation, DiskRecord, KeepReason, Move, Outcome, Role};
 
 /// The least by which the epoch rises when an operator overrules the roll call of a registry in
 /// doubt. It is a judgement of how many epochs a registry may have forgotten.
@@ -114,7 +114,11 @@ impl DiskRecord {
             }
         }
         let is_outdated = self.is_outdated(call);
-        if is_new_owner || epoch > self.epoch || is_outdated {
+        // A destination that was not heard may have seen its move complete.
+        let is_unheard = |job: &Move| !call.has_answered(&job.to.host);
+        let may_have_completed =
+            is_overruled && self.is_in_doubt(call) && self.moving.as_ref().is_some_and(is_unheard);
+        if is_new_owner || epoch > self.epoch || is_outdated || may_have_completed {
             next.forget_move(call);
         }
         if is_new_owner {
