@@ -324,10 +324,11 @@ fn a_move_outlasts_a_cold_start_at_which_its_source_cannot_be_opened() {
 #[test]
 fn a_move_whose_source_is_lost_is_forgotten_only_if_it_may_have_ended() {
     let record = record_after(&[start_move(FIRST, BIRCH)]);
-    let answers = [replica(BIRCH, at(1, 5))];
-    let after = |others| settle(&record, COLD, &answers, others).record.unwrap();
-    assert_eq!(after(Answered).moving, record.moving);
-    assert_eq!(after(Waived).moving, None);
+    let destination = [replica(BIRCH, at(1, 5))];
+    let after = |answers, others| settle(&record, COLD, answers, others).record.unwrap();
+    assert_eq!(after(&destination, Answered).moving, record.moving);
+    assert_eq!(after(&destination, Waived).moving, record.moving);
+    assert_eq!(after(&[], Waived).moving, None);
 }
 
 #[test]
@@ -342,4 +343,22 @@ fn an_epoch_that_a_forgotten_moves_destination_may_have_won_is_skipped() {
     let record = settled.record.unwrap();
     assert_eq!((record.epoch, &record.owner), (Epoch(3), &location(ASH)));
     assert!(record.approves_owner(Some(7)));
+}
+
+#[test]
+fn an_unlisted_copy_that_cannot_be_opened_is_waited_for_only_after_a_cold_start() {
+    let answers = [rebooted(owner(ASH, at(1, 5)))];
+    let wait = |generation| {
+        hold(generation, &answers, Answered, |call| {
+            let unreadable = &[location(CEDAR)];
+            let call = RollCall {
+                unreadable,
+                ..*call
+            };
+            record_after(&[]).settle(&call).wait
+        })
+    };
+    assert_eq!(wait(WARM), None);
+    let obstacle = Obstacle::Unreadable(host(CEDAR));
+    assert_eq!(wait(COLD), Some(Wait::Operator(obstacle)));
 }

@@ -106,11 +106,9 @@ impl CopyStore {
         standby_seed: Option<StandbySeed>,
     ) -> io::Result<Volume> {
         let directory = self.clear_all_but_image(copy)?;
-        let is_seeded = fs::rename(
-            self.path(seed).join(IMAGE_FILE),
-            directory.0.join(IMAGE_FILE),
-        )
-        .is_ok();
+        let old = LocalDirectory(self.path(seed));
+        Volume::erase_identity(&old)?;
+        let is_seeded = fs::rename(old.0.join(IMAGE_FILE), directory.0.join(IMAGE_FILE)).is_ok();
         let volume = self.create(directory, record, copy)?;
         if let Some(StandbySeed { checkpoint, point }) = standby_seed.filter(|_| is_seeded) {
             volume.replica().become_standby(checkpoint, point)?;
@@ -228,7 +226,8 @@ impl CopyStore {
     /// Deletes a copy's directory, if it exists. An imported image is not in the directory, so it
     /// stays.
     pub(crate) fn delete(&self, copy: CopyId) -> io::Result<()> {
-        match fs::remove_dir_all(self.path(copy)) {
+        let directory = LocalDirectory(self.path(copy));
+        match Volume::erase_identity(&directory).and_then(|()| fs::remove_dir_all(&directory.0)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result.and_then(|()| sync_directory(&Self::root(&self.0.config.data))),
         }

@@ -51,8 +51,9 @@ impl DiskRecord {
     /// forced start that drops such a move must forget it, and not say how it ended.
     pub fn may_have_missed_ending(&self, call: &RollCall) -> bool {
         let has_later_epoch = |answer: &Answer| answer.epochs.won > self.epoch;
+        let destination = self.moving.as_ref().and_then(|job| call.answer(&job.to));
         self.is_in_doubt(call)
-            && (call.everyone != Attendance::Answered
+            && ((destination.is_none() && call.everyone != Attendance::Answered)
                 || self.unreadable_copy(call).is_some()
                 || self.is_outdated(call)
                 || self.copies_in_use(call).any(has_later_epoch))

@@ -184,10 +184,13 @@ impl DiskRecord {
             .map(|gone| Obstacle::SuccessorGone(gone.host.clone()))
     }
 
-    /// Returns the obstacle of a copy that cannot be opened, unless that copy is retired.
+    /// Returns the obstacle of a copy that cannot be opened, unless that copy is known to be old.
     pub(super) fn unreadable_copy(&self, call: &RollCall) -> Option<Obstacle> {
-        let mut unreadable = call.unreadable.iter();
-        let in_use = unreadable.find(|location| self.retired_copy(location.copy).is_none())?;
+        let may_be_in_use = |location: &&CopyLocation| match self.role(location.copy) {
+            Some(_) => self.retired_copy(location.copy).is_none(),
+            None => self.is_in_doubt(call),
+        };
+        let in_use = call.unreadable.iter().find(may_be_in_use)?;
         Some(Obstacle::Unreadable(in_use.host.clone()))
     }
 

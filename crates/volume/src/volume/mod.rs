@@ -131,6 +131,13 @@ impl Volume {
         Self::open(directory)?.ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
+    /// Makes sure that `directory` holds no copy, even after a power cut. Call this before removing
+    /// any other file, because a copy that lacks one is taken for damaged, and may be waited for.
+    pub fn erase_identity(directory: &dyn Directory) -> io::Result<()> {
+        directory.remove(Path::new(IDENTITY_FILE))?;
+        directory.sync()
+    }
+
     /// Returns which copy `directory` holds, if any, without opening the copy.
     pub fn identify(directory: &dyn Directory) -> io::Result<Option<Identity>> {
         Ok(Slot::open(directory, Path::new(IDENTITY_FILE))?.map(|(_, identity)| identity))

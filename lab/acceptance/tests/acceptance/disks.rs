@@ -104,6 +104,18 @@ fn the_trip_back_to_an_imported_image_sends_only_changes_though_its_destination_
     })
 }
 
+/// A copy without its image would be taken for a damaged one, which a roll call may wait for.
+fn ensure_every_copy_has_its_image(host: &tidewater_rig::Node) -> Result<()> {
+    for file in host.data_files()? {
+        let is_copy = file.ends_with("identity");
+        anyhow::ensure!(
+            !is_copy || file.with_file_name("image.raw").exists(),
+            "{file:?}"
+        );
+    }
+    Ok(())
+}
+
 #[test]
 fn a_trip_back_sends_only_changes_though_its_destination_crashes_while_making_the_copy()
 -> Result<()> {
@@ -126,6 +138,9 @@ fn a_trip_back_sends_only_changes_though_its_destination_crashes_while_making_th
                 cluster.wait_until_up()?;
                 let back = cluster.cli().move_start("db", &["--to", host])?;
                 wait_until(point, TIMEOUT, || Ok(destination.exit_status().is_some()))?;
+                if host == "birch" {
+                    ensure_every_copy_has_its_image(destination)?;
+                }
                 destination.start()?;
                 let back = cluster
                     .cli()
