@@ -82,6 +82,9 @@ pub(crate) struct Aftermath {
     /// Whether the registry, a whole machine or an import volume was lost or rolled back. Otherwise
     /// only a disk whose owner was destroyed may wait for an operator.
     pub(crate) may_need_operator: bool,
+    /// Whether the registry may have started cold in the round. A replica that was on a destroyed
+    /// host may then have taken its disk over, for all that the registry can tell.
+    pub(crate) may_have_started_cold: bool,
 }
 
 /// An empty raw image in a host's import directory.

@@ -86,6 +86,9 @@ fn check_endings(disk: &DiskHistory, restores: &Restores, findings: &mut Finding
             }
             continue;
         };
+        if has_come_back(disk, seen, restores) {
+            continue;
+        }
         let is_current = seen.span.start > end.span.end && !restores.overlap(seen.span);
         if *state != end.value.state && (state.is_final() || is_current) {
             let ending = end.value.state;
@@ -98,6 +101,17 @@ fn check_endings(disk: &DiskHistory, restores: &Restores, findings: &mut Finding
             findings.add(Breach::MoveFaked, seen.span.end, evidence);
         }
     }
+}
+
+/// Whether the move's disk had been deleted, and a registry that went back has brought it back. No
+/// device is then left that knows how the move ended, so the rollback has no witness.
+fn has_come_back(disk: &DiskHistory, seen: &Seen<Move>, restores: &Restores) -> bool {
+    let deletion = Order::Other(format!("disk delete {}", seen.value.disk));
+    disk.commands.iter().any(|command| {
+        command.order == deletion
+            && command.outcome == Outcome::Done
+            && restores.count_before(command.span.end) < restores.count_before(seen.span.start)
+    })
 }
 
 /// Looks for a reason why a move cannot have ended as it was shown to. `sightings` holds every

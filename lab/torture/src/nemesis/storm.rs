@@ -45,7 +45,8 @@ impl<'a> Nemesis<'a> {
 
     pub(super) fn storm(&self, random: &mut Rng) -> Result<Aftermath> {
         let length_ms = random.u64(3000..10_000);
-        let until = self.harness.now() + length_ms * SECOND / 1000;
+        let start = self.harness.now();
+        let until = start + length_ms * SECOND / 1000;
         let destruction = self.choose_destruction(random);
         // Only the controllers' memory can stop a standby that was rolled back from being
         // promoted while its owner is down. Nothing of the kind is needed to notice an empty host.
@@ -62,7 +63,20 @@ impl<'a> Nemesis<'a> {
             streams
                 .into_iter()
                 .try_for_each(|stream| stream.join().expect("faults don't panic"))?;
-            Ok(self.aftermath(destroyed.transpose()?))
+            Ok(Aftermath {
+                may_have_started_cold: self.has_struck_registry_since(start),
+                ..self.aftermath(destroyed.transpose()?)
+            })
+        })
+    }
+
+    /// Whether a controller or an etcd member has had a fault, other than of its clock.
+    fn has_struck_registry_since(&self, start: Time) -> bool {
+        let is_of_registry = |name: &String| self.cluster.node(name).role() != Role::Agent;
+        self.harness.history.lock().faults.iter().any(|fault| {
+            fault.span.end >= start
+                && fault.kind != FaultKind::ClockJump
+                && fault.node.as_ref().is_some_and(is_of_registry)
         })
     }
 

@@ -310,8 +310,11 @@ impl Operator<'_> {
         let order = Order::Other(format!("recover --as {name} {}", flags.join(" ")));
         let made = self.order(order, |cli| cli.disk_recover(&view.name, &name, &flags))?;
         let new = subject(self.harness, name, self.subject.layout)?;
-        if let Ok(mut session) =
-            Session::open(self.harness, &new, &made.owner, Export::Recovered, TIMEOUT)
+        // A kept destination of a move is no point of the disk, and the command says so.
+        let source = made.other.get("recovered_from");
+        if source.is_none_or(|source| source["is_unfinished"] != true)
+            && let Ok(mut session) =
+                Session::open(self.harness, &new, &made.owner, Export::Recovered, TIMEOUT)
         {
             may_fail(session.read_all());
             let record = session.take_record();

@@ -3,7 +3,7 @@
 use std::{sync::atomic::Ordering, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use tidewater_rig::{Disk, MoveState, StandbyState, wait_for};
+use tidewater_rig::{CopyRole, Disk, MoveState, StandbyState, wait_for};
 
 use super::{Operator, TIMEOUT};
 use crate::{
@@ -51,7 +51,13 @@ impl Operator<'_> {
         if !aftermath.lost_disks.contains(name) {
             let view = self.harness.view(name)?;
             if !aftermath.destroyed.contains(&view.owner) {
-                if aftermath.may_need_operator {
+                let has_lost_replica = view.copies.iter().any(|copy| {
+                    matches!(copy.role, CopyRole::Standby | CopyRole::Incoming)
+                        && aftermath.destroyed.contains(&copy.host)
+                });
+                if aftermath.may_need_operator
+                    || (aftermath.may_have_started_cold && has_lost_replica)
+                {
                     waits::ensure_no_wait(self.harness, &view, None)?;
                 }
                 ensure!(view.waiting.is_none(), "it still waits: {:?}", view.waiting);
