@@ -52,6 +52,20 @@ A plain attach is now refused whenever another host is attached. With `--migrati
 the disk's only one, or is the newest and has not read. Otherwise the host gets another beside it. Replacing the old one was simpler,
 but it would fence a VM that is running on it.
 
+**Only `--migrating` gives a host a second attachment, and `--force` leaves exactly one.** At first the rule above applied to every mode,
+and `--force` spared all of its own host's attachments. Five torture runs showed the result: a plain attach made a new attachment beside
+a live one, and after `--force` a guest on the host's older attachment went on writing, so that the forced guest was taken for a second boot.
+
+| what `--force` keeps of its own host's attachments | why not |
+| --- | --- |
+| None, and it makes a new one | Repeating the command would fence the VM that it was run for. |
+| The newest | It fences a VM that is writing, in favour of a migration that never arrived. |
+| **The newest that has read or may write, or else the newest** | Chosen. That is where a VM on this host is most likely to be. |
+
+**A migration's attachment is printed only once the owner has stored its number.** In a sixth run, `--migrating` exited 0 while the owner
+was dead. The registry was then restored, no copy knew the number, and it was issued to the same host again. The guest that held the first
+attachment could then write through the second. The price is exit 3 while the owner is silent, as with the other modes.
+
 ## What was checked
 
 The fence's model has two new properties. No guest writes if another has written since it first read, and a newcomer is taken for a second

@@ -98,7 +98,7 @@ pub enum AttachMode {
     /// They stay until the new attachment's first write, which fences them unless it comes from a
     /// second boot.
     Migrating,
-    /// They are fenced at once.
+    /// They are fenced at once. If the host itself has several attachments, only one of them stays.
     Force,
 }
 
@@ -202,16 +202,13 @@ impl Attachments {
         self.merge(other) == *self
     }
 
-    /// Attaches the disk to `host`. An attachment that the host already has is used again only if
-    /// it is as good as a new one in this mode.
+    /// Attaches the disk to `host`. Only a migration can give a host a second attachment.
     pub(crate) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
-        self.keep_only(|attachment| {
-            if attachment.host == *host {
-                attachment.stage != NewcomerStage::SecondBoot
-            } else {
-                mode != AttachMode::Force
-            }
-        });
+        self.keep_only(|other| other.host != *host || other.stage != NewcomerStage::SecondBoot);
+        if mode == AttachMode::Force {
+            let survivor = self.last_used_on(host);
+            self.keep_only(|attachment| Some(attachment.number) == survivor);
+        }
         if mode == AttachMode::Exclusive
             && let Some(other) = self.live.iter().find(|other| other.host != *host)
         {
@@ -219,8 +216,10 @@ impl Attachments {
         }
         // Only the newest attachment can fence all the others, and a newcomer that has read would
         // be taken for a second boot as soon as the migration's source writes.
+        let suits_migration =
+            |newest: &Attachment| self.live.len() == 1 || newest.stage == NewcomerStage::Unread;
         let is_reusable = |newest: &Attachment| {
-            newest.host == *host && (self.live.len() == 1 || newest.stage == NewcomerStage::Unread)
+            newest.host == *host && (mode != AttachMode::Migrating || suits_migration(newest))
         };
         if self.live.last().is_some_and(is_reusable) {
             return Ok(());
@@ -235,6 +234,16 @@ impl Attachments {
         });
         self.settle_oldest();
         Ok(())
+    }
+
+    /// The attachment on which a VM on `host` is most likely to be running. That is the host's
+    /// newest one that has read or may write, or else its newest.
+    fn last_used_on(&self, host: &HostName) -> Option<AttachmentNumber> {
+        self.live
+            .iter()
+            .filter(|attachment| attachment.host == *host)
+            .max_by_key(|attachment| (attachment.stage != NewcomerStage::Unread, attachment.number))
+            .map(|attachment| attachment.number)
     }
 
     /// Ends the attachments to `host`, if there are any. That fences them.

@@ -163,6 +163,39 @@ fn a_migration_is_given_an_attachment_through_which_nothing_has_been_read() {
     );
 }
 
+/// The VM on ash was to migrate to birch and back, so ash has attachments 1 and 3.
+fn with_two_on_ash(changes: &[Change]) -> Vec<u32> {
+    let record = after(&[migrate("birch"), migrate("ash")]).unwrap();
+    numbers(&apply(record, changes).unwrap().attachments)
+}
+
+#[test]
+fn forcing_leaves_only_the_attachment_that_the_hosts_guest_has_used_last() {
+    let force = || attach("ash", AttachMode::Force);
+    let mark = |mark| step(3, mark);
+    assert_eq!(with_two_on_ash(&[force()]), [1]);
+    assert_eq!(
+        with_two_on_ash(&[mark(NewcomerStep::MarkReading), force()]),
+        [3]
+    );
+    assert_eq!(
+        with_two_on_ash(&[mark(NewcomerStep::MarkSecondBoot), force()]),
+        [1]
+    );
+    let unread = [migrate("birch"), attach("birch", AttachMode::Force)];
+    assert_eq!(with_two_on_ash(&unread), [4]);
+}
+
+#[test]
+fn attaching_without_a_flag_never_adds_a_second_attachment() {
+    let changes = [
+        Change::Detach(host("birch")),
+        step(3, NewcomerStep::MarkReading),
+        attach("ash", AttachMode::Exclusive),
+    ];
+    assert_eq!(with_two_on_ash(&changes), [1, 3]);
+}
+
 #[test]
 fn a_second_boot_never_becomes_the_writer() {
     let ending = |change| {

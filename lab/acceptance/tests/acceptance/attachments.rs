@@ -378,3 +378,23 @@ fn a_migration_is_not_confirmed_while_the_owner_still_lets_plain_exports_write()
         })
     })
 }
+
+/// A restored registry learns from the copies which numbers have been issued. If it issued a number
+/// again, a guest that holds the first attachment with that number could use the second.
+#[test]
+fn a_migration_is_not_confirmed_until_the_owner_has_stored_its_attachment() -> Result<()> {
+    with_cluster(|cluster| {
+        first_guest(cluster, "birch")?;
+        cluster.node("ash").kill();
+        let early = cluster
+            .cli()
+            .run(&words("disk attach db --host cedar --migrating"));
+        assert_eq!(early.err().and_then(|error| error.code), Some(3));
+
+        cluster.node("ash").start()?;
+        let uri = wait_for("the owner to confirm", TIMEOUT, || {
+            attach(cluster, "--host cedar --migrating")
+        })?;
+        Connection::open(&uri)?.write(0, &NEW)
+    })
+}

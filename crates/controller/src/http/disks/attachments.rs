@@ -74,13 +74,16 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> ApiR
             ))
         })?;
     // The destination of a live migration fences nobody until its first write. Until then the owner
-    // need only know which guest writes now.
+    // need only know which guest writes now, and that the new number has been issued. Otherwise a
+    // restored registry could issue that number again.
     let is_alone = attachments.live().iter().all(|other| other.host == *host);
     let is_confirmed = if is_alone || attachments.writer() == Some(number) {
         is_enforced(cluster, record)
     } else {
         let owner = cluster.copy_report(&record.owner);
-        owner.is_some_and(|copy| copy.attachments.writer() == attachments.writer())
+        owner.is_some_and(|copy| {
+            copy.attachments.writer() == attachments.writer() && copy.attachments.has_issued(number)
+        })
     };
     if !is_confirmed {
         let owner = &record.owner.host;
