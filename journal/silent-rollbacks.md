@@ -84,6 +84,18 @@ ends during a handoff's pause, since no batch may be added then. Disks without a
 
 The answer to a starting owner's question also left out points that the standby had not synced yet. It now includes them.
 
+## A forced start of a copy that is serving
+
+A registry that has gone back may name a former owner while the true one still serves. `disk force-start` then ends the write session. A
+connection checked its session only when it looked for the owner, so the serving copy's guests went on until the next move, and were dropped
+there, with no fault in sight. Torture reported that seven times as `GuestDisturbed`.
+
+| option | verdict |
+| --- | --- |
+| Keep the session if the chosen copy is serving | A silent replica may have taken the disk over all the same, and its guests would then go on without their writes. |
+| Let the connections that never left the chosen copy join the new session | Their export's name holds the old session, so the guest would fail at its next reconnection instead. |
+| **Drop the connections when the owner begins the new session** | Chosen. The guests fail while the operator is watching, and a move disturbs nobody. |
+
 ## A wrong guess
 
 The first test of a displaced owner waited for the higher epoch to be adopted while the former owner was down. That never happens when

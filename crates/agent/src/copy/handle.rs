@@ -84,6 +84,13 @@ pub(crate) enum LocalRole {
     },
 }
 
+impl LocalRole {
+    /// Returns whether the copy serves in a write session that began after the epoch `since`.
+    pub(crate) fn has_session_after(self, since: Epoch) -> bool {
+        matches!(self, Self::Owner { no_loss_since } if no_loss_since > since)
+    }
+}
+
 /// A replica that this owner mirrors to.
 #[derive(Clone, Debug)]
 pub(super) struct Outgoing {

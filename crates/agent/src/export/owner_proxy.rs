@@ -378,6 +378,10 @@ impl BlockDevice for OwnerProxy {
         let refusal = loop {
             let reply = match route.as_deref() {
                 None => None,
+                // A forced start can end the write session of an owner that goes on serving.
+                Some(Route::Local(copy, since)) if copy.local_role().has_session_after(*since) => {
+                    Some(Err(Error::NotOwner))
+                }
                 Some(Route::Local(copy, _)) => {
                     // The record may be larger than the copy, which would not track such a write.
                     if copy.volume.size_bytes() < self.size_bytes {

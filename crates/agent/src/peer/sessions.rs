@@ -44,7 +44,8 @@ struct OpenSession {
 }
 
 impl Sessions {
-    /// Serves `session` until its connection ends, or a later session revokes it.
+    /// Serves `session` until its connection ends, a later session revokes it, or the disk's write
+    /// session ends. The forwarding agent learns of the last when it dials again.
     pub(super) async fn forward(
         &self,
         connections: &Connections,
@@ -70,11 +71,13 @@ impl Sessions {
         let host_revoked = copy.context.security.revoked(connection.peer());
         let guest_revoked = copy.context.security.revoked(guest.as_ref());
         let stopped = open.stop.clone().cancelled_owned();
-        let stop = async {
+        let owner = Arc::clone(&copy);
+        let stop = async move {
             tokio::select! {
                 () = stopped => {}
                 () = host_revoked => {}
                 () = guest_revoked => {}
+                () = owner.await_local_role(|role| role.has_session_after(no_loss_since)) => {}
             }
         };
         let response = PeerResponse::Forward {

@@ -218,6 +218,42 @@ fn true_owner_is_kept(cluster: &Cluster) -> Result<()> {
 }
 
 #[test]
+fn a_forced_start_that_ends_the_write_session_drops_its_guests_then_and_not_at_the_next_move()
+-> Result<()> {
+    with_cluster(|cluster| {
+        create(cluster)?;
+        let restore = back_up(cluster)?;
+        cluster.move_to("db", "birch")?;
+        cluster.operate("standby add db --to cedar --sync")?;
+        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+        let connect = |host| -> Result<Connection> {
+            let guest = Connection::open(&cluster.node(host).follow_uri("db"))?;
+            guest.read(0, 512)?;
+            Ok(guest)
+        };
+        let old_guests = [("local", connect("birch")?), ("remote", connect("ash")?)];
+        restore()?;
+        // Nobody can now rule out that the standby has taken the disk over.
+        cluster.node("cedar").wipe()?;
+        cluster.node("cedar").start()?;
+        cluster.node("controller-0").start()?;
+        wait_for("the forced start", TIMEOUT, || {
+            cluster.operate("disk force-start db --use birch")
+        })?;
+        ensure_served(cluster, "birch", BEFORE_FAILOVER)?;
+
+        for (which, guest) in old_guests {
+            wait_until(&format!("the {which} guest to be dropped"), TIMEOUT, || {
+                Ok(guest.read(0, 512).is_err())
+            })?;
+        }
+        let new_guests = [connect("birch")?, connect("ash")?];
+        cluster.move_to("db", "ash")?;
+        (new_guests.iter()).try_for_each(|guest| guest.read(0, 512).map(drop))
+    })
+}
+
+#[test]
 fn removing_a_standby_does_not_delete_it_if_it_had_taken_the_disk_over() -> Result<()> {
     with_cluster(|cluster| {
         let revert = fail_over_unseen(cluster, || snapshot_store(cluster))?;
