@@ -1,6 +1,7 @@
 //! Parallel I/O past the page cache.
 
 use std::{
+    cell::RefCell,
     fs::File,
     ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
@@ -9,7 +10,7 @@ use std::{
     thread,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rustix::fs::{FallocateFlags, OFlags, fallocate};
 
 use crate::units::{BLOCK, MIB, index};
@@ -54,6 +55,27 @@ pub(crate) fn create(
     Ok(File::open(path.parent().context("an image has a directory")?)?.sync_all()?)
 }
 
+/// Fails unless `file` holds `expected` at `offset`, and names the first byte that differs.
+pub(crate) fn ensure_holds(file: &File, offset: u64, expected: &[u8]) -> Result<()> {
+    thread_local!(static SPACE: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    SPACE.with_borrow_mut(|space| {
+        let found = aligned(space, expected.len());
+        file.read_exact_at(found, offset)?;
+        if found != expected {
+            let same = found.iter().zip(expected).take_while(|(a, b)| a == b);
+            bail!("at byte {}", offset + same.count() as u64);
+        }
+        Ok(())
+    })
+}
+
+/// Returns `length` bytes of `space` that direct I/O accepts, and grows it if necessary.
+fn aligned(space: &mut Vec<u8>, length: usize) -> &mut [u8] {
+    space.resize(space.len().max(length + index(BLOCK)), 0);
+    let start = space.as_ptr().align_offset(index(BLOCK));
+    &mut space[start..][..length]
+}
+
 /// Cuts `ranges` into pieces, and gives `work` the offset of each and an aligned buffer of its size.
 pub(crate) fn for_each_piece(
     ranges: &[Range<u64>],
@@ -69,10 +91,9 @@ pub(crate) fn for_each_piece(
     let pieces: Vec<_> = ranges.iter().flat_map(cut).collect();
     let next = AtomicUsize::new(0);
     let worker = || {
-        let mut space = vec![0; index(PIECE_BYTES + BLOCK)];
-        let start = space.as_ptr().align_offset(index(BLOCK));
+        let mut space = Vec::new();
         while let Some(&(offset, length)) = pieces.get(next.fetch_add(1, Ordering::Relaxed)) {
-            work(offset, &mut space[start..][..index(length)])?;
+            work(offset, aligned(&mut space, index(length)))?;
         }
         Ok(())
     };

@@ -326,6 +326,7 @@ fn parse_done(line: &str) -> Result<(Request, Completion)> {
             at,
             latency_seconds,
             bytes: length,
+            is_write: kind == Kind::Write,
         },
     ))
 }

@@ -94,6 +94,17 @@ impl Ledger {
 
     /// Fails unless every byte of the image at `path` is accounted for.
     pub(crate) fn check(&self, content: &Content, path: &Path) -> Result<()> {
+        self.check_with_twin(content, path, None)
+    }
+
+    /// Like `check`, but the image must also equal `twin`. Both are read in one pass.
+    pub(crate) fn check_with_twin(
+        &self,
+        content: &Content,
+        path: &Path,
+        twin: Option<&Path>,
+    ) -> Result<()> {
+        let twin = twin.map(direct::open).transpose()?;
         let file = direct::open(path)?;
         ensure!(
             file.metadata()?.len() == content.size_bytes,
@@ -102,6 +113,13 @@ impl Ledger {
         );
         // Everything else is a hole in the image, which is correct.
         let mut ranges = image::extents(&file)?;
+        if let Some(twin) = &twin {
+            ensure!(
+                twin.metadata()?.len() == content.size_bytes,
+                "its twin has the wrong size"
+            );
+            ranges.extend(image::extents(twin)?);
+        }
         ranges.extend(content.ranges.iter().cloned());
         ranges.extend(
             self.acknowledged
@@ -110,6 +128,9 @@ impl Ledger {
         );
         let checked = direct::for_each_piece(&direct::merged(ranges), |start, buffer| {
             file.read_exact_at(buffer, start)?;
+            if let Some(twin) = &twin {
+                direct::ensure_holds(twin, start, buffer).context("it differs from its twin")?;
+            }
             let mut blocks = (start..)
                 .step_by(index(BLOCK))
                 .zip(buffer.chunks(index(BLOCK)));
@@ -200,6 +221,15 @@ mod tests {
         assert!(passes(&[(BLOCK, &unanswered)]));
         assert!(!passes(&[]));
         assert!(!passes(&[(BLOCK, &older)]));
+        let twin = directory.path().join("twin");
+        std::fs::copy(&path, &twin).unwrap();
+        assert!(passes(&[(BLOCK, &acknowledged)]));
+        assert!(ledger.check_with_twin(&content, &path, Some(&path)).is_ok());
+        assert!(
+            ledger
+                .check_with_twin(&content, &path, Some(&twin))
+                .is_err()
+        );
         for stray in [0, BLOCK + 100, 3 << 20] {
             assert!(
                 !passes(&[(BLOCK, &acknowledged), (stray, b"stray")]),

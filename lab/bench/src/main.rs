@@ -2,6 +2,7 @@
 
 mod content;
 mod direct;
+mod drives;
 mod evacuate;
 mod fio;
 mod handoff;

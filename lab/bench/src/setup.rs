@@ -1,11 +1,19 @@
 //! The options that all benchmarks share, and how they set Tidewater up.
 
-use std::path::{self, PathBuf};
+use std::{
+    path::{self, PathBuf},
+    sync::OnceLock,
+};
 
 use anyhow::Result;
 use tidewater_rig::{Builder, Cluster, Node, Role, built_binary};
 
-use crate::{content::Content, fio::Attachment, units::whole};
+use crate::{
+    content::Content,
+    drives::{Drives, FileSystem},
+    fio::Attachment,
+    units::{MIB, whole},
+};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Setup {
@@ -22,9 +30,14 @@ pub(crate) struct Setup {
     /// Where images and agents' data go
     #[arg(long, global = true, default_value_os_t = std::env::temp_dir())]
     pub(crate) dir: PathBuf,
-    /// Multiplies the sizes of disks, for a quick look
+    /// Multiplies the sizes of disks and drives, and a workload's warm-up, for a quick look
     #[arg(long, global = true, default_value_t = 1.0)]
-    scale: f64,
+    pub(crate) scale: f64,
+    /// The file system on drives in memory
+    #[arg(long, global = true, value_enum, default_value = "ext4")]
+    file_system: FileSystem,
+    #[arg(skip)]
+    drives: OnceLock<Drives>,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -75,6 +88,18 @@ impl Setup {
             }));
         }
         Ok(products)
+    }
+
+    /// Makes the drives at the first call, and returns the same ones from then on.
+    pub(crate) fn drives(&self, count: usize, size_gib: f64) -> Result<&Drives> {
+        if let Some(drives) = self.drives.get() {
+            return Ok(drives);
+        }
+        // The journal and an agent's own files do not shrink with the disks.
+        let overhead_mib = whole((1.0 - self.scale).max(0.0) * 512.0);
+        let size_bytes = (self.scaled_mib(size_gib * 1024.0) + overhead_mib) * MIB;
+        let drives = Drives::create(&self.dir, count, size_bytes, self.file_system)?;
+        Ok(self.drives.get_or_init(|| drives))
     }
 
     pub(crate) fn scaled_mib(&self, mib: f64) -> u64 {

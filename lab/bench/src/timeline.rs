@@ -16,6 +16,7 @@ pub(crate) struct Completion {
     pub(crate) at: f64,
     pub(crate) latency_seconds: f64,
     pub(crate) bytes: u64,
+    pub(crate) is_write: bool,
 }
 
 /// Every request that one guest completed.
@@ -53,6 +54,12 @@ impl Timeline {
 
     pub(crate) fn bytes(&self, span: &Range<f64>) -> u64 {
         self.during(span).iter().map(|done| done.bytes).sum()
+    }
+
+    /// The size of each write that completed in `span`.
+    pub(crate) fn writes(&self, span: &Range<f64>) -> impl Iterator<Item = u64> + use<'_> {
+        let writes = self.during(span).iter().filter(|done| done.is_write);
+        writes.map(|done| done.bytes)
     }
 
     pub(crate) fn bytes_per_second(&self, span: &Range<f64>) -> f64 {
@@ -104,6 +111,7 @@ mod tests {
             at,
             latency_seconds: 0.0,
             bytes: 1,
+            is_write: true,
         });
         Timeline::new(completions.collect(), 10.0, 0.0).unwrap()
     }

@@ -14,7 +14,16 @@ use crate::{
 /// One file of `lab/workloads`, which describes an evacuation's hosts, disks and guests.
 #[derive(Debug, Deserialize)]
 pub(crate) struct Workload {
+    pub(crate) name: String,
     pub(crate) link_mbit: u64,
+    /// The size of the drive that each host has to itself. Without it hosts share `--dir`.
+    pub(crate) device_gib: Option<f64>,
+    /// The memory that is left to all hosts together.
+    pub(crate) cache_mib: Option<u64>,
+    /// How long guests run before they are measured.
+    warm_up_s: Option<f64>,
+    /// How long they are then measured before the order.
+    baseline_s: Option<f64>,
     pub(crate) sources: usize,
     pub(crate) destinations: usize,
     disks: Vec<Group>,
@@ -30,6 +39,8 @@ struct Group {
     layout: Layout,
     compressible_percent: u8,
     standby: bool,
+    #[serde(default)]
+    stays: bool,
     guest: Option<Job>,
 }
 
@@ -56,7 +67,10 @@ impl Default for QemuTuning {
 #[derive(Debug)]
 pub(crate) struct DiskPlan {
     pub(crate) name: String,
-    pub(crate) source: usize,
+    /// The position of its first host, where the sources come before the destinations.
+    pub(crate) host: usize,
+    /// Whether it is on a destination from the start, and never moves.
+    pub(crate) stays: bool,
     pub(crate) content: Content,
     pub(crate) standby: bool,
     pub(crate) guest: Option<Job>,
@@ -73,7 +87,26 @@ impl Workload {
         Ok(workload)
     }
 
-    /// The disks, spread round-robin over the sources.
+    pub(crate) fn hosts(&self) -> usize {
+        self.sources + self.destinations
+    }
+
+    /// The limit on what a host receives, or zero for none. Only hosts that have a drive of their
+    /// own have one, so that the other workloads stay comparable with earlier results.
+    pub(crate) fn ingress_mbit(&self) -> u64 {
+        self.device_gib.map_or(0, |_| self.link_mbit)
+    }
+
+    /// How long guests run before the order: first unmeasured, and then measured.
+    pub(crate) fn lead_seconds(&self, setup: &Setup) -> [f64; 2] {
+        let shortened = |seconds: f64, least| (seconds * setup.scale.min(1.0)).max(least);
+        [
+            self.warm_up_s.map_or(1.0, |given| shortened(given, 1.0)),
+            self.baseline_s.map_or(4.0, |given| shortened(given, 2.0)),
+        ]
+    }
+
+    /// The disks, spread round-robin over the sources, or over the destinations if they stay.
     pub(crate) fn plan(&self, setup: &Setup) -> Vec<DiskPlan> {
         let groups = self
             .disks
@@ -85,7 +118,12 @@ impl Workload {
             let content = Content::new(size_mib, allocated_mib, group.layout, number as u64);
             DiskPlan {
                 name: format!("disk-{number}"),
-                source: number % self.sources,
+                host: if group.stays {
+                    self.sources + number % self.destinations
+                } else {
+                    number % self.sources
+                },
+                stays: group.stays,
                 content: Content {
                     compressible_percent: group.compressible_percent,
                     ..content

@@ -81,6 +81,8 @@ pub struct Builder {
     has_import_volumes: bool,
     /// For each controller or etcd member that shares an agent's machine, the agent's name.
     machines: HashMap<String, String>,
+    /// The machines whose files are not in the sandbox, and the directory that holds them.
+    drives: HashMap<String, PathBuf>,
     has_adjustable_clocks: bool,
     args: Vec<(NodeSelector, OsString)>,
     env: Vec<(NodeSelector, (String, String))>,
@@ -103,6 +105,7 @@ impl Cluster {
             has_faulty_devices: false,
             has_import_volumes: false,
             machines: HashMap::new(),
+            drives: HashMap::new(),
             has_adjustable_clocks: false,
             args: Vec::new(),
             env: Vec::new(),
@@ -197,6 +200,12 @@ impl Builder {
     pub fn machine(mut self, host: &str, others: &[&str]) -> Self {
         let pairs = others.iter().map(|&other| (other.into(), host.into()));
         self.machines.extend(pairs);
+        self
+    }
+
+    /// Keeps the files of the agent `host` under `directory`, which the caller cleans up.
+    pub fn drive(mut self, host: &str, directory: impl Into<PathBuf>) -> Self {
+        self.drives.insert(host.into(), directory.into());
         self
     }
 
@@ -318,9 +327,10 @@ impl Builder {
             is_faulty: self.has_faulty_devices && has_agent,
         });
         let has_import_volume = self.has_import_volumes && has_agent;
+        let drive = self.drives.get(name);
         Machine::create(
             name,
-            sandbox.path(name),
+            drive.map_or_else(|| sandbox.path(name), |drive| drive.join(name)),
             file_system,
             has_import_volume,
             network.clone(),

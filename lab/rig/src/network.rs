@@ -133,6 +133,11 @@ impl Network {
         Ok(place)
     }
 
+    /// Limits what the place receives to `mbit` Mbit/s, until its power is cut.
+    pub fn limit_ingress(&self, place: &Place, mbit: u64) -> Result<()> {
+        shape(self.switch()?, &port_name(place), mbit)
+    }
+
     /// Silently drops all that `senders` send to `receivers`, on top of earlier blocks.
     pub fn block(&self, senders: &[&Place], receivers: &[&Place]) -> Result<()> {
         self.switch()?;
@@ -220,11 +225,7 @@ impl Network {
             place,
             &format!("ip address add {address}/20 dev uplink; {up}"),
         )?;
-        if port.egress_mbit > 0 {
-            port.shape()
-        } else {
-            Ok(())
-        }
+        shape(place, "uplink", port.egress_mbit)
     }
 }
 
@@ -253,18 +254,19 @@ impl Wiring {
     }
 }
 
-impl Port {
-    fn shape(&self) -> Result<()> {
-        let mbit = self.egress_mbit;
-        // The burst is 2 ms of traffic, so that a late timer does not lower the rate. It is never
-        // less than two GSO packets.
-        let burst_bytes = (mbit * 250).max(128 << 10);
-        let discipline = format!("tbf rate {mbit}mbit burst {burst_bytes} latency 20ms");
-        shell(
-            &self.place,
-            &format!("tc qdisc replace dev uplink root {discipline}"),
-        )
+/// Limits what one interface sends. Zero means no limit.
+fn shape(place: &Place, interface: &str, mbit: u64) -> Result<()> {
+    if mbit == 0 {
+        return Ok(());
     }
+    // The burst is 2 ms of traffic, so that a late timer does not lower the rate. It is never less
+    // than two GSO packets.
+    let burst_bytes = (mbit * 250).max(128 << 10);
+    let discipline = format!("tbf rate {mbit}mbit burst {burst_bytes} latency 20ms");
+    shell(
+        place,
+        &format!("tc qdisc replace dev {interface} root {discipline}"),
+    )
 }
 
 fn port_name(place: &Place) -> String {

@@ -3,12 +3,13 @@
 
 use std::{fs::File, path::PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_rig::{Network, Place, Sandbox, Usage};
 
 use super::mover::Mover;
 use crate::{
+    drives::Drive,
     fio::Attachment,
     qemu::{DIRECT, Daemon},
     units::{MIB, sleep},
@@ -37,7 +38,8 @@ enum Stage {
 #[derive(Debug)]
 struct Pair {
     source: Daemon,
-    destination: Daemon,
+    /// A disk that stays has none.
+    destination: Option<Daemon>,
     /// Positions in `Mirror::places`.
     hosts: [usize; 2],
     images: (PathBuf, PathBuf),
@@ -61,30 +63,41 @@ impl<'a> Mirror<'a> {
         sandbox: &'a Sandbox,
         workload: &Workload,
         plan: &[DiskPlan],
+        drives: &[Drive],
         variant: Variant,
     ) -> Result<Self> {
         let network = Network::bridged()?;
-        let places = (0..workload.sources + workload.destinations)
+        let places = (0..workload.hosts())
             .map(|_| network.add(workload.link_mbit))
             .collect::<Result<Vec<_>>>()?;
+        for place in &places {
+            network.limit_ingress(place, workload.ingress_mbit())?;
+        }
+        let path = |host: usize, name: &str| {
+            let on_drive = drives.get(host).map(|drive| drive.directory().join(name));
+            on_drive.unwrap_or_else(|| sandbox.path(name))
+        };
         let pair = |(number, disk): (usize, &DiskPlan)| {
-            let hosts = [
-                disk.source,
-                workload.sources + number % workload.destinations,
-            ];
+            let hosts = [disk.host, workload.sources + number % workload.destinations];
             let images = (
-                sandbox.path(&disk.name),
-                sandbox.path(&format!("{}-copy", disk.name)),
+                path(hosts[0], &disk.name),
+                path(hosts[1], &format!("{}-copy", disk.name)),
             );
             disk.content.write(&images.0)?;
             File::create(&images.1)?.set_len(disk.content.size_bytes)?;
             Ok(Pair {
                 source: Daemon::start(sandbox, &places[hosts[0]], number, &images.0, DIRECT)?,
-                destination: Daemon::start(sandbox, &places[hosts[1]], number, &images.1, DIRECT)?,
+                destination: (!disk.stays)
+                    .then(|| Daemon::start(sandbox, &places[hosts[1]], number, &images.1, DIRECT))
+                    .transpose()?,
                 hosts,
                 images,
                 allocated_bytes: disk.content.allocated_bytes(),
-                stage: Stage::Queued,
+                stage: if disk.stays {
+                    Stage::Done
+                } else {
+                    Stage::Queued
+                },
             })
         };
         let pairs = plan.iter().enumerate().map(pair).collect::<Result<_>>()?;
@@ -137,8 +150,9 @@ impl Pair {
                 Stage::FirstPass,
             ),
         };
+        let destination = self.destination.as_ref().context("the disk stays")?;
         self.source
-            .execute("blockdev-add", self.destination.as_blockdev("target"))?;
+            .execute("blockdev-add", destination.as_blockdev("target"))?;
         let job = json!({
             "job-id": "job", "device": "disk", "target": "target", "sync": "full",
             "copy-mode": mode, "granularity": granularity, "buf-size": buffer_mib * MIB,
@@ -208,9 +222,9 @@ impl Mover for Mirror<'_> {
             .collect();
         for pair in &self.pairs {
             hosts[pair.hosts[0]].1.push(pair.source.process.usage()?);
-            hosts[pair.hosts[1]]
-                .1
-                .push(pair.destination.process.usage()?);
+            if let Some(destination) = &pair.destination {
+                hosts[pair.hosts[1]].1.push(destination.process.usage()?);
+            }
         }
         Ok(hosts)
     }

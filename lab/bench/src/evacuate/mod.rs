@@ -1,5 +1,6 @@
 //! The main benchmark: hosts are emptied while their guests keep writing.
 
+mod felt;
 mod meter;
 mod mirror;
 mod mover;
@@ -18,8 +19,9 @@ use self::{
     trial::Trial,
 };
 use crate::{
+    drives::{Drive, Drives},
     limits,
-    report::Report,
+    report::{Figures, Report},
     setup::{Setup, with_cluster},
     units::highest,
     workload::{DiskPlan, Workload},
@@ -27,8 +29,9 @@ use crate::{
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
-    /// A file such as lab/workloads/crowded.json
-    workload: PathBuf,
+    /// Files such as lab/workloads/crowded.json
+    #[arg(required = true)]
+    workloads: Vec<PathBuf>,
     /// The contenders
     #[arg(
         long,
@@ -37,10 +40,17 @@ pub(crate) struct Options {
         default_value = "tidewater,usual,forceful,gentle"
     )]
     only: Vec<Contender>,
-    /// How long guests run before the order
-    #[arg(long, default_value_t = 5.0)]
-    warm_up_seconds: f64,
-    /// When to give up on a contender [default: 4 times the limit, and at least 60]
+    /// How long guests run before the order, of which the first fifth is not measured [default:
+    /// the workload's, or 5]
+    #[arg(long)]
+    warm_up_seconds: Option<f64>,
+    /// Give each host a drive of this size in memory, even if the workload asks for none
+    #[arg(long)]
+    device_gib: Option<f64>,
+    /// Leave the hosts all the machine's memory, as any --scale below 1 does
+    #[arg(long)]
+    no_ballast: bool,
+    /// When to give up on a contender [default: 10 times the wire limit, and at least 60]
     #[arg(long)]
     timeout_seconds: Option<f64>,
     /// Skip the direct copy that finds the machine's limit
@@ -62,28 +72,65 @@ enum Contender {
 }
 
 pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
-    let workload = Workload::read(&options.workload)?;
+    let workloads = options.workloads.iter().map(|path| Workload::read(path));
+    let workloads: Vec<_> = workloads.collect::<Result<_>>()?;
+    let device_gib = |workload: &Workload| options.device_gib.or(workload.device_gib);
+    // All workloads share one set of drives, which has room for the largest.
+    let largest_gib = highest(workloads.iter().filter_map(device_gib));
+    let with_drives = workloads
+        .iter()
+        .filter(|workload| device_gib(workload).is_some());
+    let most_hosts = with_drives.map(Workload::hosts).max().unwrap_or(0);
+    for workload in &workloads {
+        let drives = device_gib(workload).map(|_| setup.drives(most_hosts, largest_gib));
+        let prefix = match workloads.len() {
+            1 => String::new(),
+            _ => format!("{} ", workload.name),
+        };
+        compare(
+            setup,
+            options,
+            workload,
+            drives.transpose()?,
+            |label, figures| {
+                report.add(&format!("{prefix}{label}"), figures);
+            },
+        )?;
+    }
+    Ok(())
+}
+
+/// Runs every contender once on one workload.
+fn compare(
+    setup: &Setup,
+    options: &Options,
+    workload: &Workload,
+    drives: Option<&Drives>,
+    mut add: impl FnMut(&str, Figures),
+) -> Result<()> {
     let plan = workload.plan(setup);
-    let trial = measure_limits(setup, options, &workload, &plan)?;
+    let empty_drives = || drives.map_or(Ok(&[][..]), |drives| drives.emptied(workload.hosts()));
+    let trial = measure_limits(setup, options, workload, &plan, empty_drives()?)?;
     let rival = |variant| {
         let sandbox = Sandbox::new(&setup.dir)?;
-        let mirror = Mirror::prepare(&sandbox, &workload, &plan, variant);
+        let mirror = Mirror::prepare(&sandbox, workload, &plan, empty_drives()?, variant);
         sandbox.explain(mirror.and_then(|mut mirror| trial.run(&mut mirror)))
     };
     for contender in &options.only {
         match contender {
-            Contender::Usual => report.add("qemu-usual", rival(Variant::Usual)?),
-            Contender::Forceful => report.add("qemu-forceful", rival(Variant::Forceful)?),
-            Contender::Gentle => report.add("qemu-gentle", rival(Variant::Gentle)?),
+            Contender::Usual => add("qemu-usual", rival(Variant::Usual)?),
+            Contender::Forceful => add("qemu-forceful", rival(Variant::Forceful)?),
+            Contender::Gentle => add("qemu-gentle", rival(Variant::Gentle)?),
             Contender::Tidewater => {
                 for ours in setup.products()? {
-                    let figures = with_cluster(product::hosts(&ours, &workload), |cluster| {
+                    let hosts = product::hosts(&ours, workload, empty_drives()?);
+                    let figures = with_cluster(hosts, |cluster| {
                         let conditions = options.conditions;
                         trial.run(&mut Evacuation::prepare(
-                            cluster, &workload, &plan, conditions,
+                            cluster, workload, &plan, conditions,
                         )?)
                     })?;
-                    report.add(&ours.label, figures);
+                    add(&ours.label, figures);
                 }
             }
         }
@@ -96,27 +143,37 @@ fn measure_limits<'a>(
     options: &Options,
     workload: &Workload,
     plan: &'a [DiskPlan],
+    drives: &'a [Drive],
 ) -> Result<Trial<'a>> {
     let bytes_on = |source| {
-        let disks = plan.iter().filter(|disk| disk.source == source);
+        let disks = plan.iter().filter(|disk| disk.host == source);
         disks
             .map(|disk| disk.content.allocated_bytes() as f64)
             .sum()
     };
     let fullest_bytes = highest((0..workload.sources).map(bytes_on));
     let wire_limit_seconds = fullest_bytes / limits::goodput(&setup.dir, workload.link_mbit)?;
-    let machine_limit_seconds = if options.no_machine_limit {
+    let machine_limit_seconds = if options.no_machine_limit || !drives.is_empty() {
         f64::NAN
     } else {
-        limits::copy_seconds(
-            &setup.dir,
-            &plan.iter().map(|d| &d.content).collect::<Vec<_>>(),
-        )?
+        let moving = plan.iter().filter(|disk| !disk.stays);
+        limits::copy_seconds(&setup.dir, &moving.map(|d| &d.content).collect::<Vec<_>>())?
     };
-    let ample_seconds = highest([4.0 * wire_limit_seconds, 4.0 * machine_limit_seconds, 60.0]);
+    let ample_seconds = highest([10.0 * wire_limit_seconds, 4.0 * machine_limit_seconds, 60.0]);
+    let [warm_up_seconds, baseline_seconds] = match options.warm_up_seconds {
+        Some(seconds) => [seconds * 0.2, seconds * 0.8],
+        None => workload.lead_seconds(setup),
+    };
+    let (source_drives, destination_drives) = drives.split_at(workload.sources.min(drives.len()));
     Ok(Trial {
         plan,
-        warm_up_seconds: options.warm_up_seconds,
+        source_drives,
+        destination_drives,
+        cache_mib: workload
+            .cache_mib
+            .filter(|_| setup.scale >= 1.0 && !options.no_ballast),
+        warm_up_seconds,
+        baseline_seconds,
         timeout_seconds: options.timeout_seconds.unwrap_or(ample_seconds),
         wire_limit_seconds,
         machine_limit_seconds,

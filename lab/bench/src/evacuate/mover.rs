@@ -20,7 +20,8 @@ pub(super) trait Mover {
 
     fn order(&mut self) -> Result<()>;
 
-    /// Waits a moment, and names the disks that are handed over and durable.
+    /// Waits a moment, and names the disks that are handed over and durable. It may name those
+    /// that stay as well.
     fn poll(&mut self) -> Result<Vec<usize>>;
 
     /// Each host's link, and what each of its running processes has used.

@@ -11,6 +11,7 @@ use tidewater_rig::{
 
 use super::mover::Mover;
 use crate::{
+    drives::Drive,
     fio::Attachment,
     report::Figures,
     setup::{Imported, Product},
@@ -56,11 +57,24 @@ fn names(kind: &str, count: usize) -> Vec<String> {
         .collect()
 }
 
-pub(super) fn hosts(product: &Product, workload: &Workload) -> Builder {
-    let builder = product
-        .cluster(workload.link_mbit)
-        .hosts(names("source", workload.sources));
-    builder.hosts(names("destination", workload.destinations))
+/// The sources, and then the destinations.
+fn host_names(workload: &Workload) -> Vec<String> {
+    [
+        names("source", workload.sources),
+        names("destination", workload.destinations),
+    ]
+    .concat()
+}
+
+pub(super) fn hosts(product: &Product, workload: &Workload, drives: &[Drive]) -> Builder {
+    let names = host_names(workload);
+    let builder = product.cluster(workload.link_mbit).hosts(&names);
+    names
+        .iter()
+        .zip(drives)
+        .fold(builder, |builder, (host, drive)| {
+            builder.drive(host, drive.directory())
+        })
 }
 
 impl<'a> Evacuation<'a> {
@@ -71,9 +85,16 @@ impl<'a> Evacuation<'a> {
         conditions: Conditions,
     ) -> Result<Self> {
         let sources = names("source", workload.sources);
+        let hosts = host_names(workload);
+        for host in &hosts {
+            let place = cluster.node(host).place();
+            cluster
+                .network()
+                .limit_ingress(place, workload.ingress_mbit())?;
+        }
         let disks = plan
             .iter()
-            .map(|disk| Imported::new(cluster, &disk.name, &sources[disk.source], &disk.content))
+            .map(|disk| Imported::new(cluster, &disk.name, &hosts[disk.host], &disk.content))
             .collect::<Result<Vec<_>>>()?;
         let protected = || {
             plan.iter()
@@ -115,6 +136,7 @@ impl<'a> Evacuation<'a> {
         let data: u64 = self
             .disks
             .iter()
+            .filter(|disk| self.sources.iter().any(|host| host == disk.host.name()))
             .map(|disk| disk.content.allocated_bytes())
             .sum();
         let sent: u64 = self.moves.iter().map(|job| job.bytes_sent).sum();

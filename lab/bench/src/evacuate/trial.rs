@@ -1,16 +1,18 @@
 //! Runs one contender's evacuation: it starts the guests, orders the evacuation, takes the figures
 //! and checks every byte. A contender is one build of Tidewater or one configuration of QEMU.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result};
 use tidewater_rig::image;
 
-use super::{meter::Reading, mover::Mover};
+use super::{felt::report_guests, meter::Reading, mover::Mover};
 use crate::{
+    drives::{Activity, Ballast, Drive, available_memory_bytes},
     fio::{Guest, Record},
     ledger::Ledger,
     report::Figures,
-    timeline::Timeline,
-    units::{highest, lowest, now, sleep},
+    units::{mib, now, sleep},
     workload::DiskPlan,
 };
 
@@ -18,7 +20,13 @@ use crate::{
 #[derive(Debug)]
 pub(super) struct Trial<'a> {
     pub(super) plan: &'a [DiskPlan],
+    /// Both are empty if hosts share the machine's disk.
+    pub(super) source_drives: &'a [Drive],
+    pub(super) destination_drives: &'a [Drive],
+    /// The memory that ballast leaves, if any is taken.
+    pub(super) cache_mib: Option<u64>,
     pub(super) warm_up_seconds: f64,
+    pub(super) baseline_seconds: f64,
     pub(super) timeout_seconds: f64,
     pub(super) wire_limit_seconds: f64,
     /// NaN if it was not measured.
@@ -27,18 +35,25 @@ pub(super) struct Trial<'a> {
 
 /// When things happened, in Unix time.
 #[derive(Debug)]
-struct Course {
-    ordered: f64,
-    handed_over: Vec<Option<f64>>,
-    ended: f64,
+pub(super) struct Course {
+    pub(super) baseline_began: f64,
+    pub(super) ordered: f64,
+    /// `None` for a disk that stays, or that was given up on.
+    pub(super) handed_over: Vec<Option<f64>>,
+    pub(super) ended: f64,
+    /// At the order, and at the end.
     readings: [Reading; 2],
+    /// What the sources' drives did during the baseline.
+    sources_before: Activity,
+    /// What the sources' drives and the destinations' did during the evacuation.
+    sources: Activity,
+    destinations: Activity,
 }
-
-/// How long after a guest is refused the bench may take to hear of the handoff.
-const NEWS_SECONDS: f64 = 0.5;
 
 impl Trial<'_> {
     pub(super) fn run(&self, mover: &mut dyn Mover) -> Result<Figures> {
+        let ballast = self.cache_mib.map(Ballast::leaving).transpose()?;
+        let memory_left_bytes = available_memory_bytes()?;
         let start_guest = |(number, disk): (usize, &DiskPlan)| {
             let at = mover.attachment(number)?;
             let start = |job| Guest::recorded(mover.sandbox(), &at, job, &disk.content);
@@ -50,11 +65,9 @@ impl Trial<'_> {
             .enumerate()
             .map(start_guest)
             .collect::<Result<_>>()?;
-        if guests.iter().any(Option::is_some) {
-            sleep(self.warm_up_seconds);
-        }
         let course = self.evacuate(mover, &mut guests)?;
         guests.iter_mut().flatten().try_for_each(Guest::stop)?;
+        drop(ballast);
         let records = guests
             .into_iter()
             .map(|guest| guest.map(Guest::finish).transpose());
@@ -63,19 +76,41 @@ impl Trial<'_> {
         let mut figures = Figures::default();
         self.report_time(&course, &mut figures);
         report_guests(&course, &records, &mut figures);
-        let data_bytes = self
-            .plan
-            .iter()
-            .map(|disk| disk.content.allocated_bytes())
-            .sum();
-        course.readings[1].report_since(&course.readings[0], data_bytes, &mut figures);
+        course.readings[1].report_since(&course.readings[0], self.data_bytes(), &mut figures);
+        if self.cache_mib.is_some() {
+            figures.cost("memory_left_mib", mib(memory_left_bytes));
+        }
+        if !self.source_drives.is_empty() {
+            self.report_drives(&course, &records, &mut figures);
+        }
         mover.own_figures(&mut figures)?;
         self.check(mover, &course, &records, &mut figures)?;
         Ok(figures)
     }
 
+    /// The data of the disks that move.
+    fn data_bytes(&self) -> u64 {
+        let moving = self.plan.iter().filter(|disk| !disk.stays);
+        moving.map(|disk| disk.content.allocated_bytes()).sum()
+    }
+
+    fn disks_left(&self, handed_over: &[Option<f64>]) -> usize {
+        let disks = self.plan.iter().zip(handed_over);
+        disks
+            .filter(|(disk, time)| !disk.stays && time.is_none())
+            .count()
+    }
+
     fn evacuate(&self, mover: &mut dyn Mover, guests: &mut [Option<Guest>]) -> Result<Course> {
+        let has_guests = guests.iter().any(Option::is_some);
+        let let_guests_run = |seconds| sleep(if has_guests { seconds } else { 0.0 });
+        let_guests_run(self.warm_up_seconds);
+        let baseline_began = now();
+        let sources_at_baseline = Activity::of(self.source_drives)?;
+        let_guests_run(self.baseline_seconds);
         let first = Reading::default().next(&mover.hosts()?)?;
+        let sources_at_order = Activity::of(self.source_drives)?;
+        let destinations_at_order = Activity::of(self.destination_drives)?;
         let ordered = now();
         mover.order()?;
         let mut handed_over = vec![None; self.plan.len()];
@@ -84,32 +119,33 @@ impl Trial<'_> {
         loop {
             let disks = mover.poll()?;
             let ended = now();
-            for disk in disks {
+            for disk in disks.into_iter().filter(|disk| !self.plan[*disk].stays) {
                 handed_over[disk].get_or_insert(ended);
                 guests[disk].iter_mut().try_for_each(Guest::stop)?;
             }
-            let over = !handed_over.contains(&None) || ended > ordered + self.timeout_seconds;
+            let over = self.disks_left(&handed_over) == 0 || ended > ordered + self.timeout_seconds;
             if over || ended > read_at + 1.0 {
                 reading = reading.next(&mover.hosts()?)?;
                 read_at = ended;
             }
             if over {
                 return Ok(Course {
+                    baseline_began,
                     ordered,
                     handed_over,
                     ended,
                     readings: [first, reading],
+                    sources_before: sources_at_order.since(sources_at_baseline),
+                    sources: Activity::of(self.source_drives)?.since(sources_at_order),
+                    destinations: Activity::of(self.destination_drives)?
+                        .since(destinations_at_order),
                 });
             }
         }
     }
 
     fn report_time(&self, course: &Course, figures: &mut Figures) {
-        let left = course
-            .handed_over
-            .iter()
-            .filter(|time| time.is_none())
-            .count();
+        let left = self.disks_left(&course.handed_over);
         let seconds = if left == 0 {
             course.ended - course.ordered
         } else {
@@ -123,8 +159,49 @@ impl Trial<'_> {
         figures.cost("over_machine_limit", seconds / self.machine_limit_seconds);
     }
 
-    /// Every disk that was handed over must hold its first content and its guest's writes, and
-    /// nothing else.
+    /// Reports what the drives did for each write of the sources' guests, and for the copy.
+    fn report_drives(&self, course: &Course, records: &[Option<Record>], figures: &mut Figures) {
+        let mut per_write = |suffix: &str, activity: Activity, span: Range<f64>| {
+            let leaving = self
+                .plan
+                .iter()
+                .zip(records)
+                .filter(|(disk, _)| !disk.stays);
+            let (writes, bytes) = leaving
+                .filter_map(|(_, record)| record.as_ref())
+                .flat_map(|record| record.timeline.writes(&span))
+                .fold((0.0, 0.0), |(count, sum), bytes| {
+                    (count + 1.0, sum + bytes as f64)
+                });
+            figures.cost(
+                format!("syncs_per_write{suffix}"),
+                activity.syncs as f64 / writes,
+            );
+            figures.cost(
+                format!("device_bytes_per_written_byte{suffix}"),
+                activity.written_bytes as f64 / bytes,
+            );
+        };
+        per_write(
+            "_before",
+            course.sources_before,
+            course.baseline_began..course.ordered,
+        );
+        per_write("", course.sources, course.ordered..course.ended);
+        let over_data = |bytes: u64| bytes as f64 / self.data_bytes() as f64;
+        figures.cost(
+            "source_read_over_data",
+            over_data(course.sources.read_bytes),
+        );
+        figures.cost(
+            "destination_written_over_data",
+            over_data(course.destinations.written_bytes),
+        );
+        figures.cost("destination_syncs", course.destinations.syncs as f64);
+    }
+
+    /// Every disk that was handed over or that stays must hold its first content and its guest's
+    /// writes, and nothing else.
     fn check(
         &self,
         mover: &dyn Mover,
@@ -136,20 +213,20 @@ impl Trial<'_> {
         let mut destination_bytes = 0;
         for (number, (disk, record)) in self.plan.iter().zip(records).enumerate() {
             let moved = course.handed_over[number].is_some();
-            if let (Some(record), true) = (record, mover.guests_follow()) {
+            if let (Some(record), true) = (record, mover.guests_follow() || disk.stays) {
                 record
                     .totals
                     .ensure_no_error()
                     .with_context(|| disk.name.clone())?;
             }
-            if moved {
+            let untouched = Ledger::default();
+            let ledger = record.as_ref().map_or(&untouched, |record| &record.ledger);
+            if disk.stays {
+                ledger.check(&disk.content, &mover.images(number)?.0)?;
+            } else if moved {
                 let (source, destination) = mover.images(number)?;
-                let untouched = Ledger::default();
-                let ledger = record.as_ref().map_or(&untouched, |record| &record.ledger);
-                ledger.check(&disk.content, &destination)?;
-                if !mover.guests_follow() {
-                    image::ensure_identical(&source, &destination).context("WRONG DATA")?;
-                }
+                let twin = (!mover.guests_follow() || record.is_none()).then_some(&*source);
+                ledger.check_with_twin(&disk.content, &destination, twin)?;
                 source_bytes += image::allocated_bytes(&source)?;
                 destination_bytes += image::allocated_bytes(&destination)?;
             }
@@ -159,99 +236,5 @@ impl Trial<'_> {
             destination_bytes as f64 / source_bytes as f64,
         );
         Ok(())
-    }
-}
-
-/// Every figure is that of the guest for whom it is worst.
-fn report_guests(course: &Course, records: &[Option<Record>], figures: &mut Figures) {
-    let guests: Vec<_> = records
-        .iter()
-        .zip(&course.handed_over)
-        .enumerate()
-        .filter_map(|(disk, (record, handed_over))| {
-            let timeline = &record.as_ref()?.timeline;
-            let left = handed_over.unwrap_or(course.ended);
-            let felt = Felt::new(timeline, course.ordered, left);
-            if felt.has_suffered() {
-                let Felt {
-                    share,
-                    worst_share,
-                    stall_seconds,
-                    ..
-                } = felt;
-                eprintln!(
-                    "disk-{disk}: share {share:.2}, at worst {worst_share:.2}; stall {:.0} ms; \
-                     percent in each second: {:.0?}",
-                    stall_seconds * 1e3,
-                    felt.percent_by_second
-                );
-            }
-            Some(felt)
-        })
-        .collect();
-    let each = |figure: fn(&Felt) -> f64| guests.iter().map(figure);
-    let before = each(|felt| felt.bytes_per_second_before).reduce(|sum, rate| sum + rate);
-    figures.merit("guests_before_mb_s", before.unwrap_or(f64::NAN) / 1e6);
-    figures.merit("guest_share", lowest(each(|felt| felt.share)));
-    figures.merit(
-        "guest_share_worst_2s",
-        lowest(each(|felt| felt.worst_share)),
-    );
-    figures.cost(
-        "stall_before_ms",
-        highest(each(|felt| felt.stall_seconds_before)) * 1e3,
-    );
-    figures.cost("stall_ms", highest(each(|felt| felt.stall_seconds)) * 1e3);
-    figures.cost(
-        "guest_p99_before_ms",
-        highest(each(|felt| felt.p99_seconds_before)) * 1e3,
-    );
-    figures.cost("guest_p99_ms", highest(each(|felt| felt.p99_seconds)) * 1e3);
-}
-
-#[derive(Debug)]
-struct Felt {
-    bytes_per_second_before: f64,
-    stall_seconds_before: f64,
-    p99_seconds_before: f64,
-    share: f64,
-    worst_share: f64,
-    percent_by_second: Vec<f64>,
-    stall_seconds: f64,
-    p99_seconds: f64,
-}
-
-impl Felt {
-    fn has_suffered(&self) -> bool {
-        self.share < 0.95 || self.worst_share < 0.85 || self.stall_seconds >= 0.1
-    }
-
-    fn new(timeline: &Timeline, ordered: f64, handed_over: f64) -> Self {
-        // A guest that was refused at the handoff has left. One that failed earlier is stalled.
-        let left = timeline.life.end;
-        let end = if left > handed_over - NEWS_SECONDS {
-            left.min(handed_over)
-        } else {
-            handed_over
-        };
-        let during = ordered..end;
-        // The first fifth of the warm-up is start-up.
-        let before = timeline.life.start + (ordered - timeline.life.start) / 5.0..ordered;
-        let bytes_per_second_before = timeline.bytes_per_second(&before);
-        let seconds = (0..)
-            .map(|second| ordered + f64::from(second))
-            .take_while(|at| at + 1.0 < end);
-        let percent =
-            |at| 100.0 * timeline.bytes_per_second(&(at..at + 1.0)) / bytes_per_second_before;
-        Self {
-            bytes_per_second_before,
-            percent_by_second: seconds.map(percent).collect(),
-            stall_seconds_before: timeline.longest_stall_seconds(&before),
-            p99_seconds_before: timeline.latency_seconds(&before, 99),
-            share: timeline.bytes_per_second(&during) / bytes_per_second_before,
-            worst_share: timeline.worst_bytes_per_second(&during, 2.0) / bytes_per_second_before,
-            stall_seconds: timeline.longest_stall_seconds(&during),
-            p99_seconds: timeline.latency_seconds(&during, 99),
-        }
     }
 }

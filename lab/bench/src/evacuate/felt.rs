@@ -1,0 +1,108 @@
+//! What guests felt of an evacuation.
+
+use std::ops::Range;
+
+use super::trial::Course;
+use crate::{
+    fio::Record,
+    report::Figures,
+    timeline::Timeline,
+    units::{highest, lowest},
+};
+
+/// How long after a guest is refused the bench may take to hear of the handoff.
+const NEWS_SECONDS: f64 = 0.5;
+
+/// Every figure is that of the guest for whom it is worst.
+pub(super) fn report_guests(course: &Course, records: &[Option<Record>], figures: &mut Figures) {
+    let guests: Vec<_> = records
+        .iter()
+        .zip(&course.handed_over)
+        .enumerate()
+        .filter_map(|(disk, (record, handed_over))| {
+            let timeline = &record.as_ref()?.timeline;
+            let left = handed_over.unwrap_or(course.ended);
+            let felt = Felt::new(timeline, course.baseline_began..course.ordered, left);
+            if felt.has_suffered() {
+                let Felt {
+                    share,
+                    worst_share,
+                    stall_seconds,
+                    ..
+                } = felt;
+                eprintln!(
+                    "disk-{disk}: share {share:.2}, at worst {worst_share:.2}; stall {:.0} ms; \
+                     percent in each second: {:.0?}",
+                    stall_seconds * 1e3,
+                    felt.percent_by_second
+                );
+            }
+            Some(felt)
+        })
+        .collect();
+    let each = |figure: fn(&Felt) -> f64| guests.iter().map(figure);
+    let before = each(|felt| felt.bytes_per_second_before).reduce(|sum, rate| sum + rate);
+    figures.merit("guests_before_mb_s", before.unwrap_or(f64::NAN) / 1e6);
+    figures.merit("guest_share", lowest(each(|felt| felt.share)));
+    figures.merit(
+        "guest_share_worst_2s",
+        lowest(each(|felt| felt.worst_share)),
+    );
+    figures.cost(
+        "stall_before_ms",
+        highest(each(|felt| felt.stall_seconds_before)) * 1e3,
+    );
+    figures.cost("stall_ms", highest(each(|felt| felt.stall_seconds)) * 1e3);
+    figures.cost(
+        "guest_p99_before_ms",
+        highest(each(|felt| felt.p99_seconds_before)) * 1e3,
+    );
+    figures.cost("guest_p99_ms", highest(each(|felt| felt.p99_seconds)) * 1e3);
+}
+
+#[derive(Debug)]
+struct Felt {
+    bytes_per_second_before: f64,
+    stall_seconds_before: f64,
+    p99_seconds_before: f64,
+    share: f64,
+    worst_share: f64,
+    percent_by_second: Vec<f64>,
+    stall_seconds: f64,
+    p99_seconds: f64,
+}
+
+impl Felt {
+    fn has_suffered(&self) -> bool {
+        self.share < 0.95 || self.worst_share < 0.85 || self.stall_seconds >= 0.1
+    }
+
+    fn new(timeline: &Timeline, before: Range<f64>, handed_over: f64) -> Self {
+        let ordered = before.end;
+        // A guest that was refused at the handoff has left. One that failed earlier is stalled.
+        let left = timeline.life.end;
+        let end = if left > handed_over - NEWS_SECONDS {
+            left.min(handed_over)
+        } else {
+            handed_over
+        };
+        let during = ordered..end;
+        let before = before.start.max(timeline.life.start)..ordered;
+        let bytes_per_second_before = timeline.bytes_per_second(&before);
+        let seconds = (0..)
+            .map(|second| ordered + f64::from(second))
+            .take_while(|at| at + 1.0 < end);
+        let percent =
+            |at| 100.0 * timeline.bytes_per_second(&(at..at + 1.0)) / bytes_per_second_before;
+        Self {
+            bytes_per_second_before,
+            percent_by_second: seconds.map(percent).collect(),
+            stall_seconds_before: timeline.longest_stall_seconds(&before),
+            p99_seconds_before: timeline.latency_seconds(&before, 99),
+            share: timeline.bytes_per_second(&during) / bytes_per_second_before,
+            worst_share: timeline.worst_bytes_per_second(&during, 2.0) / bytes_per_second_before,
+            stall_seconds: timeline.longest_stall_seconds(&during),
+            p99_seconds: timeline.latency_seconds(&during, 99),
+        }
+    }
+}
