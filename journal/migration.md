@@ -38,3 +38,24 @@ during it. Both QEMUs' memories are equal before it resumes, and its files and f
 
 A server that is killed between a store and the logging of its page, while QEMU sends that very page, leaves the destination one store
 behind. The window is a few instructions long. No test reaches it.
+
+## The used ring's flags are given back (2027-01-05, in force)
+
+Virtio holds the used ring's flags to 0 or 1. Linux tests only the lowest bit, but libblkio kicks only while the whole word is zero, so it
+stopped at its first request. The guess that drivers ignore the other bits was wrong.
+
+| where the epoch could go | verdict |
+| --- | --- |
+| Beside the count, in the word after the last entry | The count needs 11 bits, which leaves 5. |
+| In the length of the first free entry | With every request answered and none collected, the ring has no free entry. |
+| In the available ring's unused word | Linux writes that word even without `VIRTIO_RING_F_EVENT_IDX`. |
+| **In place of the count** | Chosen. Listed entries carry a bit in their id, so one bit of the count is enough. Epochs up to 32,765 now fit. |
+
+A list in the old form is converted when its ring starts, so an upgrade keeps its guests. The reverse does not hold: an older agent takes a
+ring in the new form for an unused one, so stop or migrate a host's guests before a downgrade.
+
+A client without inflight memory is now served. If it returns with a ring in use it gets errors, because the ring has no room for the
+attachment's number, and the guest may have been fenced meanwhile.
+
+libblkio also needs `CONFIGURE_MEM_SLOTS`. Once that is offered, QEMU changes a running guest's memory map by removing regions and adding
+them in separate messages. A removed region therefore stays usable for ten seconds, for addresses that no newer region has.

@@ -9,6 +9,8 @@ use std::io;
 pub(crate) enum GuestError {
     #[error("{count} requests are listed as outstanding in a ring of {ring_size} entries")]
     TooManyOutstanding { count: u16, ring_size: u16 },
+    #[error("the ring was left by a server that kept no list of its outstanding requests")]
+    NoList,
     #[error("a request starts at descriptor {head}, outside its ring of {ring_size} entries")]
     HeadOutsideRing { head: u16, ring_size: u16 },
     #[error("the request at descriptor {head} was made again before it was completed")]
@@ -32,9 +34,11 @@ pub(crate) enum GuestError {
     SectorOutOfRange { sector: u64 },
     #[error("a request to discard or zero has {bytes} bytes of ranges, and not exactly one range")]
     NotOneRange { bytes: u32 },
-    /// The guest gave an address that is outside its memory.
+    #[error("the address {address:#x} is outside the guest's memory")]
+    OutsideMemory { address: u64 },
+    /// A ring's field is misaligned, or crosses the end of a region.
     #[error(transparent)]
-    Memory(#[from] vm_memory::GuestMemoryError),
+    Memory(#[from] vm_memory::VolatileMemoryError),
     #[error(transparent)]
     Fault(#[from] MemoryFault),
 }
@@ -73,10 +77,10 @@ pub(crate) enum HypervisorError {
     RingRunning { ring: u32 },
     #[error("ring {ring} has no kick eventfd, and this server does not poll rings")]
     NoKick { ring: u8 },
-    #[error(
-        "the hypervisor keeps no inflight memory, so a restart of the agent could lose requests"
-    )]
-    NoInflightRegion,
+    #[error("the hypervisor has shared more regions of memory than it was offered")]
+    TooManyRegions,
+    #[error("no memory region of {length} bytes at {address:#x} has been shared")]
+    NoSuchRegion { address: u64, length: u64 },
     #[error("a ring cannot be stopped while requests are running")]
     RequestsRunning,
 }

@@ -25,7 +25,9 @@
 //!   resets the device (see `inflight.rs`).
 //!
 //! The inflight region does not migrate with the guest, so the first word of the id is also kept in
-//! each ring's flags (see `ring.rs`). A guest can therefore migrate while its server is dead.
+//! each ring (see `outstanding.rs`). A guest can therefore migrate while its server is dead. A
+//! client that keeps no inflight region, such as libblkio, is served too, but its guest gets errors
+//! once it has outlived a server.
 //! `journal/guests.md` and `journal/migration.md` give the reasons for this design.
 
 mod block;

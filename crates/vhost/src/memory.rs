@@ -8,11 +8,9 @@ use std::fs::File;
 use std::io;
 use std::sync::atomic::{AtomicU8, Ordering};
 
+use tokio::time::{Duration, Instant};
 use vhost::vhost_user::message::VhostUserMemoryRegion;
-use vm_memory::{
-    ByteValued, Bytes, FileOffset, GuestAddress, GuestMemoryBackend, GuestMemoryError,
-    GuestMemoryMmap, GuestRegionMmap, MmapRegion, VolatileMemory,
-};
+use vm_memory::{ByteValued, Bytes, FileOffset, MmapRegion, VolatileMemory, VolatileSlice};
 
 use crate::error::{GuestError, HypervisorError};
 use crate::faults::{FaultGuard, contains};
@@ -20,12 +18,41 @@ use crate::faults::{FaultGuard, contains};
 /// The memory that one bit of the dirty log covers. The vhost-user protocol fixes this size.
 const LOG_PAGE_BYTES: u64 = 4096;
 
+/// The most regions that a hypervisor may share. The value is a judgement: regions are searched one
+/// by one, and a guest with no hot-plugged memory has fewer than eight.
+pub(crate) const REGIONS_MAX: usize = 64;
+
+/// How long removed regions stay mapped. QEMU resizes a region of a running guest by removing it in
+/// one message and adding it in a later one, and requests that use the region must not fail in
+/// between. The value is a judgement.
+const REMOVAL_DELAY: Duration = Duration::from_secs(10);
+
+/// A contiguous range of the guest's memory.
+struct Region {
+    guest_address: u64,
+    /// The region's address in the hypervisor's process.
+    hypervisor_address: u64,
+    mapping: MmapRegion,
+}
+
+impl Region {
+    /// Returns the offset of `address` in the region, if it is within it and the region starts at
+    /// `start`.
+    fn offset_from(&self, start: u64, address: u64) -> Option<usize> {
+        let offset = usize::try_from(address.checked_sub(start)?).ok()?;
+        (offset < self.mapping.size()).then_some(offset)
+    }
+}
+
 /// The guest's memory, mapped into this process. Addresses are guest physical addresses.
 #[derive(Default)]
 pub(crate) struct MappedMemory {
-    guest: GuestMemoryMmap,
-    /// The hypervisor's description of the regions, which is kept for [`Self::translate`].
-    regions: Vec<VhostUserMemoryRegion>,
+    regions: Vec<Region>,
+    /// The regions that were removed recently, newest first. They serve only addresses that no
+    /// current region has.
+    removed: Vec<Region>,
+    /// When the session must call [`Self::unmap_removed`].
+    pub unmap_at: Option<Instant>,
     /// The dirty log. It has a bit for each page, which tells the hypervisor to send the page to
     /// the migration's destination again.
     pub log: Option<MmapRegion>,
@@ -57,69 +84,125 @@ impl MappedMemory {
         regions: &[VhostUserMemoryRegion],
         files: Vec<File>,
     ) -> io::Result<()> {
-        let mut table: Vec<_> = regions.iter().zip(files).collect();
-        table.sort_by_key(|(region, _)| region.guest_phys_addr);
-        let mapped = table.into_iter().map(|(region, file)| {
-            let mapping = map(file, region.mmap_offset, region.memory_size)?;
-            let address = region.guest_phys_addr;
-            let length = region.memory_size;
-            GuestRegionMmap::new(mapping, GuestAddress(address))
-                .ok_or_else(|| HypervisorError::RegionWraps { address, length }.into())
+        self.regions.clear();
+        self.unmap_removed();
+        let mut table = regions.iter().zip(files);
+        table.try_for_each(|(region, file)| self.add_region(region, file))
+    }
+
+    pub(crate) fn add_region(
+        &mut self,
+        region: &VhostUserMemoryRegion,
+        file: File,
+    ) -> io::Result<()> {
+        let (address, length) = (region.guest_phys_addr, region.memory_size);
+        if address.checked_add(length).is_none() {
+            return Err(HypervisorError::RegionWraps { address, length }.into());
+        } else if self.regions.len() == REGIONS_MAX {
+            return Err(HypervisorError::TooManyRegions.into());
+        }
+        self.regions.push(Region {
+            guest_address: address,
+            hypervisor_address: region.user_addr,
+            mapping: map(file, region.mmap_offset, length)?,
         });
-        let mapped = mapped.collect::<io::Result<_>>()?;
-        self.guest = GuestMemoryMmap::from_regions(mapped).map_err(io::Error::other)?;
-        self.regions = regions.to_vec();
         Ok(())
+    }
+
+    /// Removes a region, which stays usable for [`REMOVAL_DELAY`].
+    pub(crate) fn remove_region(&mut self, region: &VhostUserMemoryRegion) -> io::Result<()> {
+        let (address, length) = (region.guest_phys_addr, region.memory_size);
+        let index = self.regions.iter().position(|known| {
+            known.guest_address == address && known.mapping.size() as u64 == length
+        });
+        let index = index.ok_or(HypervisorError::NoSuchRegion { address, length })?;
+        self.removed.insert(0, self.regions.remove(index));
+        self.removed.truncate(REGIONS_MAX);
+        self.unmap_at = Some(Instant::now() + REMOVAL_DELAY);
+        Ok(())
+    }
+
+    pub(crate) fn unmap_removed(&mut self) {
+        self.removed.clear();
+        self.unmap_at = None;
     }
 
     /// Converts an address in the hypervisor's process into a guest physical address.
     pub(crate) fn translate(&self, address: u64) -> Option<u64> {
         self.regions.iter().find_map(|region| {
-            let offset = address.checked_sub(region.user_addr)?;
-            (offset < region.memory_size).then(|| region.guest_phys_addr + offset)
+            let offset = region.offset_from(region.hypervisor_address, address)?;
+            Some(region.guest_address + offset as u64)
         })
     }
 
     /// Makes one access to the guest's memory, which fails if that memory faults or ever has.
+    /// `work` is given the memory from `address` to the end of its region.
     fn access<T>(
         &self,
-        work: impl FnOnce(&GuestMemoryMmap) -> Result<T, GuestMemoryError>,
+        address: u64,
+        work: impl FnOnce(VolatileSlice<'_>) -> Result<T, vm_memory::VolatileMemoryError>,
     ) -> Result<T, GuestError> {
-        let is_shared = |address| self.guest.iter().any(|region| contains(region, address));
-        Ok(self.faults.run(is_shared, || work(&self.guest))??)
+        let mut regions = self.regions.iter().chain(&self.removed);
+        let found = regions.find_map(|region| {
+            let offset = region.offset_from(region.guest_address, address)?;
+            Some((&region.mapping, offset))
+        });
+        let (mapping, offset) = found.ok_or(GuestError::OutsideMemory { address })?;
+        let rest = mapping.get_slice(offset, mapping.size() - offset)?;
+        let is_shared = |address| contains(mapping, address);
+        Ok(self.faults.run(is_shared, || work(rest))??)
     }
 
     pub(crate) fn read(&self, address: u64, into: &mut [u8]) -> Result<(), GuestError> {
-        self.access(|guest| guest.read_slice(into, GuestAddress(address)))
+        let mut done = 0;
+        while done < into.len() {
+            done += self.access(address + done as u64, |rest| {
+                rest.read(&mut into[done..], 0)
+            })?;
+        }
+        Ok(())
     }
 
-    pub(crate) fn read_value<T: ByteValued>(&self, address: u64) -> Result<T, GuestError> {
-        self.access(|guest| guest.read_obj(GuestAddress(address)))
+    pub(crate) fn read_value<T: ByteValued + Default>(
+        &self,
+        address: u64,
+    ) -> Result<T, GuestError> {
+        let mut value = T::default();
+        self.read(address, value.as_mut_slice()).map(|()| value)
     }
 
     pub(crate) fn write(&self, address: u64, bytes: &[u8]) -> Result<(), GuestError> {
-        self.access(|guest| guest.write_slice(bytes, GuestAddress(address)))?;
-        self.mark_dirty(address, bytes.len() as u64);
+        let mut done = 0;
+        while done < bytes.len() {
+            let place = address + done as u64;
+            let written = self.access(place, |rest| rest.write(&bytes[done..], 0))?;
+            self.mark_dirty(place, written as u64);
+            done += written;
+        }
         Ok(())
     }
 
     /// Atomically loads one of a ring's 16-bit fields. Whatever the guest wrote before it stored
     /// that field is visible afterwards.
     pub(crate) fn load_index(&self, address: u64) -> Result<u16, GuestError> {
-        self.access(|guest| guest.load(GuestAddress(address), Ordering::Acquire))
+        self.access(address, |rest| rest.load(0, Ordering::Acquire))
             .map(u16::from_le)
     }
 
     /// Atomically stores one of a ring's 16-bit fields, ordered after every earlier store.
     pub(crate) fn store_index(&self, address: u64, index: u16) -> Result<(), GuestError> {
-        self.access(|guest| guest.store(index.to_le(), GuestAddress(address), Ordering::Release))?;
+        self.access(address, |rest| {
+            rest.store(index.to_le(), 0, Ordering::Release)
+        })?;
         self.mark_dirty(address, 2);
         Ok(())
     }
 
     /// Atomically stores 32 bits, ordered after every earlier store.
     pub(crate) fn store_word(&self, address: u64, word: u32) -> Result<(), GuestError> {
-        self.access(|guest| guest.store(word.to_le(), GuestAddress(address), Ordering::Release))?;
+        self.access(address, |rest| {
+            rest.store(word.to_le(), 0, Ordering::Release)
+        })?;
         self.mark_dirty(address, 4);
         Ok(())
     }

@@ -6,9 +6,18 @@
 //! which is the half of a ring that the device writes, in places that the driver does not read:
 //!
 //! - The entries from the used index onward hold the heads of the outstanding requests. There is a
-//!   free entry for each request, because each will need one for its completion.
-//! - The word after the last entry holds the number of requests taken. The driver would read it
-//!   only with `VIRTIO_RING_F_EVENT_IDX`, which this server must therefore not offer.
+//!   free entry for each request, because each will need one for its completion. Such an entry's id
+//!   has the bit [`LISTED`], which no completion has.
+//! - The word after the last entry is the *mark*. The driver would read it only with
+//!   `VIRTIO_RING_F_EVENT_IDX`, which this server must therefore not offer. It is zero unless the
+//!   ring is *in use*, which means that it may have outstanding requests, and that its guest may
+//!   rely on writes that are not yet durable. Its upper 15 bits are a [`WriteSessionCode`], and its
+//!   lowest is that of the number of requests taken.
+//!
+//! The first entry must lose its `LISTED` bit before the used index passes it, so that bit is not
+//! consulted. The bits of the later entries give the list's length to within one, and the mark's
+//! lowest bit settles it. Taking a request and completing one thus each take effect in one store,
+//! to the mark and to the used index.
 //!
 //! After every single store, a successor must be able to recover the whole list. The guest can
 //! damage the list, but that harms only the guest itself.
@@ -16,6 +25,7 @@
 use std::collections::VecDeque;
 
 use crate::error::GuestError;
+use crate::inflight::SessionState;
 use crate::memory::MappedMemory;
 
 /// The offsets of the used ring's index and of its first entry, in bytes.
@@ -24,6 +34,46 @@ const ENTRIES: u64 = 4;
 const ENTRY_BYTES: u64 = 8;
 /// The offset of the length within an entry. The entry's first four bytes are its id, a head.
 const LENGTH: u64 = 4;
+/// The offset of the upper half of an entry's id.
+const UPPER_HALF: u64 = 2;
+/// The bit, in the upper half of an entry's id, which says that the entry is part of the list.
+const LISTED: u16 = 1 << 15;
+/// Earlier versions set this bit of the used ring's flags in a ring that was in use. They kept the
+/// code in the bits below it, except for the lowest, and the number of requests taken in the mark.
+const OLD_IN_USE: u16 = 1 << 15;
+/// This bit of such flags says that the entries have been given their `LISTED` bits.
+const OLD_CONVERTED: u16 = 1;
+
+/// The first word of a guest's write session id, encoded in 15 bits that are never all zero.
+///
+/// A server on a migration's destination compares this code with the disk's current write session,
+/// to learn whether the guest's unflushed writes may have been lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct WriteSessionCode(u16);
+
+impl WriteSessionCode {
+    /// The guest must get errors on another host, either because it gets them here, or because its
+    /// write session is too large to encode.
+    pub(crate) const UNUSABLE: Self = Self(1);
+    /// The code of write session 0. No write session has a lower code.
+    const FIRST_SESSION: u64 = 2;
+    const MAX: u16 = (1 << 15) - 1;
+
+    pub(crate) fn of(session_state: SessionState) -> Self {
+        let SessionState::Bound([word, _]) = session_state else {
+            return Self::UNUSABLE;
+        };
+        let code = u16::try_from(word.saturating_add(Self::FIRST_SESSION)).ok();
+        code.filter(|code| *code <= Self::MAX)
+            .map_or(Self::UNUSABLE, Self)
+    }
+
+    /// Whether a guest that arrived from another host with this code may continue here, where the
+    /// disk's write session is that of `session_state`.
+    pub(crate) fn is_valid_for(self, session_state: SessionState) -> bool {
+        self != Self::UNUSABLE && self == Self::of(session_state)
+    }
+}
 
 /// One used ring, and this server's private copy of the list in it. A *position* counts entries
 /// from the used index, so position 0 is the entry that the next completion will fill.
@@ -36,46 +86,54 @@ pub(crate) struct Outstanding {
     next_used: u16,
     /// The heads of the outstanding requests, by position. There are at most `ring_size`.
     heads: VecDeque<u16>,
+    /// The code in the mark, or `None` if the ring is not in use.
+    code: Option<WriteSessionCode>,
 }
 
 impl Outstanding {
-    /// Starts an empty list, without touching the guest's memory. Follow this with
-    /// [`Self::load`] if the memory holds a list, and otherwise with [`Self::store`].
+    /// Starts an empty list, without touching the guest's memory. Follow this with [`Self::load`].
     pub(crate) fn new(address: u64, ring_size: u16, next_used: u16) -> Self {
         Self {
             address,
             ring_size,
             next_used,
             heads: VecDeque::new(),
+            code: None,
         }
     }
 
-    /// Reads the list that an earlier server left. If that server died while [`Self::answer`] was
-    /// exchanging two heads, this finishes the exchange.
-    pub(crate) fn load(&mut self, memory: &MappedMemory) -> Result<(), GuestError> {
-        let count = memory
-            .load_index(self.taken_address())?
-            .wrapping_sub(self.next_used);
-        if count > self.ring_size {
-            let ring_size = self.ring_size;
-            return Err(GuestError::TooManyOutstanding { count, ring_size });
+    /// Reads the list that an earlier server left, and returns its code if the ring is in use. If
+    /// that server died while [`Self::answer`] was exchanging two heads, this finishes the exchange.
+    /// The caller must clear the used ring's flags afterwards.
+    pub(crate) fn load(
+        &mut self,
+        memory: &MappedMemory,
+    ) -> Result<Option<WriteSessionCode>, GuestError> {
+        self.convert_old_list(memory)?;
+        let mark = memory.load_index(self.mark_address())?;
+        if mark >> 1 == 0 {
+            return Ok(None);
         }
+        let mut count = 1;
+        while count < self.ring_size && self.upper_half(count.into(), memory)? & LISTED != 0 {
+            count += 1;
+        }
+        count -= (self.next_used.wrapping_add(count) ^ mark) & 1;
         let heads =
             (0..count.into()).map(|position| memory.load_index(self.entry_address(position)));
         let mut heads = heads.collect::<Result<VecDeque<_>, _>>()?;
-        // A nonzero upper half in the first entry's id means that an exchange was interrupted. If
-        // the first head appears a second time, the displaced head has yet to be stored there.
+        // Other bits in the upper half of the first entry's id mean that an exchange was
+        // interrupted. If the first head appears a second time, the displaced head has yet to be
+        // stored there.
         if let Some(&first) = heads.front()
-            && let Some(displaced) = memory
-                .load_index(self.entry_address(0).wrapping_add(2))?
-                .checked_sub(1)
+            && let Some(displaced) = (self.upper_half(0, memory)? & !LISTED).checked_sub(1)
         {
             if let Some(position) = heads
                 .iter()
                 .rposition(|head| *head == first)
                 .filter(|at| *at > 0)
             {
-                memory.store_word(self.entry_address(position), displaced.into())?;
+                self.list(position, displaced, memory)?;
                 heads[position] = displaced;
             }
             memory.store_word(self.entry_address(0), first.into())?;
@@ -84,7 +142,34 @@ impl Outstanding {
             self.check_in_ring(head)?;
         }
         self.heads = heads;
-        Ok(())
+        self.code = Some(WriteSessionCode(mark >> 1));
+        Ok(self.code)
+    }
+
+    /// Rewrites a list that an earlier version left, so that its guest survives an upgrade. A server
+    /// that dies here leaves a state from which the next one can do the same.
+    fn convert_old_list(&self, memory: &MappedMemory) -> Result<(), GuestError> {
+        let flags = memory.load_index(self.address)?;
+        if flags & OLD_IN_USE == 0 {
+            return Ok(());
+        }
+        let code = (flags & !OLD_IN_USE) >> 1;
+        if code == 0 {
+            return Err(GuestError::NoList);
+        }
+        let taken = memory.load_index(self.mark_address())?;
+        if flags & OLD_CONVERTED == 0 {
+            let (count, ring_size) = (taken.wrapping_sub(self.next_used), self.ring_size);
+            if count > ring_size {
+                return Err(GuestError::TooManyOutstanding { count, ring_size });
+            }
+            for position in 1..count.into() {
+                let head = memory.load_index(self.entry_address(position))?;
+                self.list(position, head, memory)?;
+            }
+            memory.store_index(self.address, flags | OLD_CONVERTED)?;
+        }
+        memory.store_index(self.mark_address(), code << 1 | taken & 1)
     }
 
     fn check_in_ring(&self, head: u16) -> Result<(), GuestError> {
@@ -95,12 +180,47 @@ impl Outstanding {
         Ok(())
     }
 
-    /// Writes the whole list to the guest's memory.
-    pub(crate) fn store(&self, memory: &MappedMemory) -> Result<(), GuestError> {
-        for (position, head) in self.heads.iter().enumerate() {
-            memory.store_word(self.entry_address(position), (*head).into())?;
+    /// Marks the ring as in use under `code`. This must precede [`Self::take`] and [`Self::answer`].
+    pub(crate) fn mark_in_use(
+        &mut self,
+        code: WriteSessionCode,
+        memory: &MappedMemory,
+    ) -> Result<(), GuestError> {
+        if self.code.is_none() {
+            // A driver need not clear the entries of a new ring, so they may look like a list.
+            for position in 0..self.ring_size.into() {
+                if self.upper_half(position, memory)? != 0 {
+                    memory.store_word(self.entry_address(position), 0)?;
+                }
+            }
         }
-        memory.store_index(self.taken_address(), self.taken())
+        if self.code.replace(code) != Some(code) {
+            self.store_mark(self.taken(), memory)?;
+        }
+        Ok(())
+    }
+
+    /// Clears the mark. The list must be empty.
+    pub(crate) fn mark_unused(&mut self, memory: &MappedMemory) -> Result<(), GuestError> {
+        if self.code.take().is_some() {
+            memory.store_index(self.mark_address(), 0)?;
+        }
+        Ok(())
+    }
+
+    fn store_mark(&self, taken: u16, memory: &MappedMemory) -> Result<(), GuestError> {
+        let code = self.code.expect("the ring has been marked as in use");
+        memory.store_index(self.mark_address(), code.0 << 1 | taken & 1)
+    }
+
+    /// Stores `head` in the entry at `position`, as part of the list.
+    fn list(&self, position: usize, head: u16, memory: &MappedMemory) -> Result<(), GuestError> {
+        let id = u32::from(LISTED) << 16 | u32::from(head);
+        memory.store_word(self.entry_address(position), id)
+    }
+
+    fn upper_half(&self, position: usize, memory: &MappedMemory) -> Result<u16, GuestError> {
+        memory.load_index(self.entry_address(position).wrapping_add(UPPER_HALF))
     }
 
     pub(crate) fn heads(&self) -> impl Iterator<Item = u16> {
@@ -122,14 +242,14 @@ impl Outstanding {
     }
 
     /// Adds the next request of the available ring to the list. The head is stored before the
-    /// count, so a successor never counts an entry that was not written.
+    /// mark, so a successor never counts an entry that was not written.
     pub(crate) fn take(&mut self, head: u16, memory: &MappedMemory) -> Result<(), GuestError> {
         self.check_in_ring(head)?;
         if self.heads.contains(&head) {
             return Err(GuestError::HeadInUse { head });
         }
-        memory.store_word(self.entry_address(self.heads.len()), head.into())?;
-        memory.store_index(self.taken_address(), self.taken().wrapping_add(1))?;
+        self.list(self.heads.len(), head, memory)?;
+        self.store_mark(self.taken().wrapping_add(1), memory)?;
         self.heads.push_back(head);
         Ok(())
     }
@@ -149,12 +269,12 @@ impl Outstanding {
             // The completion must be in the first entry, so the two heads are exchanged. Until the
             // displaced head has been stored in its new entry, the upper half of the first entry's
             // id holds it, plus one. A crash between these stores therefore loses neither head.
-            let displaced = u32::from(self.heads[0]);
-            memory.store_word(first, (displaced + 1) << 16 | u32::from(head))?;
-            memory.store_word(self.entry_address(position), displaced)?;
-            memory.store_word(first, head.into())?;
+            let displaced = self.heads[0];
+            memory.store_word(first, u32::from(displaced + 1) << 16 | u32::from(head))?;
+            self.list(position, displaced, memory)?;
             self.heads.swap(0, position);
         }
+        memory.store_word(first, head.into())?;
         memory.store_word(first.wrapping_add(LENGTH), written_bytes)?;
         memory.store_index(
             self.address.wrapping_add(INDEX),
@@ -166,11 +286,11 @@ impl Outstanding {
     }
 
     fn entry_address(&self, position: usize) -> u64 {
-        let entry = (u64::from(self.next_used) + position as u64) % u64::from(self.ring_size);
+        let entry = (u64::from(self.next_used) + position as u64) & u64::from(self.ring_size - 1);
         self.address.wrapping_add(ENTRIES + ENTRY_BYTES * entry)
     }
 
-    fn taken_address(&self) -> u64 {
+    fn mark_address(&self) -> u64 {
         self.address
             .wrapping_add(ENTRIES + ENTRY_BYTES * u64::from(self.ring_size))
     }

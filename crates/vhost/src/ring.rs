@@ -20,9 +20,8 @@ use virtio_bindings::virtio_ring::{
 };
 
 use crate::error::GuestError;
-use crate::inflight::SessionState;
 use crate::memory::MappedMemory;
-use crate::outstanding::Outstanding;
+use crate::outstanding::{Outstanding, WriteSessionCode};
 
 /// The most entries that a ring may have. It is the most that QEMU allows.
 pub(crate) const RING_SIZE_MAX: u16 = 1024;
@@ -31,40 +30,19 @@ const DESCRIPTOR_BYTES: u32 = 16;
 /// their entries. These are the offsets of the index and of the entries.
 const INDEX: u64 = 2;
 const ENTRIES: u64 = 4;
-/// The bit of the used ring's flags which says that the ring is in use: it may have outstanding
-/// requests, and its guest may rely on writes that are not yet durable. Drivers read only the
-/// lowest bit of these flags, so the others are free, and they migrate with the guest.
-const IN_USE: u16 = 1 << 15;
 
-/// The first word of a guest's write session id, encoded in bits 1 to 14 of the used ring's flags.
-///
-/// A server on a migration's destination compares this code with the disk's current write session,
-/// to learn whether the guest's unflushed writes may have been lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct WriteSessionCode(u16);
-
-impl WriteSessionCode {
-    /// The guest must get errors on another host, either because it gets them here, or because its
-    /// write session is too large to encode.
-    const UNUSABLE: Self = Self(1);
-    /// The code of write session 0. No write session has a lower code.
-    const FIRST_SESSION: u64 = 2;
-    const MAX: u16 = (1 << 14) - 1;
-
-    pub(crate) fn of(session_state: SessionState) -> Self {
-        let SessionState::Bound([word, _]) = session_state else {
-            return Self::UNUSABLE;
-        };
-        let code = u16::try_from(word.saturating_add(Self::FIRST_SESSION)).ok();
-        code.filter(|code| *code <= Self::MAX)
-            .map_or(Self::UNUSABLE, Self)
-    }
-
-    /// Whether a guest that arrived from another host with this code may continue here, where the
-    /// disk's write session is that of `session_state`.
-    pub(crate) fn is_valid_for(self, session_state: SessionState) -> bool {
-        self != Self::UNUSABLE && self == Self::of(session_state)
-    }
+/// Where a ring has come from, if it is already in use when it is started. The inflight region
+/// tells which.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) enum Origin {
+    /// The region names the guest's write session.
+    ThisHost,
+    /// The region is blank, so the guest has migrated.
+    AnotherHost,
+    /// The hypervisor keeps no region. Nothing says whether the guest has been fenced since it last
+    /// used the ring, so it gets errors.
+    #[default]
+    Unknown,
 }
 
 /// The guest addresses of a ring's three parts.
@@ -97,8 +75,6 @@ pub(crate) struct Ring {
     replay: Vec<u16>,
     /// Whether a request has been completed since the last [`Self::call_if_due`].
     is_call_due: bool,
-    /// The code in the used ring's flags, or `None` if the ring is not marked as in use.
-    code: Option<WriteSessionCode>,
     /// The code that the ring arrived with from another host, until it has been checked.
     pub inherited: Option<WriteSessionCode>,
 }
@@ -122,55 +98,38 @@ pub(crate) struct Chain {
 impl Ring {
     /// Starts the ring, and recovers the requests that the last server left outstanding. The ring
     /// must have been given a size.
-    ///
-    /// `is_new_here` says that the inflight region was blank. A ring that is nevertheless marked as
-    /// in use must then have come from another host.
     pub(crate) fn start(
         &mut self,
         kick: AsyncFd<OwnedFd>,
         memory: &MappedMemory,
-        is_new_here: bool,
+        origin: Origin,
     ) -> Result<(), GuestError> {
         let used = self.layout.used;
         let next_used = memory.load_index(used.wrapping_add(INDEX))?;
-        let flags = memory.load_index(used)?;
-        self.code = (flags & IN_USE != 0).then_some(WriteSessionCode((flags & !IN_USE) >> 1));
-        self.inherited = self.code.filter(|_| is_new_here);
         self.outstanding = Outstanding::new(used, self.size, next_used);
-        if self.code.is_some()
-            && let Err(error) = self.outstanding.load(memory)
-        {
-            tracing::warn!(%error, "a guest has damaged the list of its unanswered requests");
-            self.inherited = Some(WriteSessionCode::UNUSABLE);
-        }
+        self.inherited = match (self.outstanding.load(memory), origin) {
+            (Ok(None), _) | (Ok(_), Origin::ThisHost) => None,
+            (Ok(code), Origin::AnotherHost) => code,
+            (Ok(_), Origin::Unknown) => Some(WriteSessionCode::UNUSABLE),
+            (Err(GuestError::Fault(fault)), _) => return Err(fault.into()),
+            (Err(error), _) => {
+                tracing::warn!(%error, "a guest has damaged the list of its unanswered requests");
+                self.outstanding
+                    .mark_in_use(WriteSessionCode::UNUSABLE, memory)?;
+                Some(WriteSessionCode::UNUSABLE)
+            }
+        };
+        memory.store_index(used, 0)?;
         self.replay = self.outstanding.heads().collect();
         self.kick = Some(kick);
-        Ok(())
-    }
-
-    /// Marks the ring as in use under `code`. A successor trusts the list of outstanding requests
-    /// only in a marked ring, so the list is stored first.
-    fn mark_in_use(
-        &mut self,
-        code: WriteSessionCode,
-        memory: &MappedMemory,
-    ) -> Result<(), GuestError> {
-        if self.code != Some(code) {
-            if self.code.is_none() {
-                self.outstanding.store(memory)?;
-            }
-            memory.store_index(self.layout.used, IN_USE | code.0 << 1)?;
-            self.code = Some(code);
-        }
         Ok(())
     }
 
     /// Clears the in-use mark, so that the guest can continue under any write session. Call this
     /// only when every request has been completed and every write is durable.
     pub(crate) fn mark_quiesced(&mut self, memory: &MappedMemory) -> Result<(), GuestError> {
-        if self.is_started() && self.code.is_some() {
-            memory.store_index(self.layout.used, 0)?;
-            self.code = None;
+        if self.is_started() {
+            self.outstanding.mark_unused(memory)?;
         }
         Ok(())
     }
@@ -235,7 +194,7 @@ impl Ring {
         }
         let entry = ENTRIES + 2 * u64::from(self.outstanding.taken() % self.size);
         let head = memory.load_index(self.layout.available.wrapping_add(entry))?;
-        self.mark_in_use(code, memory)?;
+        self.outstanding.mark_in_use(code, memory)?;
         self.outstanding.take(head, memory)?;
         Ok(Some(head))
     }
@@ -290,7 +249,7 @@ impl Ring {
         memory: &MappedMemory,
         code: WriteSessionCode,
     ) -> Result<(), GuestError> {
-        self.mark_in_use(code, memory)?;
+        self.outstanding.mark_in_use(code, memory)?;
         self.outstanding.answer(head, written_bytes, memory)?;
         self.is_call_due = true;
         Ok(())

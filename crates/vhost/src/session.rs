@@ -12,13 +12,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Poll;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use rustix::net::{RecvFlags, recv};
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+use tokio::time::sleep_until;
 use vhost::vhost_user::message::FrontendReq;
 use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
 
@@ -26,7 +27,8 @@ use crate::block::{self, Command, Outcome};
 use crate::disk::{Disk, GuestState, WriteSessionId};
 use crate::error::GuestError;
 use crate::inflight::SessionState;
-use crate::ring::{Buffer, WriteSessionCode};
+use crate::outstanding::WriteSessionCode;
+use crate::ring::Buffer;
 use crate::setup::{Setup, watch};
 
 /// No request is taken while this many are running. With [`HELD_BYTES_MAX`], this bounds the memory
@@ -110,6 +112,7 @@ impl<'a, D: Disk> Session<'a, D> {
             self.check_memory()?;
             let setup = self.setup;
             self.set_guest_state(lock(setup).guest_state());
+            let unmap_at = lock(setup).memory.unmap_at;
             let kicked = poll_fn(|context| {
                 let rings = &lock(setup).rings;
                 let kicks = rings
@@ -146,8 +149,11 @@ impl<'a, D: Disk> Session<'a, D> {
                     let mut setup = self.setup();
                     setup.check_inherited(SessionState::Bound(write_session));
                     if let Some(inflight) = &setup.inflight {
-                          inflight.bind(write_session);
-                      }
+                        inflight.bind(write_session);
+                    }
+                }
+                Some(()) = OptionFuture::from(unmap_at.map(sleep_until)) => {
+                    self.setup().memory.unmap_removed();
                 }
                 () = kicked, if !needs_write_session => {}
             }

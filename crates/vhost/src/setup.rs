@@ -20,7 +20,7 @@ use crate::disk::GuestState;
 use crate::error::HypervisorError;
 use crate::inflight::{InflightRegion, REGION_BYTES, SessionState};
 use crate::memory::{self, MappedMemory};
-use crate::ring::{Layout, RING_SIZE_MAX, Ring};
+use crate::ring::{Layout, Origin, RING_SIZE_MAX, Ring};
 
 /// Everything that the hypervisor has configured on one connection.
 ///
@@ -38,9 +38,7 @@ pub(crate) struct Setup {
     pub is_busy: bool,
     /// Every request has been completed, and every write is durable.
     pub is_quiesced: bool,
-    /// The inflight region was blank when the hypervisor handed it over, which means that the guest
-    /// has just booted or has migrated to this host.
-    is_new_here: bool,
+    origin: Origin,
 }
 
 fn unsupported<T>() -> Result<T> {
@@ -147,6 +145,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
     fn get_protocol_features(&mut self) -> Result<VhostUserProtocolFeatures> {
         Ok(VhostUserProtocolFeatures::MQ
             | VhostUserProtocolFeatures::CONFIG
+            | VhostUserProtocolFeatures::CONFIGURE_MEM_SLOTS
             | VhostUserProtocolFeatures::LOG_SHMFD
             | VhostUserProtocolFeatures::INFLIGHT_SHMFD)
     }
@@ -185,6 +184,24 @@ impl VhostUserBackendReqHandlerMut for Setup {
             .map_err(failed)
     }
 
+    fn get_max_mem_slots(&mut self) -> Result<u64> {
+        Ok(memory::REGIONS_MAX as u64)
+    }
+
+    fn add_mem_region(
+        &mut self,
+        region: &VhostUserSingleMemoryRegion,
+        file: File,
+        _postcopy: Option<bool>,
+    ) -> Result<Option<VhostUserMemoryRegionBase>> {
+        self.memory.add_region(region, file).map_err(failed)?;
+        Ok(None)
+    }
+
+    fn remove_mem_region(&mut self, region: &VhostUserSingleMemoryRegion) -> Result<()> {
+        self.memory.remove_region(region).map_err(failed)
+    }
+
     fn set_log_base(&mut self, log: &VhostUserLog, file: File) -> Result<()> {
         self.memory.log = Some(memory::map(file, log.mmap_offset, log.mmap_size).map_err(failed)?);
         Ok(())
@@ -204,7 +221,10 @@ impl VhostUserBackendReqHandlerMut for Setup {
         let faults = self.memory.faults.clone();
         let inflight = InflightRegion::open(file, given.mmap_offset, faults);
         self.inflight = Some(inflight.map_err(failed)?);
-        self.is_new_here = self.session_state() == SessionState::New;
+        self.origin = match self.session_state() {
+            SessionState::New => Origin::AnotherHost,
+            _ => Origin::ThisHost,
+        };
         Ok(())
     }
 
@@ -253,14 +273,16 @@ impl VhostUserBackendReqHandlerMut for Setup {
         let kick = kick.ok_or(HypervisorError::NoKick { ring: index })?;
         let kick = watch(kick.into()).map_err(failed)?;
         if self.inflight.is_none() {
-            return Err(HypervisorError::NoInflightRegion.into());
+            // The hypervisor keeps no inflight region, so this one lasts only for the connection.
+            let file = InflightRegion::blank_file().map_err(failed)?;
+            let inflight = InflightRegion::open(file, 0, self.memory.faults.clone());
+            self.inflight = Some(inflight.map_err(failed)?);
         }
         let ring = &mut self.rings[usize::from(index)];
         if ring.size == 0 {
             return Err(HypervisorError::RingWithoutSize { ring: index }.into());
         }
-        ring.start(kick, &self.memory, self.is_new_here)
-            .map_err(failed)
+        ring.start(kick, &self.memory, self.origin).map_err(failed)
     }
 
     fn set_vring_call(&mut self, index: u8, call: Option<File>) -> Result<()> {
@@ -306,23 +328,6 @@ impl VhostUserBackendReqHandlerMut for Setup {
     }
 
     fn get_shared_object(&mut self, _: VhostUserSharedMsg) -> Result<File> {
-        unsupported()
-    }
-
-    fn get_max_mem_slots(&mut self) -> Result<u64> {
-        unsupported()
-    }
-
-    fn add_mem_region(
-        &mut self,
-        _: &VhostUserSingleMemoryRegion,
-        _: File,
-        _: Option<bool>,
-    ) -> Result<Option<VhostUserMemoryRegionBase>> {
-        unsupported()
-    }
-
-    fn remove_mem_region(&mut self, _: &VhostUserSingleMemoryRegion) -> Result<()> {
         unsupported()
     }
 

@@ -42,6 +42,7 @@ pub(crate) struct Driver {
     pub features: u64,
     /// The ring that requests go to.
     pub ring: u16,
+    pub keeps_inflight_region: bool,
     inflight: Option<(VhostUserInflight, File)>,
     connection: Option<(Frontend, JoinHandle<std::io::Result<()>>)>,
     kicks: [EventFd; 2],
@@ -81,6 +82,7 @@ impl Driver {
             memory,
             features,
             ring: 0,
+            keeps_inflight_region: true,
             inflight: None,
             connection: None,
             kicks,
@@ -107,19 +109,15 @@ impl Driver {
         frontend.set_protocol_features(protocol).unwrap();
         frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
         let asked = VhostUserInflight::new(0, 0, RINGS, RING_SIZE);
-        let inflight = self
-            .inflight
-            .get_or_insert_with(|| frontend.get_inflight_fd(&asked).unwrap());
-        frontend
-            .set_inflight_fd(&inflight.0, inflight.1.as_raw_fd())
-            .unwrap();
-        let region = VhostUserMemoryRegionInfo {
-            memory_size: MEMORY_BYTES,
-            userspace_addr: HYPERVISOR_ADDRESS,
-            mmap_handle: self.memory.as_raw_fd(),
-            ..Default::default()
-        };
-        frontend.set_mem_table(&[region]).unwrap();
+        if self.keeps_inflight_region {
+            let inflight = self
+                .inflight
+                .get_or_insert_with(|| frontend.get_inflight_fd(&asked).unwrap());
+            frontend
+                .set_inflight_fd(&inflight.0, inflight.1.as_raw_fd())
+                .unwrap();
+        }
+        frontend.set_mem_table(&[self.region()]).unwrap();
         for ring in 0..RINGS {
             let index = ring.into();
             let start = HYPERVISOR_ADDRESS + start_of(ring);
@@ -142,6 +140,16 @@ impl Driver {
         }
         (0..RINGS).for_each(|ring| frontend.set_vring_enable(ring.into(), true).unwrap());
         self.connection = Some((frontend, server));
+    }
+
+    /// Describes the guest's memory, which is one region.
+    pub(crate) fn region(&self) -> VhostUserMemoryRegionInfo {
+        VhostUserMemoryRegionInfo {
+            memory_size: MEMORY_BYTES,
+            userspace_addr: HYPERVISOR_ADDRESS,
+            mmap_handle: self.memory.as_raw_fd(),
+            ..Default::default()
+        }
     }
 
     pub(crate) fn frontend(&mut self) -> &mut Frontend {

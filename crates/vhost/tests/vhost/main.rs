@@ -4,5 +4,6 @@ mod disk;
 mod driver;
 mod faults;
 mod hostile;
+mod libblkio;
 mod requests;
 mod restarts;

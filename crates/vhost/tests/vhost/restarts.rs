@@ -3,9 +3,15 @@
 use std::os::unix::fs::FileExt;
 
 use tidewater_device::Request;
+use vhost::vhost_user::VhostUserFrontend;
 
 use crate::disk::{Ram, SLOW_OFFSET, Slow};
-use crate::driver::{Driver, FAILED, OK, Ticket, USED};
+use crate::driver::{Driver, FAILED, OK, RING_SIZE, Ticket, USED};
+
+/// The bit that an entry of the used ring has while it lists an unanswered request.
+const LISTED: u32 = 1 << 31;
+/// The address of the word after the used ring's last entry.
+const MARK: u64 = USED + 4 + 8 * RING_SIZE as u64;
 
 fn restart(driver: &mut Driver, disk: &Ram) {
     driver.hang_up().join().unwrap().unwrap();
@@ -171,13 +177,13 @@ fn a_server_that_dies_while_it_reorders_the_unanswered_requests_loses_none() {
         let (mut driver, unanswered) = die_with_two_unanswered(&disk);
         // The server was about to answer the second of the two ahead of the first.
         let [first, second] = unanswered.map(|ticket| u32::from(ticket.head));
-        for (entry, id) in [(1, (first + 1) << 16 | second), (2, first)]
+        for (entry, id) in [(1, (first + 1) << 16 | second), (2, LISTED | first)]
             .into_iter()
             .take(stores)
         {
             driver
                 .memory
-                .write_all_at(&second.to_le_bytes(), USED + 4 + 8 * 2)
+                .write_all_at(&(LISTED | second).to_le_bytes(), USED + 4 + 8 * 2)
                 .unwrap();
             driver
                 .memory
@@ -187,4 +193,65 @@ fn a_server_that_dies_while_it_reorders_the_unanswered_requests_loses_none() {
         driver.connect(&disk);
         expect_each_done_once(driver, unanswered, &disk);
     }
+}
+
+#[test]
+fn a_server_that_dies_while_it_takes_or_answers_a_request_loses_none() {
+    let disk = Ram::new();
+    let (mut driver, unanswered) = die_with_two_unanswered(&disk);
+    // The first entry is ready to be answered, and a third request is listed but not yet counted.
+    let late = driver.write(512, 3);
+    for (entry, id) in [
+        (1, u32::from(driver.read(USED + 12, 1)[0])),
+        (3, LISTED | u32::from(late.head)),
+    ] {
+        let place = USED + 4 + 8 * entry;
+        driver
+            .memory
+            .write_all_at(&id.to_le_bytes(), place)
+            .unwrap();
+    }
+    driver.connect(&disk);
+    for ticket in [unanswered[0], unanswered[1], late] {
+        assert_eq!(driver.status(ticket), OK);
+    }
+    assert_eq!(driver.stop(), [4, 0]);
+}
+
+#[test]
+fn the_list_that_an_earlier_version_left_is_taken_over() {
+    let disk = Ram::new();
+    let (mut driver, unanswered) = die_with_two_unanswered(&disk);
+    // That version had the code in the flags, the count in the mark, and plain heads in the list.
+    let (flags, taken) = (1_u16 << 15 | 2 << 1, 3);
+    for (place, value) in [(USED, flags), (MARK, taken), (USED + 14, 0), (USED + 22, 0)] {
+        driver
+            .memory
+            .write_all_at(&value.to_le_bytes(), place)
+            .unwrap();
+    }
+    driver.discard_inflight_region();
+    driver.connect(&disk);
+    expect_each_done_once(driver, unanswered, &disk);
+}
+
+#[test]
+fn a_guest_with_no_inflight_region_gets_errors_once_it_has_outlived_a_server() {
+    let disk = Ram::new();
+    let mut driver = Driver::new();
+    driver.keeps_inflight_region = false;
+    driver.connect(&disk);
+    assert_eq!(driver.write_and_wait(0, 1), OK);
+    restart(&mut driver, &disk);
+    assert_eq!(driver.write_and_wait(0, 2), FAILED);
+}
+
+#[test]
+fn requests_succeed_while_the_hypervisor_replaces_a_region_of_memory() {
+    let mut driver = Driver::on(&Ram::new());
+    let region = driver.region();
+    driver.frontend().remove_mem_region(&region).unwrap();
+    assert_eq!(driver.write_and_wait(0, 1), OK);
+    driver.frontend().add_mem_region(&region).unwrap();
+    assert_eq!(driver.write_and_wait(0, 2), OK);
 }
