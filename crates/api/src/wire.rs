@@ -88,11 +88,10 @@ const KEEPALIVE: std::time::Duration = std::time::Duration::from_secs(1);
 pub fn http_client(security: &tidewater_transport::Security) -> reqwest::Client {
     // Without TLS no handshake is ever made, but the library insists on a configuration.
     let tls = security.client_config().unwrap_or_else(|| {
-        use tidewater_transport::rustls::{ClientConfig, RootCertStore, crypto::ring};
-        #[allow(deprecated, reason = "the provider that the transport builds with")]
-        ClientConfig::builder_with_provider(ring::default_provider().into())
+        use tidewater_transport::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
+        ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
             .with_safe_default_protocol_versions()
-            .expect("ring supports the default TLS versions")
+            .expect("aws-lc-rs supports the default TLS versions")
             .with_root_certificates(RootCertStore::empty())
             .with_no_client_auth()
     });

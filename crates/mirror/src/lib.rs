@@ -6,7 +6,7 @@
 //! copies the whole image once, and later passes copy the blocks that have become dirty since. A
 //! *checkpoint* asks the peer to make everything so far durable, so that the next stream can resume
 //! from there. A *recovery point* tells a standby that what it has received equals the disk at one
-//! instant.
+//! instant. A fast stream also has *lanes*, which are extra connections for its large payloads.
 //!
 //! The crate has four parts:
 //!
@@ -29,12 +29,14 @@ pub use pacing::bandwidth::SocketCounters;
 pub use pacing::device_throttle::DeviceThrottle;
 pub use pacing::token_bucket::{Class, PriorityTokenBucket};
 pub use protocol::error::ProtocolError;
+pub use protocol::lane::LaneId;
 pub use protocol::message::{Content, CutoverMessage, Frame, Message, ReceiverHello, Reply, Span};
 pub use protocol::wire;
 pub use receiver::driver::{HandoffTarget, ReceivedCutover, receive};
 pub use receiver::inbound::{Inbound, Step};
+pub use receiver::lanes::{IncomingLane, LaneTable};
 pub use sender::cutover::{Cutover, StandbyBacklogs, StandbySeed, export_standby_state};
-pub use sender::driver::Route;
+pub use sender::driver::{LaneDialer, OutgoingLane, Route};
 pub use sender::error::{CommandError, Error};
 pub use sender::handle::{Mirror, MirrorConfig, MirrorStats, Purpose, Status};
 pub use sender::planner::{IdleState, Item, Outbound, SendAllowance};

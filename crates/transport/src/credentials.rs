@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 
 use jiff::Timestamp;
 use parking_lot::Mutex;
-use rustls::crypto::{CryptoProvider, ring};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -30,11 +30,7 @@ pub const KEY_FILE: &str = "client-key.pem";
 
 /// The cryptographic algorithms that every handshake uses.
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    #[allow(
-        deprecated,
-        reason = "ring has no post-quantum key exchange, but builds with cc alone"
-    )]
-    let mut provider = ring::default_provider();
+    let mut provider = aws_lc_rs::default_provider();
     // All disk data passes through the cipher, so AES-128, which has the fewest rounds, is first.
     provider
         .cipher_suites

@@ -65,7 +65,7 @@ pub(crate) struct SignedMessage {
     pub signature: Vec<u8>,
 }
 
-const HAS_VERSIONS: &str = "ring supports the default TLS versions";
+const HAS_VERSIONS: &str = "aws-lc-rs supports the default TLS versions";
 
 // Neither side resumes TLS sessions. A resumed session shows no certificate, so it would still be
 // accepted after a revocation or a change of authority.

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_mirror::wire::FrameWriter;
 use tidewater_mirror::{
-    Content, Cutover, Error, HandoffTarget, Message, Outbound, ReceiverHello, Span, VerifyMode,
-    receive,
+    Content, Cutover, Error, HandoffTarget, LaneTable, Message, Outbound, ReceiverHello, Span,
+    VerifyMode, receive,
 };
 use tidewater_ownership::{Attempt, Epoch, MoveId, MoveStats};
 use tidewater_volume::{BLOCK_BYTES, Runs, WriteOp};
@@ -121,6 +121,7 @@ pub fn inbound(input: &[u8]) {
             may_fail(
                 receive(
                     connection,
+                    &LaneTable::default(),
                     &copy.volume,
                     &Unreachable,
                     std::future::pending(),

@@ -108,11 +108,7 @@ pub(crate) fn tls_config(directory: &Path) -> Result<Arc<ClientConfig>> {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(certificates("ca-cert.pem")?);
     let key = PrivateKeyDer::from_pem_file(directory.join("client-key.pem"))?;
-    #[expect(
-        deprecated,
-        reason = "the alternative needs a C build, and a test needs no secrecy"
-    )]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let config = ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)

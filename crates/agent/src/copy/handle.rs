@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_api::agent::Grant;
 use tidewater_device::{Error, Reply, Request};
-use tidewater_mirror::{Mirror, StandbySeed};
+use tidewater_mirror::{LaneTable, Mirror, StandbySeed};
 use tidewater_ownership::{
     CopyId, CopyLocation, DiskRecord, Epoch, Event, HandoffAbort, MoveId, MoveStats, Requester,
 };
@@ -37,6 +37,8 @@ pub(crate) struct LocalCopy {
     pub(super) status: watch::Sender<CopyStatus>,
     /// The inbound stream's thread writes this for every frame, so it is kept out of the status.
     pub(super) received: watch::Sender<Received>,
+    /// Where the extra connections of the inbound stream find that stream.
+    pub(super) lanes: LaneTable,
     /// The thread that sends a cutover writes this, even if the handoff has been cancelled.
     pub(super) standby_seed: SeedSlot,
     /// Tells the task to shut the copy down.

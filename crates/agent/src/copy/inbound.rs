@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_mirror::{CutoverMessage, HandoffTarget, receive};
+use tidewater_mirror::{CutoverMessage, HandoffTarget, LaneId, receive};
 use tidewater_ownership::{DiskRecord, Epoch, Event};
 use tidewater_transport::{Connection, LowWaterReader, on_own_thread};
 use tidewater_volume::{crash, unblock};
@@ -120,6 +120,29 @@ pub(crate) async fn take_stream(
     .await
 }
 
+/// Reads one lane of the stream that `copy` is receiving, on a thread of its own. The lane writes
+/// nothing itself and ends with its stream, so the copy's task need not know of it.
+pub(crate) async fn take_lane(
+    copy: &LocalCopy,
+    id: LaneId,
+    mut connection: Connection,
+) -> io::Result<()> {
+    let Some(lane) = copy.lanes.join(id) else {
+        let refusal = PeerResponse::Refused("the stream has ended".into());
+        return send_response(&mut connection, &refusal).await;
+    };
+    send_response(&mut connection, &PeerResponse::Mirror).await?;
+    let revoked = copy.context.security.revoked(connection.peer());
+    on_own_thread("receive-lane", connection, async move |connection| {
+        tokio::select! {
+            biased;
+            () = revoked => {}
+            () = lane.run(LowWaterReader::new(connection)) => {}
+        }
+    })
+    .await
+}
+
 impl CopyTask {
     /// Carries out [`Command::TakeStream`].
     pub(super) async fn take_stream(
@@ -209,7 +232,7 @@ impl Receiver {
         send_response(&mut connection, &PeerResponse::Mirror).await?;
         let connection = LowWaterReader::new(connection);
         let stop = async { stop.run_until_cancelled(revoked).await.unwrap_or_default() };
-        let received = receive(connection, &self.0.volume, &self, stop).await;
+        let received = receive(connection, &self.0.lanes, &self.0.volume, &self, stop).await;
         self.0
             .received
             .send_modify(|received| received.last_frame_at = None);

@@ -37,7 +37,7 @@ mod tests;
 mod verify;
 
 pub(crate) use handle::{LocalCopy, LocalRole};
-pub(crate) use inbound::take_stream;
+pub(crate) use inbound::{take_lane, take_stream};
 pub(crate) use rebuild::lend_point;
 pub(crate) use report::Meters;
 pub(crate) use task::{start, stop};

@@ -337,7 +337,13 @@ impl Sender {
         copy.note_replica(to).await?;
         let mirror = Arc::clone(&self.mirror);
         let stop = self.stop.clone();
-        let route = SocketRoute::new(&connection, copy.context.config.uplink.is_some());
+        let route = SocketRoute::new(
+            &connection,
+            &copy.context,
+            to,
+            copy.volume.identity(),
+            epoch,
+        );
         let revoked = copy.context.security.revoked(connection.peer());
         let mut hang_up = self.hang_up.subscribe();
         let (started, runtime) = oneshot::channel();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_mirror::LaneTable;
 use tidewater_ownership::{
     Change, CopyMachine, DiskRecord, Effect, EnrollmentEvent, Epoch, Event, FailoverEvent, Input,
     OwnershipMachine, Role, Situation, Timing, Validity,
@@ -110,6 +111,7 @@ pub(crate) fn start(
         volume: Arc::new(volume),
         commands: sender,
         status: watch::Sender::default(),
+        lanes: LaneTable::default(),
         received: watch::Sender::default(),
         standby_seed: SeedSlot::default(),
         stopped: CancellationToken::new(),

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_mirror::LaneId;
 use tidewater_ownership::{AttachmentNumber, DiskRecord, Epoch, Requester, Role};
 use tidewater_transport::{ClientCertProof, Connection, Identity};
 use tokio::time::timeout;
@@ -35,6 +36,8 @@ pub(super) enum Grant {
         epoch: Epoch,
         history: OwnerHistory,
     },
+    /// Add a connection to the stream that this host's copy is receiving.
+    Lane { copy: Arc<LocalCopy>, id: LaneId },
     /// Send a guest's requests to this host's copy.
     Forward {
         copy: Arc<LocalCopy>,
@@ -118,7 +121,9 @@ impl PeerAuthorizer {
                     .then_some(Grant::Fetch { copy, epoch })
                     .ok_or(refusal);
             }
-            PeerRequest::Mirror { from, epoch, .. } => (from, epoch),
+            PeerRequest::Mirror { from, epoch, .. } | PeerRequest::Lane { from, epoch, .. } => {
+                (from, epoch)
+            }
             PeerRequest::IsGuestRunning(_) => unreachable!("handled above"),
         };
         let is_known = |record: &DiskRecord| is_owner(peer, from, record) && record.epoch >= epoch;
@@ -141,6 +146,7 @@ impl PeerAuthorizer {
                 epoch,
                 history: history.clone(),
             }),
+            PeerRequest::Lane { id, .. } => Ok(Grant::Lane { copy, id }),
             _ => unreachable!("handled above"),
         }
     }
@@ -188,7 +194,7 @@ impl PeerAuthorizer {
                 // The session checks the outcome. Only the wait for it is needed here.
                 copy.ownership().await;
             }
-            PeerRequest::Mirror { .. } | PeerRequest::Fetch { .. }
+            PeerRequest::Mirror { .. } | PeerRequest::Lane { .. } | PeerRequest::Fetch { .. }
                 if !copy.volume.gate().is_refusing() =>
             {
                 copy.await_local_role(|local_role| local_role != LocalRole::Unknown)

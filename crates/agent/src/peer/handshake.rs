@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
+use tidewater_mirror::LaneId;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
     AttachmentNumber, CopyId, CopyLocation, DiskId, Epoch, Gaps, HostName, Position, Requester,
@@ -69,6 +70,16 @@ pub enum PeerRequest {
     /// An owner asks whether the guest of an attachment to the accepting host is running. That host
     /// need not have a copy, so the hello names the owner's own.
     IsGuestRunning(AttachmentNumber),
+    /// An owner wants to add a connection to the stream that it is running to this replica. It is
+    /// authorized like the stream itself.
+    Lane {
+        /// The owner's copy.
+        from: CopyId,
+        /// The epoch that the owner had won when it opened the stream.
+        epoch: Epoch,
+        /// Which lane of which stream the connection is.
+        id: LaneId,
+    },
 }
 
 /// What an owner tells a replica about the disk's history, as it opens a stream.
@@ -107,7 +118,7 @@ impl Session {
 /// The accepting agent's response to a [`PeerHello`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerResponse {
-    /// The replica accepts the stream.
+    /// The replica accepts the stream or the lane.
     Mirror,
     /// The owner accepts the guest's requests.
     Forward {
@@ -200,7 +211,9 @@ async fn connect(
 ) -> Result<(Connection, PeerResponse), HandshakeError> {
     let security = &context.security;
     let mut connection = match hello.request {
-        PeerRequest::Mirror { .. } => security.connect_for_bulk(address, host.as_str()).await?,
+        PeerRequest::Mirror { .. } | PeerRequest::Lane { .. } => {
+            security.connect_for_bulk(address, host.as_str()).await?
+        }
         _ => security.connect(address, host.as_str()).await?,
     };
     // Closing resets the connection, so that bytes which are still unsent cannot arrive later.

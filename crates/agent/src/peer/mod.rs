@@ -55,6 +55,7 @@ async fn serve_grant(connection: Connection, grant: Grant, host: &Host) -> io::R
             epoch,
             history,
         } => copy::take_stream(copy, &record, epoch, history, connection).await,
+        Grant::Lane { copy, id } => copy::take_lane(&copy, id, connection).await,
         Grant::Forward {
             copy,
             session,

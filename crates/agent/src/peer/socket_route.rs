@@ -1,10 +1,18 @@
-//! Tells a replication stream what the kernel knows about its TCP connection.
+//! Tells a replication stream what the kernel knows about its TCP connections, and opens its lanes.
 
+use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use socket2::SockRef;
-use tidewater_mirror::{Route, SocketCounters};
-use tidewater_transport::{Connection, TcpSendCounters};
+use tidewater_mirror::{LaneDialer, LaneId, OutgoingLane, Route, SocketCounters};
+use tidewater_ownership::{CopyId, CopyLocation, DiskId, Epoch};
+use tidewater_transport::{Connection, TcpSendCounters, on_own_thread};
+use tidewater_volume::Identity;
+
+use crate::context::Context;
+use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, dial};
 
 /// The headers of one segment: Ethernet, IP, and TCP with timestamps.
 const HEADER_BYTES: f64 = 66.0;
@@ -14,10 +22,17 @@ const SLACK: f64 = 0.003;
 /// The [`Route`] of a stream that runs over a real socket.
 #[derive(Debug)]
 pub(crate) struct SocketRoute {
+    context: Arc<Context>,
+    to: CopyLocation,
+    disk: DiskId,
+    from: CopyId,
+    epoch: Epoch,
     overhead: f64,
-    /// A duplicate of the socket. It is kept only if the link's rate has to be estimated from its
-    /// counters.
-    socket: Option<OwnedFd>,
+    /// A duplicate of the stream's socket. It is kept only if the link's rate has to be estimated
+    /// from its counters.
+    socket: Option<Arc<OwnedFd>>,
+    /// Duplicates of the sockets of the lanes that are open, for the same purpose.
+    lane_sockets: Mutex<Vec<Weak<OwnedFd>>>,
 }
 
 /// The bytes that a link carries for each byte sent on `connection`.
@@ -26,12 +41,45 @@ pub(crate) fn overhead(connection: &Connection) -> f64 {
     1.0 + SLACK + HEADER_BYTES / f64::from(segment)
 }
 
+/// Duplicates the socket of `connection`, unless the link's rate is configured.
+fn socket_to_sample(connection: &Connection, context: &Context) -> Option<Arc<OwnedFd>> {
+    let is_estimated = context.config.uplink.is_none();
+    let socket = is_estimated.then(|| connection.as_fd().try_clone_to_owned().ok());
+    socket.flatten().map(Arc::new)
+}
+
 impl SocketRoute {
-    pub(crate) fn new(connection: &Connection, is_rate_known: bool) -> Self {
-        let socket = (!is_rate_known).then(|| connection.as_fd().try_clone_to_owned().ok());
+    /// Describes the stream on `connection`, which the copy `from` has opened at `epoch`.
+    pub(crate) fn new(
+        connection: &Connection,
+        context: &Arc<Context>,
+        to: &CopyLocation,
+        from: &Identity,
+        epoch: Epoch,
+    ) -> Self {
         Self {
+            context: Arc::clone(context),
+            to: to.clone(),
+            disk: from.disk,
+            from: from.copy,
+            epoch,
             overhead: overhead(connection),
-            socket: socket.flatten(),
+            socket: socket_to_sample(connection, context),
+            lane_sockets: Mutex::default(),
+        }
+    }
+
+    async fn dial_lane(&self, id: LaneId) -> io::Result<Connection> {
+        let Self { from, epoch, .. } = *self;
+        let hello = PeerHello {
+            disk: self.disk,
+            copy: self.to.copy,
+            request: PeerRequest::Lane { from, epoch, id },
+        };
+        match dial(&self.context, &self.to, &hello).await {
+            Ok((connection, PeerResponse::Mirror)) => Ok(connection),
+            Ok(_) => Err(io::Error::other("the peer knows of a later epoch")),
+            Err(error) => Err(io::Error::other(error)),
         }
     }
 }
@@ -42,15 +90,35 @@ impl Route for SocketRoute {
     }
 
     fn socket_counters(&self) -> Option<SocketCounters> {
-        let TcpSendCounters {
-            delivered_bytes,
-            waiting_bytes,
-            held_by_peer,
-        } = TcpSendCounters::of(self.socket.as_ref()?.as_fd()).ok()?;
-        Some(SocketCounters {
-            delivered_bytes,
-            waiting_bytes,
-            held_by_peer,
+        let mut lane_sockets = self.lane_sockets.lock();
+        lane_sockets.retain(|socket| socket.strong_count() > 0);
+        let lane_sockets = lane_sockets.iter().filter_map(Weak::upgrade);
+        let mut total = SocketCounters::default();
+        for socket in lane_sockets.chain([self.socket.clone()?]) {
+            let counters = TcpSendCounters::of(socket.as_fd()).ok()?;
+            total.delivered_bytes += counters.delivered_bytes;
+            total.waiting_bytes += counters.waiting_bytes;
+            total.held_by_peer += counters.held_by_peer;
+        }
+        Some(total)
+    }
+}
+
+impl LaneDialer for SocketRoute {
+    async fn run_lane(&self, id: LaneId, lane: OutgoingLane) -> io::Result<()> {
+        let connection = self.dial_lane(id).await.inspect_err(|error| {
+            tracing::info!(%error, "cannot add a connection to the stream; will try again");
+        })?;
+        let socket = socket_to_sample(&connection, &self.context);
+        (self.lane_sockets.lock()).extend(socket.as_ref().map(Arc::downgrade));
+        let revoked = self.context.security.revoked(connection.peer());
+        on_own_thread("send-lane", connection, async move |connection| {
+            tokio::select! {
+                biased;
+                () = revoked => Err(io::Error::other("the peer has been revoked")),
+                result = lane.run(connection) => result,
+            }
         })
+        .await?
     }
 }

@@ -41,6 +41,9 @@ pub enum ProtocolError {
     /// The stream's first message was not [`crate::Message::Start`].
     #[error("the sender did not start the stream")]
     NotStarted,
+    /// A frame named a lane on which its payload was not the next to arrive.
+    #[error("a frame's payload did not arrive on the connection that the frame named")]
+    MissingFromLane,
     /// A second [`crate::Message::Start`] arrived on one stream.
     #[error("the sender started the stream twice")]
     StartedTwice,

@@ -77,6 +77,14 @@ pub enum Message {
     /// Tells a receiver with no recovery point how far the disk has got, before it gets the data.
     /// The receiver can then tell if its owner is rolled back to before a write that it holds.
     Reached(Position),
+    /// Stands for a [`Message::Blocks`] whose payload was sent on a lane, which is an extra
+    /// connection of the same stream.
+    BlocksOnLane {
+        /// What the payload holds.
+        spans: Vec<Span>,
+        /// The lane on which the payload is the next to arrive.
+        index: u8,
+    },
 }
 
 /// A range of the disk within a [`Message::Blocks`], and what the frame carries for it.

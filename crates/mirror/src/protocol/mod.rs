@@ -5,5 +5,6 @@
 
 pub(crate) mod compression;
 pub(crate) mod error;
+pub(crate) mod lane;
 pub(crate) mod message;
 pub mod wire;

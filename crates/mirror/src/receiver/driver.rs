@@ -17,9 +17,11 @@ use tidewater_volume::{Buffer, Checkpoint, Runs, Volume, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, WriteHalf};
 use tokio::sync::{Mutex, mpsc, watch};
 
+use crate::protocol::lane::StreamId;
 use crate::protocol::message::{Content, CutoverMessage, Message, Reply, Span};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use crate::receiver::inbound::{Inbound, Step};
+use crate::receiver::lanes::{JoinedLanes, LaneTable};
 
 /// The stream ends if no frame arrives for this long. A sender sends at least once a second, but a
 /// low rate limit can delay a frame for much longer.
@@ -76,6 +78,7 @@ impl<C: AsyncWrite> ReceivedCutover<C> {
 /// stream is still being written, and nothing more will be acknowledged.
 pub async fn receive<C: AsyncRead + AsyncWrite>(
     connection: C,
+    lanes: &LaneTable,
     volume: &Arc<Volume>,
     target: &impl HandoffTarget,
     stop: impl Future<Output = ()>,
@@ -96,7 +99,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         Err(error) = receiver.keep_saving(to_save) => Err(error),
         Err(error) = receiver.keep_retiring(to_retire) => Err(error),
         cutover = receiver.apply_frames(arrivals, target, &unsaved, &retire) => cutover.map(Some),
-        never = read_frames(reader, target, arrive) => match never {},
+        never = read_frames(reader, lanes, target, arrive) => match never {},
     };
     // Work on other threads holds these locks, so taking them waits until that work has ended.
     drop(receiver.ordered_work.lock().await);
@@ -118,27 +121,58 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
 /// stream.
 async fn read_frames(
     reader: impl AsyncRead + Unpin,
+    lane_table: &LaneTable,
     target: &impl HandoffTarget,
     arrivals: mpsc::Sender<io::Result<Arrival>>,
 ) -> Infallible {
     let mut frames = FrameReader::new(BufReader::with_capacity(4 << 10, reader), FRAME_BYTES_MAX);
-    let mut bytes_before = target.bytes_received();
-    loop {
-        let frame = tokio::time::timeout(SILENCE_TIMEOUT, frames.read())
+    // This counts what earlier streams and this stream's lanes have brought.
+    let mut other_bytes = target.bytes_received();
+    let mut lanes = None;
+    for number in 0.. {
+        let reading = read_frame(&mut frames, lanes.as_mut(), number);
+        let frame = tokio::time::timeout(SILENCE_TIMEOUT, reading)
             .await
             .map_err(io::Error::from)
             .flatten();
-        if let Ok((Message::Start { bytes_sent, .. }, _)) = frame {
-            bytes_before = bytes_sent;
-        }
-        let has_failed = frame.is_err();
-        if !has_failed {
-            target.heard(bytes_before.saturating_add(frames.bytes_read()));
+        if let Ok(((message, _), lane_bytes)) = &frame {
+            if let (
+                0,
+                Message::Start {
+                    bytes_sent, key, ..
+                },
+            ) = (number, message)
+            {
+                other_bytes = *bytes_sent;
+                lanes = Some(lane_table.open(StreamId::of(key)));
+            }
+            other_bytes = other_bytes.saturating_add(*lane_bytes);
+            target.heard(other_bytes.saturating_add(frames.bytes_read()));
         }
         // An error is queued like a frame, so that all frames before it are applied first.
-        if arrivals.send(frame).await.is_err() || has_failed {
-            return std::future::pending().await;
+        let has_failed = frame.is_err();
+        let arrival = frame.map(|(arrival, _)| arrival);
+        if arrivals.send(arrival).await.is_err() || has_failed {
+            break;
         }
+    }
+    std::future::pending().await
+}
+
+/// Reads frame `number`, and joins it with its payload if that was sent on a lane. It also returns
+/// how many bytes came from the lane.
+async fn read_frame(
+    frames: &mut FrameReader<impl AsyncRead + Unpin>,
+    lanes: Option<&mut JoinedLanes<'_>>,
+    number: u64,
+) -> io::Result<(Arrival, u64)> {
+    match (frames.read().await?, lanes) {
+        ((Message::BlocksOnLane { spans, index }, _), Some(lanes)) => {
+            let payload = lanes.payload(index, number).await?;
+            let lane_bytes = payload.len() as u64;
+            Ok(((Message::Blocks(spans), payload), lane_bytes))
+        }
+        (arrival, _) => Ok((arrival, 0)),
     }
 }
 
@@ -203,6 +237,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 // silence.
                 Message::Start { .. }
                 | Message::Blocks(_)
+                | Message::BlocksOnLane { .. }
                 | Message::CatchUp
                 | Message::Reached(_)
                 | Message::Cutover(_) => false,

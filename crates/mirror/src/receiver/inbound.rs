@@ -235,6 +235,7 @@ impl Inbound {
         match message {
             Message::Start { .. } => return Err(ProtocolError::StartedTwice.into()),
             Message::Blocks(_) => unreachable!("applied above"),
+            Message::BlocksOnLane { .. } => return Err(ProtocolError::MissingFromLane.into()),
             Message::CatchUp => replica.begin_catch_up()?,
             Message::Point { point, durably } => {
                 replica.seal_point(point, durably || !self.has_sealed_point)?;

@@ -7,3 +7,4 @@
 mod compare;
 pub(crate) mod driver;
 pub(crate) mod inbound;
+pub(crate) mod lanes;

@@ -262,11 +262,11 @@ async fn mutual_tls_lets_in_only_a_client_with_a_certificate() {
     });
     let mut roots = RootCertStore::empty();
     roots.add(authority.der().clone()).unwrap();
-    #[allow(deprecated, reason = "the provider that the product builds with")]
-    let tls = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into())
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_root_certificates(roots);
+    let tls =
+        ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots);
     let (certificate, key) = issue("controller".into());
     let key = PrivateKeyDer::Pkcs8(key.serialize_der().into());
     let known = tls

@@ -1,14 +1,15 @@
 //! Runs an [`Outbound`] on a connection.
 //!
-//! Four loops share the stream's own thread. The [`control`] loop plans frames and carries out
-//! commands, one loop writes the frames in order, one reads replies, and one completes the
-//! checkpoints that the peer has saved. The first loop to fail ends the stream. They share state
-//! through `RefCell`s, which none may keep borrowed across an `await`.
+//! Five loops share the stream's own thread. The [`control`] loop plans frames and carries out
+//! commands, one loop writes the frames in order, one reads replies, one completes the checkpoints
+//! that the peer has saved, and one opens and closes [`lanes`]. The first loop to fail ends the
+//! stream. They share state through `RefCell`s, which none may keep borrowed across an `await`.
 //!
 //! The timeouts are judgements, and no promise rests on them.
 
 mod budget;
 mod control;
+mod lanes;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -26,7 +27,10 @@ use tokio::task::JoinHandle;
 use self::budget::Budget;
 pub use self::budget::Route;
 use self::control::ControlLoop;
+use self::lanes::Lanes;
+pub use self::lanes::{LaneDialer, OutgoingLane};
 use crate::protocol::error::ProtocolError;
+use crate::protocol::lane::StreamId;
 use crate::protocol::message::{Frame, Message, ReceiverHello, Reply};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use crate::sender::error::Error;
@@ -52,6 +56,7 @@ struct Stream<'a> {
     mirror: &'a Mirror,
     outbound: RefCell<Outbound>,
     budget: Budget<'a>,
+    lanes: Lanes,
     started: Instant,
     /// When the peer last said that it is waiting for its disk.
     busy_at: Cell<Instant>,
@@ -73,7 +78,7 @@ impl Mirror {
     pub async fn send(
         &self,
         connection: impl AsyncRead + AsyncWrite,
-        route: &impl Route,
+        route: &(impl Route + LaneDialer),
     ) -> Result<(), Error> {
         let (reader, writer) = tokio::io::split(connection);
         let mut replies = FrameReader::new(BufReader::new(reader), FRAME_BYTES_MAX);
@@ -92,6 +97,7 @@ impl Mirror {
 
         let stream = Stream {
             mirror: self,
+            lanes: Lanes::new(StreamId::of(&outbound.reader().key), Instant::now()),
             outbound: outbound.into(),
             budget: Budget::new(self, route),
             started: Instant::now(),
@@ -108,6 +114,7 @@ impl Mirror {
             Err(error) = ControlLoop::new(&stream, &queue).run() => Err(error),
             Err(error) = stream.write_frames(FrameWriter::new(writer), queued) => Err(error.into()),
             Err(error) = stream.complete_checkpoints(to_complete) => Err(error.into()),
+            Err(error) = stream.lanes.maintain(route) => Err(error.into()),
         }
     }
 
@@ -164,7 +171,8 @@ impl Stream<'_> {
                 }
             };
             self.outbound.borrow_mut().sending(Instant::now());
-            let bytes = writer.write(&frame.message, &frame.payload).await?;
+            let (frame, lane_bytes) = self.lanes.divert(frame).await?;
+            let bytes = lane_bytes + writer.write(&frame.message, &frame.payload).await?;
             if self.cas_result.borrow().is_some() && queue.is_empty() {
                 crash::point("source-after-go");
             }
@@ -185,6 +193,7 @@ impl Stream<'_> {
                     self.outbound
                         .borrow_mut()
                         .applied(&differing, Instant::now())?;
+                    self.lanes.acknowledged();
                     self.record_peer_position(durable);
                 }
                 Reply::Saved {
