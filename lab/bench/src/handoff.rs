@@ -8,7 +8,7 @@ use tidewater_rig::{Cli, Cluster, Move, MoveState, percentile};
 use crate::{
     content::Content,
     direct::in_parallel,
-    fio::{Guest, Job},
+    guest::{Guest, Job, Protocol},
     report::{Figures, Report},
     setup::{Imported, Setup, with_cluster},
     units::{highest, now, sleep},
@@ -46,6 +46,7 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
                 shuttle(
                     cluster,
                     options,
+                    product.guests,
                     &Content::full(setup.scaled_mib(32.0), number),
                 )
             })
@@ -70,7 +71,12 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
 }
 
 /// Moves one disk back and forth under its guest, and then checks every byte.
-fn shuttle(cluster: &Cluster, options: &Options, content: &Content) -> Result<Vec<Pause>> {
+fn shuttle(
+    cluster: &Cluster,
+    options: &Options,
+    guests: Protocol,
+    content: &Content,
+) -> Result<Vec<Pause>> {
     let disk = Imported::new(
         cluster,
         &format!("disk-{}", content.seed),
@@ -82,17 +88,17 @@ fn shuttle(cluster: &Cluster, options: &Options, content: &Content) -> Result<Ve
         _ => Job::flush_heavy(),
     };
     let job = job.with("rate", options.guest_mb_s * 1_000_000);
-    let guest = Guest::recorded(cluster.sandbox(), &disk.following()?, &job, content)?;
+    let guest = Guest::recorded(cluster.sandbox(), &disk.following(guests)?, &job, content)?;
     sleep(2.0);
     let trips = (0..options.count.div_ceil(options.disks)).zip(HOSTS.iter().rev().cycle());
     let moves = trips.map(|(_, to)| hand_over(cluster.cli(), &disk.name, to, options.hold));
     let moves: Vec<_> = moves.collect::<Result<_>>()?;
 
     let record = guest.finish()?;
-    record.totals.ensure_no_error()?;
+    record.ensure_no_error()?;
     record.ledger.check(content, &disk.owners_image()?)?;
     let pause = |(span, job): (Range<f64>, Move)| {
-        // Gaps are known only to the millisecond, and latencies leave flushes out.
+        // fio's gaps are known only to the millisecond, and latencies leave flushes out.
         let gap = record.timeline.longest_stall_seconds(&span);
         let seen_ms = highest([gap, record.timeline.latency_seconds(&span, 100)]) * 1e3;
         Pause {

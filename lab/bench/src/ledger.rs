@@ -1,7 +1,7 @@
 //! What every block of a disk must hold after its guest has run.
 //!
-//! fio heads each block that it writes with the offset, the write's number and a checksum. Its
-//! logs give the order of writes, and which were acknowledged. No clock is involved.
+//! A guest heads each block that it writes with the offset, the write's number and a checksum, in
+//! fio's format. Its logs give the order of writes, and which were acknowledged. No clock is involved.
 
 use std::{collections::HashMap, os::unix::fs::FileExt, path::Path};
 
@@ -166,7 +166,15 @@ impl Ledger {
     }
 }
 
-/// Which of fio's writes this is, if it is whole and was meant for `offset`.
+/// Gives a block the fields of fio's header that `write_number` reads.
+pub(crate) fn stamp(block: &mut [u8], offset: u64, number: u16) {
+    block[16..24].copy_from_slice(&offset.to_le_bytes());
+    block[34..36].copy_from_slice(&number.to_le_bytes());
+    let sums = [&block[..36], &block[44..]].map(|bytes| !crc_fast::crc32_iscsi(bytes));
+    block[36..44].copy_from_slice(sums.map(u32::to_le_bytes).as_flattened());
+}
+
+/// Which of the guest's writes this is, if it is whole and was meant for `offset`.
 fn write_number(offset: u64, block: &[u8]) -> Option<u16> {
     let field = |at: usize, length: usize| {
         block[at..][..length]
@@ -188,10 +196,7 @@ mod tests {
 
     fn fio_block(offset: u64, number: u16) -> Vec<u8> {
         let mut block = vec![7; index(BLOCK)];
-        block[16..24].copy_from_slice(&offset.to_le_bytes());
-        block[34..36].copy_from_slice(&number.to_le_bytes());
-        let sums = [&block[..36], &block[44..]].map(|bytes| !crc_fast::crc32_iscsi(bytes));
-        block[36..44].copy_from_slice(sums.map(u32::to_le_bytes).as_flattened());
+        stamp(&mut block, offset, number);
         block
     }
 

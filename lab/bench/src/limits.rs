@@ -1,6 +1,6 @@
 //! What the link and the machine can do with nothing in the way.
 
-use std::{os::unix::fs::FileExt, path::Path, process::Command, time::Instant};
+use std::{os::unix::fs::FileExt, path::Path, time::Instant};
 
 use anyhow::{Context, Result};
 use serde_json::Value;
@@ -9,7 +9,7 @@ use tidewater_rig::{Network, Run, Sandbox, TIMEOUT, wait_for};
 use crate::{
     content::Content,
     direct,
-    fio::{Job, Totals},
+    guest::{Attachment, Guest, Job},
 };
 
 /// iperf3's goodput, in bytes a second, between two hosts with this cap.
@@ -64,12 +64,6 @@ pub(crate) fn random_write_rate(dir: &Path, content: &Content) -> Result<f64> {
     let sandbox = Sandbox::new(dir)?;
     let path = sandbox.path("file");
     content.write(&path)?;
-    let job = Job::new("randwrite", "4k", 32)
-        .with("ioengine", "libaio")
-        .with("direct", 1);
-    let mut fio = Command::new("fio");
-    job.with("runtime", 3)
-        .with("filename", path.to_string_lossy())
-        .apply(&mut fio);
-    Ok(Totals::parse(&fio.run()?)?.number("/write/bw_bytes"))
+    let job = Job::new("randwrite", "4k", 32);
+    Ok(Guest::measure(&sandbox, &Attachment::to_file(path), &job, 3)?.bytes_per_second())
 }

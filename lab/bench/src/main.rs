@@ -4,7 +4,7 @@ mod content;
 mod direct;
 mod drives;
 mod evacuate;
-mod fio;
+mod guest;
 mod handoff;
 mod ledger;
 mod limits;
@@ -46,7 +46,7 @@ struct Arguments {
 enum Benchmark {
     /// Empty hosts under their guests' load, and check every byte
     Evacuate(evacuate::Options),
-    /// Guests' I/O with no move, against qemu-storage-daemon
+    /// Guests' I/O with no move, against the bare drive and qemu-storage-daemon
     Serving(serving::Options),
     /// What a held move or a standby costs the guest of a 2 TiB disk
     Mirroring(serving::Options),

@@ -6,7 +6,7 @@ use tidewater_rig::{Cluster, MoveState, image};
 use crate::{
     content::{Content, Layout},
     direct::in_parallel,
-    fio::{Guest, Job},
+    guest::{Guest, Job},
     report::{Figures, Report},
     setup::{Imported, Setup, with_cluster},
     units::mib,
@@ -52,11 +52,8 @@ fn measure(cluster: &Cluster, count: u64, size_mib: u64) -> Result<Figures> {
         .with("time_based", 0)
         .with("io_size", writes * BLOCK_BYTES);
     in_parallel(&disks, |(disk, _)| {
-        let totals = Guest::measure(cluster.sandbox(), &disk.own_copy()?, &everywhere, 3600)?;
-        ensure!(
-            totals.number("/write/total_ios") == writes as f64,
-            "a guest stopped early"
-        );
+        let speed = Guest::measure(cluster.sandbox(), &disk.own_copy()?, &everywhere, 3600)?;
+        ensure!(speed.requests == writes as f64, "a guest stopped early");
         Ok(())
     })?;
     destination.resume()?;

@@ -10,16 +10,16 @@ use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
 use tidewater_rig::{Place, Process, Sandbox, TIMEOUT, wait_for};
 
-use crate::fio::Attachment;
+use crate::guest::{Attachment, Endpoint, Protocol};
 
 /// Options of the `file` driver.
-pub(crate) const DIRECT: &str = "cache.direct=on,aio=native";
+const DIRECT: &str = "cache.direct=on,aio=native";
 
 /// A running `qemu-storage-daemon`, and the connection to its monitor.
 #[derive(Debug)]
 pub(crate) struct Daemon {
     pub(crate) process: Process,
-    place: Place,
+    guest_endpoint: Endpoint,
     nbd: SocketAddr,
     monitor: BufReader<TcpStream>,
 }
@@ -32,13 +32,13 @@ impl Daemon {
         place: &Place,
         number: usize,
         image: &Path,
-        file_options: &str,
+        guests: Protocol,
     ) -> Result<Self> {
         let host = place.address();
         let port = 20000 + 2 * u16::try_from(number)?;
         let nbd = SocketAddr::from((host, port));
         let monitor = SocketAddr::from((host, port + 1));
-        let file = format!("filename={},discard=unmap,{file_options}", image.display());
+        let file = format!("filename={},discard=unmap,{DIRECT}", image.display());
         let socket = format!(
             "host={host},port={},server=on,wait=off,nodelay=on",
             monitor.port()
@@ -53,6 +53,19 @@ impl Daemon {
             .arg("--export=type=nbd,id=export,node-name=disk,writable=on")
             .arg(format!("--chardev=socket,id=monitor,{socket}"))
             .arg("--monitor=chardev=monitor");
+        let guest_endpoint = if guests == Protocol::Vhost {
+            let socket = sandbox.path(&format!("qemu-{host}-{number}.sock"));
+            let address = format!("addr.type=unix,addr.path={}", socket.display());
+            command.arg(format!(
+                "--export=type=vhost-user-blk,id=vhost,node-name=disk,writable=on,{address}"
+            ));
+            Endpoint::Vhost(socket)
+        } else {
+            Endpoint::Nbd {
+                place: place.clone(),
+                uri: format!("nbd://{nbd}/disk"),
+            }
+        };
         let mut process = sandbox.spawn(&format!("qemu-{host}-{number}"), &mut command)?;
         let stream = wait_for("QEMU's monitor", TIMEOUT, || {
             match process.exit_status()? {
@@ -65,7 +78,7 @@ impl Daemon {
         };
         let mut daemon = Self {
             process,
-            place: place.clone(),
+            guest_endpoint,
             nbd,
             monitor: BufReader::new(stream),
         };
@@ -75,11 +88,9 @@ impl Daemon {
 
     /// A guest on the same host.
     pub(crate) fn attachment(&self) -> Attachment {
-        let uri = format!("nbd://{}/disk", self.nbd);
         // Ranges that are trimmed during a mirror were seen to keep their data.
         Attachment {
-            place: self.place.clone(),
-            uri,
+            endpoint: self.guest_endpoint.clone(),
             trims_are_hints: true,
         }
     }

@@ -10,7 +10,7 @@ use tidewater_rig::{Cluster, FileSystem, MoveState, Node, PowerLoss, Usage, imag
 
 use crate::{
     content::{Content, Layout},
-    fio::{Guest, Job},
+    guest::{Guest, Job},
     report::{Figures, Report},
     setup::{Imported, Setup, with_cluster},
     units::{GIB, MIB, mib, now, sleep},

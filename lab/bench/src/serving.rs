@@ -1,34 +1,52 @@
-//! How fast guests are served: beside QEMU, and while their disk is mirrored.
+//! How fast guests are served with no evacuation: beside the bare drive and QEMU, and while their
+//! disk is mirrored.
 
-use anyhow::{Context, Result};
+use std::{fs::File, path::PathBuf, slice, time::Duration};
+
+use anyhow::{Result, ensure};
+use rustix::fs::{Advice, fadvise};
 use tidewater_rig::{Cluster, MoveState, Network, Sandbox, StandbyState};
 
 use crate::{
     content::{Content, Layout},
-    fio::{Guest, Job, Totals},
+    drives::{Activity, Ballast, Drive},
+    guest::{Attachment, Guest, Job, RANKS, Speed},
     qemu::Daemon,
     report::{Figures, Report},
     setup::{Imported, Product, Setup, with_cluster},
-    units::highest,
 };
+
+const HOSTS: [&str; 2] = ["owner", "peer"];
+const DISK: &str = "disk";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Options {
     /// How long each pattern runs
-    #[arg(long, default_value_t = 5)]
+    #[arg(long, default_value_t = 3)]
     seconds: u64,
-    /// Only the patterns whose names contain this, such as `write_d32`
-    #[arg(long, default_value = "")]
-    pattern: String,
-    /// For `mirroring`: only the states whose names contain this, such as `held`
-    #[arg(long, default_value = "")]
-    state: String,
+    /// Only the patterns whose names contain one of these, such as `write_d32`
+    #[arg(long, value_delimiter = ',', default_value = "")]
+    pattern: Vec<String>,
+    /// Only the columns whose names contain one of these, such as `bare,alone`
+    #[arg(long, value_delimiter = ',', default_value = "")]
+    only: Vec<String>,
+    /// The link between the owner and its peer; 0 for no limit
+    #[arg(long, default_value_t = 25_000)]
+    link_mbit: u64,
+    /// The size of the full disk of `serving`. The drives are a quarter larger
+    #[arg(long, default_value_t = 4.0)]
+    size_gib: f64,
+    /// Take all the machine's memory but this much, as VMs would
+    #[arg(long)]
+    cache_mib: Option<u64>,
+    /// Put the disks in --dir, and not on a drive in memory for each host
+    #[arg(long)]
+    shared_disk: bool,
 }
 
+#[derive(Debug)]
 struct Pattern {
     name: &'static str,
-    /// The direction of the requests, as fio's totals name it.
-    direction: &'static str,
     job: Job,
 }
 
@@ -39,133 +57,217 @@ enum Mirrored {
     Standby(&'static [&'static str]),
 }
 
+const ALONE: (&str, Mirrored) = ("alone", Mirrored::Not);
+const HELD_MOVE: (&str, Mirrored) = ("held move", Mirrored::HeldMove);
+const ASYNC_STANDBY: (&str, Mirrored) = ("async standby", Mirrored::Standby(&[]));
+const SYNC_STANDBY: (&str, Mirrored) = ("sync standby", Mirrored::Standby(&["--sync"]));
+
+/// What one pattern got, and what it cost the host that served it.
+#[derive(Debug)]
+struct Outcome {
+    speed: Speed,
+    /// `None` on a shared disk.
+    drive: Option<Activity>,
+    /// The server's CPU time. `None` for the bare drive.
+    cpu: Option<Duration>,
+}
+
+/// One contender's outcome for each pattern.
+#[derive(Debug)]
+struct Column {
+    label: String,
+    outcomes: Vec<Outcome>,
+}
+
+/// What all the columns of one comparison share.
+#[derive(Debug)]
+struct Comparison<'a> {
+    setup: &'a Setup,
+    options: &'a Options,
+    content: Content,
+}
+
 impl Options {
+    /// Reads come first, so that no write has brought their blocks into a cache.
     fn patterns(&self) -> Vec<Pattern> {
         let all = [
-            ("write_d1", "write", Job::new("randwrite", "4k", 1)),
-            ("write_d32", "write", Job::new("randwrite", "4k", 32)),
-            ("flush_heavy", "write", Job::flush_heavy()),
-            ("read_d1", "read", Job::new("randread", "4k", 1)),
-            ("read_d32", "read", Job::new("randread", "4k", 32)),
+            ("read_d32", Job::new("randread", "4k", 32)),
+            ("read_d1", Job::new("randread", "4k", 1)),
+            ("write_d1", Job::new("randwrite", "4k", 1)),
+            ("write_d32", Job::new("randwrite", "4k", 32)),
+            (
+                "write_flushed",
+                Job::new("randwrite", "4k", 1).with("fsync", 1),
+            ),
+            ("sequential_1m", Job::new("write", "1m", 4)),
         ];
         let chosen = all
             .into_iter()
-            .filter(|(name, ..)| name.contains(&self.pattern));
-        chosen
-            .map(|(name, direction, job)| Pattern {
-                name,
-                direction,
-                job,
-            })
-            .collect()
+            .filter(|(name, _)| is_chosen(name, &self.pattern));
+        chosen.map(|(name, job)| Pattern { name, job }).collect()
     }
 }
 
-/// Compares Tidewater with QEMU, both going through the page cache. Each pattern gets a new, full
-/// disk that is not cached.
+fn is_chosen(name: &str, choices: &[String]) -> bool {
+    choices.iter().any(|part| name.contains(part))
+}
+
+/// Compares the bare drive, QEMU, and Tidewater with and without a standby, on a full disk.
 pub(crate) fn against_qemu(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
     let patterns = options.patterns();
-    let content = Content::full(setup.scaled_mib(1024.0), 0);
+    let content = Content::full(setup.scaled_mib(options.size_gib * 1024.0), 0);
+    let comparison = Comparison {
+        setup,
+        options,
+        content,
+    };
     let mut columns = Vec::new();
-    for engine in ["threads", "io_uring"] {
-        let totals = patterns.iter().map(|pattern| {
-            let sandbox = Sandbox::new(&setup.dir)?;
-            let network = Network::bridged()?;
-            let image = sandbox.path("image");
-            let place = network.add(0)?;
-            content.write(&image)?;
-            let file_options = format!("cache.direct=off,aio={engine}");
-            sandbox.explain(
-                Daemon::start(&sandbox, &place, 0, &image, &file_options).and_then(|daemon| {
-                    Guest::measure(
-                        &sandbox,
-                        &daemon.attachment(),
-                        &pattern.job,
-                        options.seconds,
-                    )
-                }),
-            )
-        });
-        columns.push((
-            format!("qemu-{engine}"),
-            totals.collect::<Result<Vec<_>>>()?,
-        ));
+    let mut add = |label: String, measure: &dyn Fn() -> Result<Vec<Outcome>>| {
+        if is_chosen(&label, &options.only) {
+            columns.push(Column {
+                outcomes: measure()?,
+                label,
+            });
+        }
+        anyhow::Ok(())
+    };
+    add("bare".into(), &|| comparison.bare(&patterns))?;
+    add("qemu".into(), &|| comparison.qemu(&patterns))?;
+    for (name, state) in [ALONE, ASYNC_STANDBY, SYNC_STANDBY] {
+        for product in setup.products()? {
+            let label = format!("{} {name}", product.label);
+            add(label, &|| comparison.tidewater(&product, state, &patterns))?;
+        }
     }
-    let rivals = columns.len();
-    for product in setup.products()? {
-        let measure = |pattern| serve(&product, &content, Mirrored::Not, pattern, options);
-        columns.push((
-            product.label.clone(),
-            patterns.iter().map(measure).collect::<Result<_>>()?,
-        ));
-    }
-    compare(&patterns, &columns, rivals, "best_qemu", report);
-    Ok(())
+    let baseline = |name| Some((name, columns.iter().find(|column| column.label == name)?));
+    let baselines: Vec<_> = ["bare", "qemu"].into_iter().filter_map(baseline).collect();
+    compare(&patterns, &columns, &baselines, report)
 }
 
-/// Measures what mirroring costs a guest. It runs only writes, since reads of a nearly empty disk
-/// measure nothing.
+/// Measures what mirroring costs the guest of a nearly empty disk. It runs only small writes,
+/// since reads of holes measure nothing, and each pattern gets a new disk.
 pub(crate) fn while_mirrored(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
     let mut patterns = options.patterns();
-    patterns.retain(|pattern| pattern.direction == "write");
-    let content = Content::new(
-        setup.scaled_mib(f64::from(2 << 20)),
-        64,
-        Layout::Scattered,
-        0,
-    );
-    let states = [
-        ("alone", Mirrored::Not),
-        ("held move", Mirrored::HeldMove),
-        ("async standby", Mirrored::Standby(&[])),
-        ("sync standby", Mirrored::Standby(&["--sync"])),
-    ];
+    patterns.retain(|pattern| pattern.name.starts_with("write"));
+    let size_mib = setup.scaled_mib(f64::from(2 << 20));
+    let content = Content::new(size_mib, 64, Layout::Scattered, 0);
+    let comparison = Comparison {
+        setup,
+        options,
+        content,
+    };
     for product in setup.products()? {
         let mut columns = Vec::new();
-        for (name, state) in states
-            .into_iter()
-            .filter(|(name, _)| name.contains(&options.state))
-        {
-            let totals = patterns
-                .iter()
-                .map(|p| serve(&product, &content, state, p, options));
-            columns.push((
-                format!("{} {name}", product.label),
-                totals.collect::<Result<_>>()?,
-            ));
+        for (name, state) in [ALONE, HELD_MOVE, ASYNC_STANDBY, SYNC_STANDBY] {
+            let label = format!("{} {name}", product.label);
+            if is_chosen(&label, &options.only) {
+                let mut outcomes = Vec::new();
+                for pattern in &patterns {
+                    outcomes.extend(comparison.tidewater(
+                        &product,
+                        state,
+                        slice::from_ref(pattern),
+                    )?);
+                }
+                columns.push(Column { label, outcomes });
+            }
         }
-        let baseline = states
+        let alone = columns
             .iter()
-            .map(|(name, _)| *name)
-            .find(|name| name.contains(&options.state));
-        compare(
-            &patterns,
-            &columns,
-            1,
-            baseline.context("no state has that name")?,
-            report,
-        );
+            .find(|column| column.label.ends_with(ALONE.0));
+        let baseline = alone.map(|column| (ALONE.0, column));
+        compare(&patterns, &columns, baseline.as_slice(), report)?;
     }
     Ok(())
 }
 
-fn serve(
-    product: &Product,
-    content: &Content,
-    state: Mirrored,
-    pattern: &Pattern,
-    options: &Options,
-) -> Result<Totals> {
-    with_cluster(product.cluster(0).hosts(["owner", "peer"]), |cluster| {
-        let disk = Imported::new(cluster, "disk", "owner", content)?;
-        mirror(cluster, state)?;
-        Guest::measure(
-            cluster.sandbox(),
-            &disk.following()?,
-            &pattern.job,
-            options.seconds,
-        )
-    })
+impl Comparison<'_> {
+    /// The drives of `HOSTS`, or none on a shared disk.
+    fn empty_drives(&self) -> Result<&[Drive]> {
+        if self.options.shared_disk {
+            return Ok(&[]);
+        }
+        let drives = self
+            .setup
+            .drives(HOSTS.len(), self.options.size_gib * 1.25)?;
+        drives.emptied(HOSTS.len())
+    }
+
+    fn write_image(&self, sandbox: &Sandbox, drives: &[Drive]) -> Result<PathBuf> {
+        let on_drive = drives.first().map(|drive| drive.directory().join(DISK));
+        let image = on_drive.unwrap_or_else(|| sandbox.path(DISK));
+        self.content.write(&image)?;
+        Ok(image)
+    }
+
+    fn bare(&self, patterns: &[Pattern]) -> Result<Vec<Outcome>> {
+        let drives = self.empty_drives()?;
+        let sandbox = Sandbox::new(&self.setup.dir)?;
+        let at = Attachment::to_file(self.write_image(&sandbox, drives)?);
+        let run = |pattern| self.run(&sandbox, &at, drives, pattern, || Ok(None));
+        sandbox.explain(patterns.iter().map(run).collect())
+    }
+
+    fn qemu(&self, patterns: &[Pattern]) -> Result<Vec<Outcome>> {
+        let drives = self.empty_drives()?;
+        let sandbox = Sandbox::new(&self.setup.dir)?;
+        let network = Network::bridged()?;
+        let image = self.write_image(&sandbox, drives)?;
+        let daemon = Daemon::start(&sandbox, &network.add(0)?, 0, &image, self.setup.guests);
+        let daemon = sandbox.explain(daemon)?;
+        let cpu = || Ok(Some(daemon.process.usage()?.cpu));
+        let run = |pattern| self.run(&sandbox, &daemon.attachment(), drives, pattern, cpu);
+        sandbox.explain(patterns.iter().map(run).collect())
+    }
+
+    fn tidewater(
+        &self,
+        product: &Product,
+        state: Mirrored,
+        patterns: &[Pattern],
+    ) -> Result<Vec<Outcome>> {
+        let drives = self.empty_drives()?;
+        let builder = product.on_drives(self.options.link_mbit, &HOSTS, drives);
+        with_cluster(builder, |cluster| {
+            let disk = Imported::new(cluster, DISK, HOSTS[0], &self.content)?;
+            mirror(cluster, state)?;
+            // Seeding may have warmed the cache.
+            fadvise(File::open(&disk.path)?, 0, None, Advice::DontNeed)?;
+            let at = disk.following(product.guests)?;
+            let _ballast = self.options.cache_mib.map(Ballast::leaving).transpose()?;
+            let cpu = || Ok(Some(disk.host.usage()?.cpu));
+            let run = |pattern| {
+                // A standby that fell behind must not catch up at the next pattern's expense.
+                if let Mirrored::Standby(_) = state {
+                    cluster
+                        .cli()
+                        .wait_for_standby(DISK, StandbyState::Current)?;
+                }
+                self.run(cluster.sandbox(), &at, drives, pattern, cpu)
+            };
+            patterns.iter().map(run).collect()
+        })
+    }
+
+    fn run(
+        &self,
+        sandbox: &Sandbox,
+        at: &Attachment,
+        drives: &[Drive],
+        pattern: &Pattern,
+        cpu: impl Fn() -> Result<Option<Duration>>,
+    ) -> Result<Outcome> {
+        let activity = || drives.get(..1).map(Activity::of).transpose();
+        let (drive_before, cpu_before) = (activity()?, cpu()?);
+        let speed = Guest::measure(sandbox, at, &pattern.job, self.options.seconds)?;
+        Ok(Outcome {
+            speed,
+            drive: activity()?
+                .zip(drive_before)
+                .map(|(after, before)| after.since(before)),
+            cpu: cpu()?.zip(cpu_before).map(|(after, before)| after - before),
+        })
+    }
 }
 
 fn mirror(cluster: &Cluster, state: Mirrored) -> Result<()> {
@@ -173,50 +275,60 @@ fn mirror(cluster: &Cluster, state: Mirrored) -> Result<()> {
     match state {
         Mirrored::Not => Ok(()),
         Mirrored::HeldMove => {
-            let job = cli.move_start("disk", &["--to", "peer", "--hold"])?;
+            let job = cli.move_start(DISK, &["--to", HOSTS[1], "--hold"])?;
             cli.wait_for_move(&job.id, MoveState::Ready).map(drop)
         }
         Mirrored::Standby(flags) => {
-            cli.standby_add("disk", flags)?;
-            cli.wait_for_standby("disk", StandbyState::Current)
-                .map(drop)
+            cli.standby_add(DISK, flags)?;
+            cli.wait_for_standby(DISK, StandbyState::Current).map(drop)
         }
     }
 }
 
-/// Reports each column, and its rates as a share of the best of the first `baselines` columns.
+/// Reports each column, and its rates as a share of each of the named `baselines`.
 fn compare(
     patterns: &[Pattern],
-    columns: &[(String, Vec<Totals>)],
-    baselines: usize,
-    baseline_name: &str,
+    columns: &[Column],
+    baselines: &[(&str, &Column)],
     report: &mut Report,
-) {
-    for (label, column) in columns {
+) -> Result<()> {
+    ensure!(
+        !patterns.is_empty() && !columns.is_empty(),
+        "--pattern and --only leave nothing to measure"
+    );
+    for column in columns {
         let mut figures = Figures::default();
-        for (row, (pattern, totals)) in patterns.iter().zip(column).enumerate() {
-            let Pattern {
-                name, direction, ..
-            } = pattern;
-            let iops = |totals: &Totals| totals.number(&format!("/{direction}/iops"));
-            let best = highest(
-                columns[..baselines]
-                    .iter()
-                    .map(|(_, other)| iops(&other[row])),
-            );
-            figures.merit(format!("{name}_iops"), iops(totals));
-            figures.merit(format!("{name}_over_{baseline_name}"), iops(totals) / best);
-            for (what, latency) in [
-                ("", format!("{direction}/clat_ns")),
-                ("_flush", "sync/lat_ns".into()),
-            ] {
-                for rank in [50, 99] {
-                    let nanoseconds =
-                        totals.number(&format!("/{latency}/percentile/{rank}.000000"));
-                    figures.cost(format!("{name}{what}_p{rank}_us"), nanoseconds / 1e3);
-                }
+        for (row, (pattern, outcome)) in patterns.iter().zip(&column.outcomes).enumerate() {
+            let name = pattern.name;
+            let rate = outcome.speed.requests_per_second();
+            figures.merit(format!("{name}_iops"), rate);
+            for (baseline_name, baseline) in baselines {
+                let share = rate / baseline.outcomes[row].speed.requests_per_second();
+                figures.merit(format!("{name}_over_{baseline_name}"), share);
             }
+            report_costs(pattern, outcome, &mut figures);
         }
-        report.add(label, figures);
+        report.add(&column.label, figures);
+    }
+    Ok(())
+}
+
+fn report_costs(pattern: &Pattern, outcome: &Outcome, figures: &mut Figures) {
+    let Outcome { speed, drive, cpu } = outcome;
+    let mut cost = |what: &str, value| figures.cost(format!("{}_{what}", pattern.name), value);
+    for (prefix, latencies) in [("", speed.latency_seconds), ("flush_", speed.flush_seconds)] {
+        for (rank, seconds) in RANKS.into_iter().zip(latencies) {
+            cost(&format!("{prefix}p{rank}_us"), seconds * 1e6);
+        }
+    }
+    if let Some(cpu) = cpu {
+        cost("cores", cpu.as_secs_f64() / speed.seconds);
+    }
+    if let Some(drive) = drive.filter(|_| pattern.job.writes()) {
+        cost("syncs_per_write", drive.syncs as f64 / speed.requests);
+        cost(
+            "device_bytes_per_byte",
+            drive.written_bytes as f64 / speed.bytes,
+        );
     }
 }

@@ -5,13 +5,14 @@ use std::{
     sync::OnceLock,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use serde_json::Value;
 use tidewater_rig::{Builder, Cluster, Node, Role, built_binary};
 
 use crate::{
     content::Content,
-    drives::{Drives, FileSystem},
-    fio::Attachment,
+    drives::{Drive, Drives, FileSystem},
+    guest::{Attachment, Endpoint, Protocol},
     units::{MIB, whole},
 };
 
@@ -24,6 +25,12 @@ pub(crate) struct Setup {
     #[arg(long, global = true, value_enum, default_value = "off")]
     #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "on")]
     tls: Tls,
+    /// How guests reach their disks, in `evacuate`, `serving`, `mirroring`, `handoff` and `standby`
+    #[arg(long, global = true, value_enum, default_value = "nbd")]
+    pub(crate) guests: Protocol,
+    /// Give the binary with this label `nbd-socket` guests, since it cannot serve libblkio
+    #[arg(long, global = true, value_name = "LABEL")]
+    nbd_for: Vec<String>,
     /// Leave the agents to find the link's rate
     #[arg(long, global = true)]
     no_uplink: bool,
@@ -51,6 +58,7 @@ enum Tls {
 #[derive(Debug)]
 pub(crate) struct Product {
     pub(crate) label: String,
+    pub(crate) guests: Protocol,
     builder: Builder,
     no_uplink: bool,
 }
@@ -77,13 +85,21 @@ impl Setup {
         };
         let mut products = Vec::new();
         for (label, path) in binaries {
+            let guests = match self.nbd_for.iter().any(|given| given == label) {
+                true => Protocol::NbdSocket,
+                false => self.guests,
+            };
+            let builder = Cluster::builder(&path)
+                .under(&self.dir)
+                .nbd_sockets(guests == Protocol::NbdSocket);
             products.extend(securities.iter().map(|&tls| Product {
                 label: if tls {
                     format!("{label}+tls")
                 } else {
                     label.into()
                 },
-                builder: Cluster::builder(&path).under(&self.dir).tls(tls),
+                guests,
+                builder: builder.clone().tls(tls),
                 no_uplink: self.no_uplink,
             }));
         }
@@ -116,6 +132,20 @@ impl Product {
             return builder;
         }
         builder.args(Role::Agent, &["--uplink", &format!("{link_mbit}Mbit")])
+    }
+
+    /// Like `cluster`, with these hosts. Each keeps its files on its drive, if there are any.
+    pub(crate) fn on_drives(
+        &self,
+        link_mbit: u64,
+        hosts: &[impl AsRef<str>],
+        drives: &[Drive],
+    ) -> Builder {
+        let hosts = hosts.iter().map(AsRef::as_ref);
+        let builder = self.cluster(link_mbit).hosts(hosts.clone());
+        hosts.zip(drives).fold(builder, |builder, (host, drive)| {
+            builder.drive(host, drive.directory())
+        })
     }
 }
 
@@ -150,23 +180,46 @@ impl<'a> Imported<'a> {
         })
     }
 
-    /// A guest on the first host that uses that host's own copy, and is refused after a handoff.
+    /// An NBD guest on the first host that uses that host's own copy, and is refused after a
+    /// handoff.
     pub(crate) fn own_copy(&self) -> Result<Attachment> {
-        self.attachment(&self.host.copy_uri(&self.name))
+        self.over_tcp(&self.host.copy_uri(&self.name))
     }
 
     /// A guest on the first host that follows the disk.
-    pub(crate) fn following(&self) -> Result<Attachment> {
-        self.attachment(&self.host.follow_uri(&self.name))
+    pub(crate) fn following(&self, protocol: Protocol) -> Result<Attachment> {
+        match protocol {
+            Protocol::Nbd => self.over_tcp(&self.host.follow_uri(&self.name)),
+            Protocol::NbdSocket => {
+                let socket = self.host.nbd_socket();
+                Ok(self.nbd(format!(
+                    "nbd+unix:///follow/{}?socket={}",
+                    self.name,
+                    socket.display()
+                )))
+            }
+            Protocol::Vhost => {
+                let attach = ["disk", "attach", &self.name, "--host", self.host.name()];
+                let attached: Value = self.cluster.cli().json(&attach)?;
+                let socket = attached["socket"].as_str().context("it named no socket")?;
+                Ok(Attachment {
+                    endpoint: Endpoint::Vhost(socket.into()),
+                    trims_are_hints: false,
+                })
+            }
+        }
     }
 
-    fn attachment(&self, uri: &str) -> Result<Attachment> {
-        let uri = self.cluster.guest_uri(uri, &self.name)?;
-        Ok(Attachment {
-            place: self.host.place().clone(),
-            uri,
+    fn over_tcp(&self, uri: &str) -> Result<Attachment> {
+        Ok(self.nbd(self.cluster.guest_uri(uri, &self.name)?))
+    }
+
+    fn nbd(&self, uri: String) -> Attachment {
+        let place = self.host.place().clone();
+        Attachment {
+            endpoint: Endpoint::Nbd { place, uri },
             trims_are_hints: false,
-        })
+        }
     }
 
     pub(crate) fn owners_image(&self) -> Result<PathBuf> {

@@ -7,7 +7,7 @@ use tidewater_rig::{Cluster, Process, StandbyState, percentile};
 
 use crate::{
     content::{Content, Layout},
-    fio::{Guest, Job, Record},
+    guest::{Guest, Job, Protocol, Record},
     limits,
     report::{Figures, Report},
     setup::{Imported, Setup, with_cluster},
@@ -62,12 +62,17 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
             };
             let alone = with_cluster(builder(), |cluster| {
                 let disk = Imported::new(cluster, "disk", "owner", &content)?;
-                let guest = Guest::recorded(cluster.sandbox(), &disk.following()?, &job, &content)?;
+                let guest = Guest::recorded(
+                    cluster.sandbox(),
+                    &disk.following(product.guests)?,
+                    &job,
+                    &content,
+                )?;
                 sleep(options.seconds);
                 guest.finish()
             })?;
             let figures = with_cluster(builder(), |cluster| {
-                with_standby(cluster, options, &job, &content, &alone)
+                with_standby(cluster, options, product.guests, &job, &content, &alone)
             })?;
             report.add(&format!("{} {name}", product.label), figures);
         }
@@ -78,6 +83,7 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
 fn with_standby(
     cluster: &Cluster,
     options: &Options,
+    guests: Protocol,
     job: &Job,
     content: &Content,
     alone: &Record,
@@ -95,7 +101,7 @@ fn with_standby(
     };
 
     let before = counters()?;
-    let guest = Guest::recorded(cluster.sandbox(), &disk.following()?, job, content)?;
+    let guest = Guest::recorded(cluster.sandbox(), &disk.following(guests)?, job, content)?;
     let probe = start_probe(cluster, &disk)?;
     let mut reported = Vec::new();
     let end = now() + options.seconds;
@@ -109,10 +115,9 @@ fn with_standby(
         sleep(0.1);
     }
     let lags = finish_probe(probe)?;
-    let Record {
-        totals, timeline, ..
-    } = guest.finish()?;
-    totals.ensure_no_error()?;
+    let record = guest.finish()?;
+    record.ensure_no_error()?;
+    let timeline = record.timeline;
     cli.wait_for_standby("disk", StandbyState::Current)?;
     let after = counters()?;
     cli.disk_verify("disk").context("WRONG DATA")?;

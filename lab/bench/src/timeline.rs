@@ -12,7 +12,7 @@ use crate::units::{highest, lowest};
 /// One request that succeeded.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Completion {
-    /// Unix time, to the millisecond.
+    /// Unix time. fio gives it only to the millisecond.
     pub(crate) at: f64,
     pub(crate) latency_seconds: f64,
     pub(crate) bytes: u64,

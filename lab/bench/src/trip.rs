@@ -5,7 +5,7 @@ use tidewater_rig::Cluster;
 
 use crate::{
     content::Content,
-    fio::{Guest, Job},
+    guest::{Guest, Job, Protocol},
     report::{Figures, Report},
     setup::{Imported, Setup, with_cluster},
     units::{mib, now, sleep},
@@ -38,7 +38,12 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
 fn round_trip(cluster: &Cluster, options: &Options, content: &Content) -> Result<Figures> {
     let disk = Imported::new(cluster, "disk", "home", content)?;
     let job = Job::new("randwrite", "4k", 8).with("rate", options.guest_mb_s * 1_000_000);
-    let guest = Guest::recorded(cluster.sandbox(), &disk.following()?, &job, content)?;
+    let guest = Guest::recorded(
+        cluster.sandbox(),
+        &disk.following(Protocol::Nbd)?,
+        &job,
+        content,
+    )?;
     let mut figures = Figures::default();
     let mut go = |leg: &str, to: &str| -> Result<f64> {
         let start = now();
@@ -57,7 +62,7 @@ fn round_trip(cluster: &Cluster, options: &Options, content: &Content) -> Result
     let away = go("back_to_own_copy", "away")?;
 
     let record = guest.finish()?;
-    record.totals.ensure_no_error()?;
+    record.ensure_no_error()?;
     record.ledger.check(content, &disk.owners_image()?)?;
     for (leg, span) in [
         ("back_to_import", out..home),

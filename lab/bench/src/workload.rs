@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 use crate::{
     content::{Content, Layout},
-    fio::Job,
+    guest::Job,
     setup::Setup,
 };
 

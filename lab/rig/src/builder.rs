@@ -73,6 +73,7 @@ pub struct Builder {
     controllers: usize,
     store: Store,
     tls: bool,
+    has_nbd_sockets: bool,
     namespaces: bool,
     egress_mbit: u64,
     are_agents_nice: bool,
@@ -98,6 +99,7 @@ impl Cluster {
             controllers: 1,
             store: Store::Embedded,
             tls: false,
+            has_nbd_sockets: false,
             namespaces: false,
             egress_mbit: 0,
             are_agents_nice: false,
@@ -143,6 +145,14 @@ impl Builder {
     /// Chooses whether every connection uses mutual TLS, with certificates from a new authority.
     pub fn tls(self, tls: bool) -> Self {
         Self { tls, ..self }
+    }
+
+    /// Chooses whether each agent also serves NBD at `Node::nbd_socket`.
+    pub fn nbd_sockets(self, has_nbd_sockets: bool) -> Self {
+        Self {
+            has_nbd_sockets,
+            ..self
+        }
     }
 
     /// Keeps the cluster's files under `parent` rather than the temporary directory.
@@ -371,6 +381,9 @@ impl Builder {
                 )
             }
         };
+        if self.has_nbd_sockets && node.role() == Role::Agent {
+            args.extend(["--nbd-socket".into(), node.nbd_socket().into()]);
+        }
         args.extend(chosen(&self.args, node));
         if self.are_agents_nice && node.role() == Role::Agent {
             args.insert(0, std::mem::replace(&mut program, "nice".into()).into());

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::trial::Course;
 use crate::{
-    fio::Record,
+    guest::Record,
     report::Figures,
     timeline::Timeline,
     units::{highest, lowest},
@@ -14,7 +14,14 @@ use crate::{
 const NEWS_SECONDS: f64 = 0.5;
 
 /// Every figure is that of the guest for whom it is worst.
-pub(super) fn report_guests(course: &Course, records: &[Option<Record>], figures: &mut Figures) {
+pub(super) fn report_guests(
+    course: &Course,
+    records: &[Option<Record>],
+    bare_rates: &[f64],
+    figures: &mut Figures,
+) {
+    let mut bare_shares = Vec::new();
+    let mut shares_afterwards = Vec::new();
     let guests: Vec<_> = records
         .iter()
         .zip(&course.handed_over)
@@ -23,6 +30,15 @@ pub(super) fn report_guests(course: &Course, records: &[Option<Record>], figures
             let timeline = &record.as_ref()?.timeline;
             let left = handed_over.unwrap_or(course.ended);
             let felt = Felt::new(timeline, course.baseline_began..course.ordered, left);
+            bare_shares.push(
+                [1.0, felt.share, felt.worst_share]
+                    .map(|share| share * felt.bytes_per_second_before / bare_rates[disk]),
+            );
+            let afterwards = left..course.ended.min(timeline.life.end);
+            if afterwards.end - afterwards.start >= NEWS_SECONDS {
+                shares_afterwards
+                    .push(timeline.bytes_per_second(&afterwards) / felt.bytes_per_second_before);
+            }
             if felt.has_suffered() {
                 let Felt {
                     share,
@@ -48,6 +64,17 @@ pub(super) fn report_guests(course: &Course, records: &[Option<Record>], figures
         "guest_share_worst_2s",
         lowest(each(|felt| felt.worst_share)),
     );
+    figures.merit("guest_share_after_leaving", lowest(shares_afterwards));
+    let bare_sum = bare_rates
+        .iter()
+        .copied()
+        .filter(|rate| !rate.is_nan())
+        .reduce(|sum, rate| sum + rate);
+    figures.merit("guests_bare_mb_s", bare_sum.unwrap_or(f64::NAN) / 1e6);
+    for (position, suffix) in ["_before", "", "_worst_2s"].into_iter().enumerate() {
+        let worst = lowest(bare_shares.iter().map(|shares| shares[position]));
+        figures.merit(format!("guest_over_bare{suffix}"), worst);
+    }
     figures.cost(
         "stall_before_ms",
         highest(each(|felt| felt.stall_seconds_before)) * 1e3,

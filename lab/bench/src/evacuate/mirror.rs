@@ -10,8 +10,8 @@ use tidewater_rig::{Network, Place, Sandbox, Usage};
 use super::mover::Mover;
 use crate::{
     drives::Drive,
-    fio::Attachment,
-    qemu::{DIRECT, Daemon},
+    guest::{Attachment, Protocol},
+    qemu::Daemon,
     units::{MIB, sleep},
     workload::{DiskPlan, QemuTuning, Workload},
 };
@@ -64,6 +64,7 @@ impl<'a> Mirror<'a> {
         workload: &Workload,
         plan: &[DiskPlan],
         drives: &[Drive],
+        guests: Protocol,
         variant: Variant,
     ) -> Result<Self> {
         let network = Network::bridged()?;
@@ -86,9 +87,9 @@ impl<'a> Mirror<'a> {
             disk.content.write(&images.0)?;
             File::create(&images.1)?.set_len(disk.content.size_bytes)?;
             Ok(Pair {
-                source: Daemon::start(sandbox, &places[hosts[0]], number, &images.0, DIRECT)?,
+                source: Daemon::start(sandbox, &places[hosts[0]], number, &images.0, guests)?,
                 destination: (!disk.stays)
-                    .then(|| Daemon::start(sandbox, &places[hosts[1]], number, &images.1, DIRECT))
+                    .then(|| Daemon::start(sandbox, &places[hosts[1]], number, &images.1, guests))
                     .transpose()?,
                 hosts,
                 images,

@@ -1,5 +1,6 @@
 //! The main benchmark: hosts are emptied while their guests keep writing.
 
+mod bare;
 mod felt;
 mod meter;
 mod mirror;
@@ -14,6 +15,7 @@ use clap::ValueEnum;
 use tidewater_rig::Sandbox;
 
 use self::{
+    bare::Bare,
     mirror::{Mirror, Variant},
     product::{Conditions, Evacuation},
     trial::Trial,
@@ -53,9 +55,12 @@ pub(crate) struct Options {
     /// When to give up on a contender [default: 10 times the wire limit, and at least 60]
     #[arg(long)]
     timeout_seconds: Option<f64>,
-    /// Skip the direct copy that finds the machine's limit
+    /// Skip the direct copy, or on drives the run of plain fio, that finds the machine's limit
     #[arg(long)]
     no_machine_limit: bool,
+    /// Guests that follow their disks keep running on the source until every disk has left
+    #[arg(long)]
+    keep_guests: bool,
     #[command(flatten)]
     conditions: Conditions,
 }
@@ -113,7 +118,14 @@ fn compare(
     let trial = measure_limits(setup, options, workload, &plan, empty_drives()?)?;
     let rival = |variant| {
         let sandbox = Sandbox::new(&setup.dir)?;
-        let mirror = Mirror::prepare(&sandbox, workload, &plan, empty_drives()?, variant);
+        let mirror = Mirror::prepare(
+            &sandbox,
+            workload,
+            &plan,
+            empty_drives()?,
+            setup.guests,
+            variant,
+        );
         sandbox.explain(mirror.and_then(|mut mirror| trial.run(&mut mirror)))
     };
     for contender in &options.only {
@@ -127,7 +139,11 @@ fn compare(
                     let figures = with_cluster(hosts, |cluster| {
                         let conditions = options.conditions;
                         trial.run(&mut Evacuation::prepare(
-                            cluster, workload, &plan, conditions,
+                            cluster,
+                            workload,
+                            &plan,
+                            conditions,
+                            ours.guests,
                         )?)
                     })?;
                     add(&ours.label, figures);
@@ -153,8 +169,13 @@ fn measure_limits<'a>(
     };
     let fullest_bytes = highest((0..workload.sources).map(bytes_on));
     let wire_limit_seconds = fullest_bytes / limits::goodput(&setup.dir, workload.link_mbit)?;
-    let machine_limit_seconds = if options.no_machine_limit || !drives.is_empty() {
+    let mut bare_guest_rates = vec![f64::NAN; plan.len()];
+    let machine_limit_seconds = if options.no_machine_limit {
         f64::NAN
+    } else if !drives.is_empty() {
+        let bare = Bare::measure(&setup.dir, workload, plan, drives)?;
+        bare_guest_rates = bare.guest_rates;
+        bare.copy_seconds
     } else {
         let moving = plan.iter().filter(|disk| !disk.stays);
         limits::copy_seconds(&setup.dir, &moving.map(|d| &d.content).collect::<Vec<_>>())?
@@ -177,5 +198,7 @@ fn measure_limits<'a>(
         timeout_seconds: options.timeout_seconds.unwrap_or(ample_seconds),
         wire_limit_seconds,
         machine_limit_seconds,
+        bare_guest_rates,
+        keep_guests: options.keep_guests,
     })
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use tidewater_rig::{Place, Sandbox, Usage};
 
-use crate::{fio::Attachment, report::Figures};
+use crate::{guest::Attachment, report::Figures};
 
 /// Hosts with a workload's disks on them, ready to be evacuated. A disk is identified by its
 /// position in the workload's plan.

@@ -12,7 +12,7 @@ use tidewater_rig::{
 use super::mover::Mover;
 use crate::{
     drives::Drive,
-    fio::Attachment,
+    guest::{Attachment, Protocol},
     report::Figures,
     setup::{Imported, Product},
     units::{highest, mib, now, sleep},
@@ -21,7 +21,7 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub(crate) struct Conditions {
-    /// Tidewater's guests use `follow/` and are stopped by the bench, not refused by the source
+    /// Guests on NBD over TCP follow their disks as all others do, and are not refused by the source
     #[arg(long)]
     follow: bool,
     /// Kill a busy destination for good, once this fraction of the data has been sent
@@ -34,6 +34,7 @@ pub(super) struct Evacuation<'a> {
     cluster: &'a Cluster,
     disks: Vec<Imported<'a>>,
     conditions: Conditions,
+    guests: Protocol,
     sources: Vec<String>,
     /// `evacuate --wait`
     command: Option<Process>,
@@ -67,14 +68,7 @@ fn host_names(workload: &Workload) -> Vec<String> {
 }
 
 pub(super) fn hosts(product: &Product, workload: &Workload, drives: &[Drive]) -> Builder {
-    let names = host_names(workload);
-    let builder = product.cluster(workload.link_mbit).hosts(&names);
-    names
-        .iter()
-        .zip(drives)
-        .fold(builder, |builder, (host, drive)| {
-            builder.drive(host, drive.directory())
-        })
+    product.on_drives(workload.link_mbit, &host_names(workload), drives)
 }
 
 impl<'a> Evacuation<'a> {
@@ -83,6 +77,7 @@ impl<'a> Evacuation<'a> {
         workload: &Workload,
         plan: &[DiskPlan],
         conditions: Conditions,
+        guests: Protocol,
     ) -> Result<Self> {
         let sources = names("source", workload.sources);
         let hosts = host_names(workload);
@@ -121,6 +116,7 @@ impl<'a> Evacuation<'a> {
             cluster,
             disks,
             conditions,
+            guests,
             sources,
             command,
             moves,
@@ -176,15 +172,15 @@ impl Mover for Evacuation<'_> {
 
     fn attachment(&self, disk: usize) -> Result<Attachment> {
         let disk = &self.disks[disk];
-        if self.conditions.follow {
-            disk.following()
+        if self.guests_follow() {
+            disk.following(self.guests)
         } else {
             disk.own_copy()
         }
     }
 
     fn guests_follow(&self) -> bool {
-        self.conditions.follow
+        self.conditions.follow || self.guests != Protocol::Nbd
     }
 
     fn order(&mut self) -> Result<()> {

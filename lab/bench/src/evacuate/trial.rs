@@ -9,7 +9,7 @@ use tidewater_rig::image;
 use super::{felt::report_guests, meter::Reading, mover::Mover};
 use crate::{
     drives::{Activity, Ballast, Drive, available_memory_bytes},
-    fio::{Guest, Record},
+    guest::{Guest, Record},
     ledger::Ledger,
     report::Figures,
     units::{mib, now, sleep},
@@ -31,6 +31,10 @@ pub(super) struct Trial<'a> {
     pub(super) wire_limit_seconds: f64,
     /// NaN if it was not measured.
     pub(super) machine_limit_seconds: f64,
+    /// The bytes a second that each disk's guest gets from the bare drive, or NaN.
+    pub(super) bare_guest_rates: Vec<f64>,
+    /// Whether guests keep running after their disks have left.
+    pub(super) keep_guests: bool,
 }
 
 /// When things happened, in Unix time.
@@ -75,7 +79,7 @@ impl Trial<'_> {
 
         let mut figures = Figures::default();
         self.report_time(&course, &mut figures);
-        report_guests(&course, &records, &mut figures);
+        report_guests(&course, &records, &self.bare_guest_rates, &mut figures);
         course.readings[1].report_since(&course.readings[0], self.data_bytes(), &mut figures);
         if self.cache_mib.is_some() {
             figures.cost("memory_left_mib", mib(memory_left_bytes));
@@ -121,7 +125,9 @@ impl Trial<'_> {
             let ended = now();
             for disk in disks.into_iter().filter(|disk| !self.plan[*disk].stays) {
                 handed_over[disk].get_or_insert(ended);
-                guests[disk].iter_mut().try_for_each(Guest::stop)?;
+                if !self.keep_guests {
+                    guests[disk].iter_mut().try_for_each(Guest::stop)?;
+                }
             }
             let over = self.disks_left(&handed_over) == 0 || ended > ordered + self.timeout_seconds;
             if over || ended > read_at + 1.0 {
@@ -215,7 +221,6 @@ impl Trial<'_> {
             let moved = course.handed_over[number].is_some();
             if let (Some(record), true) = (record, mover.guests_follow() || disk.stays) {
                 record
-                    .totals
                     .ensure_no_error()
                     .with_context(|| disk.name.clone())?;
             }

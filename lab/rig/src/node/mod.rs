@@ -164,6 +164,11 @@ impl Node {
         (self.place.address(), 17402).into()
     }
 
+    /// The Unix socket at which an agent serves NBD, if the cluster has `Builder::nbd_sockets`.
+    pub fn nbd_socket(&self) -> PathBuf {
+        self.sandbox.path(&format!("{}.nbd", self.name))
+    }
+
     /// The address at which an etcd member's peers reach it.
     pub(crate) fn etcd_peer_address(&self) -> SocketAddr {
         (self.place.address(), 17403).into()

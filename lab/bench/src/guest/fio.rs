@@ -1,18 +1,17 @@
-//! Guests: fio's nbd engine, and the records that it leaves.
+//! A guest that is a fio process, on NBD or on a plain file.
 
 use std::{
-    collections::BTreeMap,
     fs,
     os::unix::fs::symlink,
     path::{Path, PathBuf},
     process::Command,
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use serde::Deserialize;
+use anyhow::{Context, Result, bail};
 use serde_json::Value;
-use tidewater_rig::{Place, Process, Sandbox, TIMEOUT, wait_until};
+use tidewater_rig::{Process, Sandbox, TIMEOUT, wait_until};
 
+use super::{Attachment, Endpoint, Job, RANKS, Record, Speed};
 use crate::{
     content::Content,
     ledger::{Kind, Ledger, Request},
@@ -21,81 +20,12 @@ use crate::{
 
 const DONE_LOG: &str = "done_lat.1.log";
 
-/// Where a guest runs, and what it connects to.
-#[derive(Clone, Debug)]
-pub(crate) struct Attachment {
-    pub(crate) place: Place,
-    pub(crate) uri: String,
-    /// NBD lets a server ignore trims. Tidewater promises not to.
-    pub(crate) trims_are_hints: bool,
-}
-
-/// The options of one fio job, by their names in fio.
-#[derive(Clone, Debug, Deserialize)]
-pub(crate) struct Job(BTreeMap<String, Value>);
-
-impl Job {
-    pub(crate) fn new(pattern: &str, block_size: &str, depth: u32) -> Self {
-        Self(BTreeMap::new())
-            .with("rw", pattern)
-            .with("bs", block_size)
-            .with("iodepth", depth)
-    }
-
-    /// One write at a time, and a flush after every eight.
-    pub(crate) fn flush_heavy() -> Self {
-        Self::new("randwrite", "16k", 1).with("fsync", 8)
-    }
-
-    pub(crate) fn with(mut self, option: &str, value: impl Into<Value>) -> Self {
-        self.0.insert(option.into(), value.into());
-        self
-    }
-
-    fn text(&self, option: &str) -> Option<String> {
-        let value = self.0.get(option)?;
-        Some(
-            value
-                .as_str()
-                .map_or_else(|| value.to_string(), str::to_owned),
-        )
-    }
-
-    /// Runs `fio` as one process that reports in JSON, and never stops unless the job says when.
-    pub(crate) fn apply(&self, fio: &mut Command) {
-        fio.args([
-            "--output-format=json",
-            "--eta=never",
-            "--name=guest",
-            "--thread",
-        ]);
-        fio.args([
-            "--clocksource=clock_gettime",
-            "--time_based",
-            "--runtime=1d",
-        ]);
-        fio.args(
-            self.0
-                .keys()
-                .filter_map(|key| Some(format!("--{key}={}", self.text(key)?))),
-        );
-    }
-
-    /// The pause between bursts, which is not a stall.
-    fn think_seconds(&self) -> Result<f64> {
-        let micros = self
-            .text("thinktime")
-            .map_or(Ok(0.0), |text| text.parse::<f64>());
-        Ok(micros.context("give thinktime as a number of microseconds")? / 1e6)
-    }
-}
-
 /// The totals that fio reports for a job, as JSON.
 #[derive(Debug)]
-pub(crate) struct Totals(Value);
+struct Totals(Value);
 
 impl Totals {
-    pub(crate) fn parse(output: &str) -> Result<Self> {
+    fn parse(output: &str) -> Result<Self> {
         // Remarks about signals and errors come first.
         let start = output
             .find("{\n")
@@ -108,17 +38,36 @@ impl Totals {
     }
 
     /// The number at a JSON pointer such as `/write/iops`; NaN if there is none.
-    pub(crate) fn number(&self, pointer: &str) -> f64 {
+    fn number(&self, pointer: &str) -> f64 {
         self.0
             .pointer(pointer)
             .and_then(Value::as_f64)
             .unwrap_or(f64::NAN)
     }
 
-    pub(crate) fn ensure_no_error(&self) -> Result<()> {
+    fn error(&self) -> Option<String> {
         let error = self.number("/error");
-        ensure!(error == 0.0, "a guest got error {error}");
-        Ok(())
+        (error != 0.0).then(|| format!("error {error}"))
+    }
+
+    /// Latencies are those of `direction`, which is `read` or `write`.
+    fn speed(&self, direction: &str) -> Speed {
+        let sum = |field| {
+            let directions = ["read", "write", "trim"].into_iter();
+            directions
+                .map(|direction| self.number(&format!("/{direction}/{field}")))
+                .sum()
+        };
+        let latencies = |table: &str| {
+            RANKS.map(|rank| self.number(&format!("/{table}/percentile/{rank}.000000")) / 1e9)
+        };
+        Speed {
+            requests: sum("total_ios"),
+            bytes: sum("io_bytes"),
+            seconds: self.number("/job_runtime") / 1e3,
+            latency_seconds: latencies(&format!("{direction}/clat_ns")),
+            flush_seconds: latencies("sync/lat_ns"),
+        }
     }
 }
 
@@ -131,17 +80,8 @@ pub(crate) struct Guest {
     stopped: bool,
 }
 
-/// All that a recorded guest did.
-#[derive(Debug)]
-pub(crate) struct Record {
-    pub(crate) totals: Totals,
-    pub(crate) timeline: Timeline,
-    pub(crate) ledger: Ledger,
-}
-
 impl Guest {
-    /// A guest whose every request is recorded, and whose every block says which write it is from.
-    pub(crate) fn recorded(
+    pub(super) fn recorded(
         sandbox: &Sandbox,
         at: &Attachment,
         job: &Job,
@@ -161,10 +101,7 @@ impl Guest {
             // could say which write should have won.
             .with("serialize_overlap", 1);
         // A job that only reads would look for these headers in the disk's first content.
-        if job
-            .text("rw")
-            .is_some_and(|rw| rw.contains("write") || rw.contains("rw"))
-        {
+        if job.writes() {
             job = job
                 .with("verify", "crc32c")
                 .with("verify_interval", 4096)
@@ -177,42 +114,59 @@ impl Guest {
         Self::start(sandbox, at, &job, &format!("guest-{}", content.seed))
     }
 
-    /// Runs `job` for `seconds` with incompressible data, and with no record to slow it.
-    pub(crate) fn measure(
+    pub(super) fn measure(
         sandbox: &Sandbox,
         at: &Attachment,
         job: &Job,
         seconds: u64,
-    ) -> Result<Totals> {
+    ) -> Result<Speed> {
+        // fio's buffers compress well unless they are refilled, which matters only to a server.
         let job = job
             .clone()
             .with("runtime", seconds)
-            .with("refill_buffers", 1);
-        let mut guest = Self::start(sandbox, at, &job.with("norandommap", 1), "guest")?;
+            .with(
+                "refill_buffers",
+                u8::from(matches!(at.endpoint, Endpoint::Nbd { .. })),
+            )
+            .with("randrepeat", 0)
+            .with("norandommap", 1);
+        let mut guest = Self::start(sandbox, at, &job, "guest")?;
         guest.process.wait()?;
         let totals = Totals::parse(&guest.read("totals.json")?)?;
-        totals.ensure_no_error()?;
-        Ok(totals)
+        if let Some(error) = totals.error() {
+            bail!("a guest got {error}");
+        }
+        Ok(totals.speed(if job.writes() { "write" } else { "read" }))
     }
 
     fn start(sandbox: &Sandbox, at: &Attachment, job: &Job, name: &str) -> Result<Self> {
         let directory = sandbox.path(&format!("{name}-{:x}", fastrand::u32(..)));
         fs::create_dir(&directory)?;
-        // Once its connection is lost, fio prints errors without end. A full pipe stops it.
-        let mut fio = at.place.command("bash");
-        fio.args(["-c", r#"exec "$@" 2> >(head --lines=20 >&2)"#, "guest"]);
-        let (uri, certificates) = at
-            .uri
-            .split_once("?tls-certificates=")
-            .unwrap_or((&at.uri, ""));
-        if !certificates.is_empty() {
-            give_certificates(&mut fio, &directory, certificates)?;
-        }
-        job.apply(
-            fio.current_dir(&directory)
-                .args(["fio", "--output=totals.json"]),
-        );
-        fio.arg("--ioengine=nbd").arg(format!("--uri={uri}"));
+        let (mut fio, job) = match &at.endpoint {
+            Endpoint::Nbd { place, uri } => {
+                // Once its connection is lost, fio prints errors without end. A full pipe stops it.
+                let mut wrapper = place.command("bash");
+                wrapper.args(["-c", r#"exec "$@" 2> >(head --lines=20 >&2)"#, "guest"]);
+                let (uri, certificates) = uri.split_once("?tls-certificates=").unwrap_or((uri, ""));
+                if !certificates.is_empty() {
+                    give_certificates(&mut wrapper, &directory, certificates)?;
+                }
+                wrapper.arg("fio");
+                (
+                    wrapper,
+                    job.clone().with("ioengine", "nbd").with("uri", uri),
+                )
+            }
+            Endpoint::File(path) => {
+                let job = job.clone().with("ioengine", "libaio").with("direct", 1);
+                (
+                    Command::new("fio"),
+                    job.with("filename", path.to_string_lossy()),
+                )
+            }
+            Endpoint::Vhost(_) => bail!("fio does not speak vhost-user-blk"),
+        };
+        job.apply(fio.current_dir(&directory).arg("--output=totals.json"));
         let process = sandbox.spawn(name, &mut fio)?;
         let think_seconds = job.think_seconds()?;
         let trims_are_hints = at.trims_are_hints;
@@ -226,7 +180,7 @@ impl Guest {
     }
 
     /// Tells fio to finish the requests that are in flight and exit. It does not wait for that.
-    pub(crate) fn stop(&mut self) -> Result<()> {
+    pub(super) fn stop(&mut self) -> Result<()> {
         // At a second signal, fio would leave without its logs.
         if !std::mem::replace(&mut self.stopped, true) {
             self.process.terminate()?;
@@ -236,14 +190,14 @@ impl Guest {
 
     /// Stops fio, and returns as soon as its last request has been answered, which is when it
     /// starts to write its logs.
-    pub(crate) fn drain(&mut self) -> Result<()> {
+    pub(super) fn drain(&mut self) -> Result<()> {
         self.stop()?;
         wait_until("fio to drain", TIMEOUT, || {
             Ok(self.directory.join(DONE_LOG).exists())
         })
     }
 
-    pub(crate) fn finish(mut self) -> Result<Record> {
+    pub(super) fn finish(mut self) -> Result<Record> {
         self.stop()?;
         wait_until("fio to leave", TIMEOUT, || {
             Ok(self.process.exit_status()?.is_some())
@@ -265,7 +219,7 @@ impl Guest {
         let seconds = totals.number("/job_runtime") / 1e3;
         let timeline = Timeline::new(completions, seconds, self.think_seconds)?;
         Ok(Record {
-            totals,
+            error: totals.error(),
             timeline,
             ledger,
         })

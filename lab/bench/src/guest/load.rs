@@ -1,0 +1,283 @@
+//! Turns a fio job into a sequence of requests, each with the time at which it is due.
+//!
+//! It does no I/O. It follows fio where that matters to a result: random offsets visit every block
+//! once before any repeats, and a paced guest that was held up catches up afterwards.
+
+use std::collections::VecDeque;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::Job;
+use crate::{
+    ledger::{Kind, Request},
+    units::BLOCK,
+};
+
+const KNOWN_OPTIONS: [&str; 8] = [
+    "rw",
+    "bs",
+    "iodepth",
+    "rate",
+    "rwmixread",
+    "fsync",
+    "norandommap",
+    "size",
+];
+
+/// What a guest does next.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Step {
+    /// A request that must not be sent until this many seconds after the guest's start.
+    Request {
+        request: Request,
+        due_seconds: f64,
+    },
+    Flush,
+}
+
+#[derive(Debug)]
+pub(super) struct Load {
+    pub(super) depth: usize,
+    pub(super) request_bytes: u64,
+    mix: Mix,
+    offsets: Offsets,
+    /// The pace of reads, of writes and of trims.
+    paces: [Pace; 3],
+    /// Zero means that it never flushes.
+    writes_per_flush: u64,
+    writes: u64,
+    /// Steps that are decided already, such as the flush after a write.
+    upcoming: VecDeque<Step>,
+    random: fastrand::Rng,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Mix {
+    Only(Kind),
+    ReadsAndWrites {
+        read_percent: u64,
+    },
+    /// Each block is trimmed and then written.
+    TrimThenWrite,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Pace {
+    /// Zero if there is no limit.
+    seconds_per_request: f64,
+    due_seconds: f64,
+}
+
+#[derive(Debug)]
+struct Offsets {
+    order: Order,
+    /// How many requests fit in the disk.
+    count: u64,
+    next: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Order {
+    Sequential,
+    Shuffled { key: u64 },
+    Independent,
+}
+
+impl Load {
+    pub(super) fn new(job: &Job, size_bytes: u64, seed: u64) -> Result<Self> {
+        if let Some(option) = job.options().find(|name| !KNOWN_OPTIONS.contains(name)) {
+            bail!("a vhost-user guest does not know fio's option `{option}`: use --guests nbd");
+        }
+        let number = |option, default| job.text(option).map_or(Ok(default), |text| amount(&text));
+        let size_bytes = number("size", size_bytes)?.min(size_bytes);
+        let request_bytes = number("bs", BLOCK)?;
+        ensure!(
+            (1..=size_bytes).contains(&request_bytes),
+            "the guest's requests do not fit its disk"
+        );
+        let pattern = job.text("rw").context("a guest needs `rw`")?;
+        let mix = match pattern.trim_start_matches("rand") {
+            "read" => Mix::Only(Kind::Read),
+            "write" => Mix::Only(Kind::Write),
+            "trim" => Mix::Only(Kind::Trim),
+            "trimwrite" => Mix::TrimThenWrite,
+            "rw" => Mix::ReadsAndWrites {
+                read_percent: number("rwmixread", 50)?,
+            },
+            _ => bail!("a vhost-user guest does not know `rw={pattern}`: use --guests nbd"),
+        };
+        let mut random = fastrand::Rng::with_seed(seed);
+        let order = match (pattern.starts_with("rand"), number("norandommap", 0)?) {
+            (false, _) => Order::Sequential,
+            (true, 0) => Order::Shuffled {
+                key: random.u64(..),
+            },
+            (true, _) => Order::Independent,
+        };
+        Ok(Self {
+            depth: number("iodepth", 1)?.max(1).try_into()?,
+            request_bytes,
+            mix,
+            offsets: Offsets {
+                order,
+                count: size_bytes / request_bytes,
+                next: 0,
+            },
+            paces: paces(&job.text("rate").unwrap_or_default(), request_bytes)?,
+            writes_per_flush: number("fsync", 0)?,
+            writes: 0,
+            upcoming: VecDeque::new(),
+            random,
+        })
+    }
+
+    pub(super) fn next_step(&mut self) -> Step {
+        if self.upcoming.is_empty() {
+            let offset = self.offsets.next_index(&mut self.random) * self.request_bytes;
+            match self.mix {
+                Mix::Only(kind) => self.plan(kind, offset),
+                Mix::ReadsAndWrites { read_percent } => {
+                    let kind = self.read_or_write(read_percent);
+                    self.plan(kind, offset);
+                }
+                Mix::TrimThenWrite => {
+                    self.plan(Kind::Trim, offset);
+                    self.plan(Kind::Write, offset);
+                }
+            }
+        }
+        self.upcoming.pop_front().expect("a step was planned")
+    }
+
+    /// As in fio, the rates decide the mix if both directions have one.
+    fn read_or_write(&mut self, read_percent: u64) -> Kind {
+        let [reads, writes, _] = self.paces;
+        let is_read = if reads.seconds_per_request > 0.0 && writes.seconds_per_request > 0.0 {
+            reads.due_seconds <= writes.due_seconds
+        } else {
+            self.random.u64(..100) < read_percent
+        };
+        if is_read { Kind::Read } else { Kind::Write }
+    }
+
+    fn plan(&mut self, kind: Kind, offset: u64) {
+        let pace = &mut self.paces[kind as usize];
+        self.upcoming.push_back(Step::Request {
+            request: Request {
+                kind,
+                offset,
+                length: self.request_bytes,
+            },
+            due_seconds: pace.due_seconds,
+        });
+        pace.due_seconds += pace.seconds_per_request;
+        if kind == Kind::Write {
+            self.writes += 1;
+            if self.writes.is_multiple_of(self.writes_per_flush) {
+                self.upcoming.push_back(Step::Flush);
+            }
+        }
+    }
+}
+
+impl Offsets {
+    fn next_index(&mut self, random: &mut fastrand::Rng) -> u64 {
+        let position = self.next;
+        self.next = (position + 1) % self.count;
+        match self.order {
+            Order::Sequential => position,
+            Order::Independent => random.u64(..self.count),
+            Order::Shuffled { key } => shuffled(position, self.count, key),
+        }
+    }
+}
+
+/// A permutation of `0..count`. It permutes the next power of two, and repeats that until the
+/// result is in range.
+fn shuffled(mut index: u64, count: u64, key: u64) -> u64 {
+    let mask = count.next_power_of_two() - 1;
+    let shift = mask.count_ones() / 2 + 1;
+    loop {
+        for _ in 0..3 {
+            index = index.wrapping_mul(0x9E37_79B9_7F4A_7C15).wrapping_add(key) & mask;
+            index ^= index >> shift;
+        }
+        if index < count {
+            return index;
+        }
+    }
+}
+
+/// Reads fio's `rate=READS,WRITES,TRIMS`, whose last value also stands for those left out.
+fn paces(rates: &str, request_bytes: u64) -> Result<[Pace; 3]> {
+    let rates: Vec<_> = rates.split(',').collect();
+    let mut paces = [Pace::default(); 3];
+    for (position, pace) in paces.iter_mut().enumerate() {
+        let rate = rates[position.min(rates.len() - 1)];
+        if !rate.is_empty() && amount(rate)? > 0 {
+            pace.seconds_per_request = request_bytes as f64 / amount(rate)? as f64;
+        }
+    }
+    Ok(paces)
+}
+
+/// Reads a number that may end in `k`, `m` or `g`, which are powers of 1024.
+fn amount(text: &str) -> Result<u64> {
+    let units = [('k', 10), ('m', 20), ('g', 30)];
+    let (digits, shift) = units
+        .into_iter()
+        .find_map(|(unit, shift)| Some((text.strip_suffix(unit)?, shift)))
+        .unwrap_or((text, 0));
+    let number: u64 = digits
+        .parse()
+        .with_context(|| format!("{text:?} is not a number"))?;
+    Ok(number << shift)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use super::*;
+
+    fn steps(job: &Job, blocks: u64) -> impl Iterator<Item = Step> + use<> {
+        let mut load = Load::new(job, blocks * BLOCK, 1).unwrap();
+        iter::repeat_with(move || load.next_step())
+    }
+
+    #[test]
+    fn random_writes_visit_every_block_before_any_repeats() {
+        let first_pass = steps(&Job::new("randwrite", "4k", 1), 1000).take(1000);
+        let mut blocks: Vec<_> = first_pass
+            .map(|step| match step {
+                Step::Request { request, .. } => request.offset / BLOCK,
+                Step::Flush => panic!("the job has no flushes"),
+            })
+            .collect();
+        assert!(!blocks.is_sorted());
+        blocks.sort_unstable();
+        assert!(blocks.into_iter().eq(0..1000));
+    }
+
+    #[test]
+    fn each_direction_keeps_its_rate_and_only_writes_count_towards_a_flush() {
+        let job = Job::new("randrw", "4k", 8)
+            .with("rate", "256k,128k")
+            .with("fsync", 8);
+        let mut reads_writes_flushes = [0; 3];
+        for step in steps(&job, 1000) {
+            match step {
+                Step::Request { due_seconds, .. } if due_seconds >= 1.0 => break,
+                Step::Request { request, .. } => reads_writes_flushes[request.kind as usize] += 1,
+                Step::Flush => reads_writes_flushes[2] += 1,
+            }
+        }
+        assert_eq!(reads_writes_flushes, [64, 32, 4]);
+    }
+
+    #[test]
+    fn an_unknown_option_is_refused_and_not_ignored() {
+        let job = Job::new("write", "4k", 1).with("thinktime", 1000);
+        assert!(Load::new(&job, BLOCK, 1).is_err());
+    }
+}
