@@ -22,7 +22,7 @@ use crate::control::{orders, report};
 use crate::export::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
 use crate::host::copy_store::CopyStore;
-use crate::host::{device_pressure, reserve};
+use crate::host::reserve;
 use crate::{copy, metrics, peer};
 
 /// Names the host that a data directory belongs to.
@@ -169,7 +169,6 @@ pub async fn run(
         ));
     }
     services.spawn(keep_sockets(Arc::clone(&host)));
-    services.spawn(device_pressure::monitor(Arc::clone(&host)));
     services.spawn(reserve::keep_reserve(Arc::clone(&host)));
     services.spawn(revocations.keep_stored(&host.context.config.data));
     services.spawn(orders::follow(Arc::clone(&host), revocations));

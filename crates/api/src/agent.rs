@@ -270,7 +270,7 @@ pub struct MoveReport {
     pub dirty_bytes_per_second: u64,
     /// The share of the last second in which the guest was under backpressure, from 0 to 1.
     pub throttled: f64,
-    /// Copying is being slowed for guests that wait on the device at either end.
+    /// Copying is being slowed for guests that wait on the source's drive.
     pub is_yielding: bool,
     /// How long the destination has been unreachable or unable to take data.
     pub peer_silent_seconds: f64,

@@ -26,7 +26,7 @@ mod receiver;
 mod sender;
 
 pub use pacing::bandwidth::SocketCounters;
-pub use pacing::device_throttle::DeviceThrottle;
+pub use pacing::drive_share::DriveShare;
 pub use pacing::token_bucket::{Class, PriorityTokenBucket};
 pub use protocol::error::ProtocolError;
 pub use protocol::lane::LaneId;

@@ -2,14 +2,15 @@
 
 use std::hint::black_box;
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_mirror::wire::FrameWriter;
 use tidewater_mirror::{
-    Content, Cutover, Error, HandoffTarget, LaneTable, Message, Outbound, ReceiverHello, Span,
-    VerifyMode, receive,
+    Content, Cutover, DriveShare, Error, HandoffTarget, LaneTable, Message, Outbound,
+    ReceiverHello, Span, VerifyMode, receive,
 };
 use tidewater_ownership::{Attempt, Epoch, MoveId, MoveStats};
 use tidewater_volume::{BLOCK_BYTES, Runs, WriteOp};
@@ -58,8 +59,8 @@ impl HandoffTarget for Unreachable {
 
     fn heard(&self, _bytes_received: u64) {}
 
-    fn is_under_pressure(&self) -> bool {
-        false
+    fn drive(&self) -> Arc<DriveShare> {
+        Arc::default()
     }
 
     fn bytes_received(&self) -> u64 {

@@ -22,7 +22,7 @@ pub(crate) use record_cache::{CachedRecord, RecordCache};
 pub(crate) use registry::CasOutcome;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
-use tidewater_mirror::{DeviceThrottle, PriorityTokenBucket};
+use tidewater_mirror::{DriveShare, PriorityTokenBucket};
 use tidewater_ownership::HostName;
 use tidewater_transport::Security;
 use tidewater_volume::storage::Reserve;
@@ -61,8 +61,8 @@ pub(crate) struct Context {
     pub guests: Guests,
     /// The space that is set aside under `--data`.
     pub reserve: Arc<Reserve>,
-    /// Slows bulk copying while guests are waiting for the device that holds the images.
-    pub device: Arc<DeviceThrottle>,
+    /// Limits how much the copies have at once on the drive that holds the images.
+    pub drive: Arc<DriveShare>,
     /// Lets one compare-and-swap that is not urgent run at a time, so that a fleet which is
     /// starting does not overload the registry.
     cas_permit: tokio::sync::Mutex<()>,
@@ -78,7 +78,7 @@ impl Context {
     ) -> Self {
         Self {
             reserve: Arc::new(reserve),
-            device: Arc::default(),
+            drive: Arc::default(),
             links: Links::new(PriorityTokenBucket::new(config.uplink)),
             forwarding: Forwarding::default(),
             guests: Guests::default(),

@@ -183,6 +183,12 @@ impl LocalCopy {
         request: Request,
         hung_up: impl Future<Output = ()>,
     ) -> Result<Reply, Error> {
+        if matches!(
+            request,
+            Request::Read { .. } | Request::Flush | Request::Write { fua: true, .. }
+        ) {
+            self.context.drive.note_waiting_guest(Instant::now());
+        }
         let is_replaced = |record: &DiskRecord| {
             record.owner.copy != self.id() && record.epoch > self.volume.epochs().won
         };

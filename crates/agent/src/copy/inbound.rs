@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_mirror::{CutoverMessage, HandoffTarget, LaneId, receive};
+use tidewater_mirror::{CutoverMessage, DriveShare, HandoffTarget, LaneId, receive};
 use tidewater_ownership::{DiskRecord, Epoch, Event};
 use tidewater_transport::{Connection, LowWaterReader, on_own_thread};
 use tidewater_volume::{crash, unblock};
@@ -267,8 +267,8 @@ impl HandoffTarget for Receiver {
         });
     }
 
-    fn is_under_pressure(&self) -> bool {
-        self.0.context.device.is_under_pressure()
+    fn drive(&self) -> Arc<DriveShare> {
+        Arc::clone(&self.0.context.drive)
     }
 
     fn bytes_received(&self) -> u64 {

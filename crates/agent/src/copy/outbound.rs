@@ -191,7 +191,6 @@ impl Streams {
             .filter(|job| job.admitted && job.to == *replica);
         MirrorConfig {
             links: self.copy.context.links_to(&replica.host),
-            device: Arc::clone(&self.copy.context.device),
             limit_bytes_per_second: job.and_then(|job| job.limit_bytes_per_second),
             // Standbys are seeded after every move, and one after another.
             rank: job.map_or(replica.copy.0 | 1 << 63, |job| job.rank),
@@ -207,7 +206,12 @@ impl Streams {
         } else {
             Purpose::Move
         };
-        let mirror = Arc::new(Mirror::new(&copy.volume, to.copy, purpose));
+        let mirror = Arc::new(Mirror::new(
+            &copy.volume,
+            &copy.context.drive,
+            to.copy,
+            purpose,
+        ));
         // After a crash, the count in the resume state can be lower than it was when the move
         // began.
         let baseline = copy.volume.notes().get().move_baseline;

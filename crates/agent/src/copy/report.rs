@@ -112,20 +112,6 @@ impl LocalCopy {
         meters.sent.retain(|peer, _| self.mirror(*peer).is_some());
     }
 
-    /// Returns whether this copy is sending or receiving a bulk copy.
-    pub(crate) fn is_copying(&self) -> bool {
-        let is_filling = self.received.borrow().last_frame_at.is_some()
-            && self.volume.replica().point().is_none();
-        let has_blocks_to_copy = |status: Status| status.is_connected && !status.is_caught_up;
-        is_filling
-            || self
-                .status
-                .borrow()
-                .outgoing
-                .values()
-                .any(|outgoing| has_blocks_to_copy(*outgoing.mirror.status().borrow()))
-    }
-
     /// Returns an error if the record gives this stale copy an active role, which only a restored
     /// record does. The leader cannot tell that from a handoff that it has yet to see. This host
     /// can, because it caches the new record before the copy becomes stale.

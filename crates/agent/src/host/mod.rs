@@ -2,10 +2,9 @@
 //!
 //! [`Host`] holds one [`Disk`] for each disk that the host has a part in, and each of those keeps
 //! its copies in line with the disk's record. [`copy_store`] does the file operations. [`reserve`]
-//! and [`device_pressure`] watch the file system and the device that all the copies share.
+//! watches the file system that all the copies share.
 
 pub(crate) mod copy_store;
-pub(crate) mod device_pressure;
 pub(crate) mod disk;
 mod import;
 pub(crate) mod reserve;

@@ -98,9 +98,8 @@ fn why_waiting(
         .is_some_and(|report| report.is_yielding)
     {
         let from = &record.owner.host;
-        let to = &job.to.host;
         Some(format!(
-            "copying is slowed for guests that wait on the disk of {from} or {to}"
+            "copying is slowed for guests that wait on the disk of {from}"
         ))
     } else if state == MoveState::Copying && is_crowded_out(cluster, record, job) {
         Some(format!(

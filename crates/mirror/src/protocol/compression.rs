@@ -31,6 +31,11 @@ impl Compressor {
         self.is_wanted.store(is_wanted, Relaxed);
     }
 
+    /// Returns whether compression is on, and the last attempt has worked.
+    pub(crate) fn is_compressing(&self) -> bool {
+        self.is_wanted.load(Relaxed) && self.pieces_to_skip.load(Relaxed) == 0
+    }
+
     /// Returns `data` compressed, if compression is on and saves at least an eighth.
     pub(crate) fn compress(&self, data: &[u8]) -> Option<Bytes> {
         if !self.is_wanted.load(Relaxed) || data.len() < BYTES_MIN || data.len() as u64 > BYTES_MAX

@@ -157,9 +157,6 @@ pub enum Reply {
     Failed(String),
     /// The receiver is waiting for its disk. The connection works, so a new one would not help.
     Busy,
-    /// Whether guests on the receiver's host need bulk copy to slow down. It is sent on each
-    /// change.
-    DevicePressure(bool),
 }
 
 /// A message and its payload.

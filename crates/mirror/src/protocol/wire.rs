@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::protocol::error::ProtocolError;
 
 /// The version of the protocol between agents. Agents with different versions refuse each other.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
 const HEADER_BYTES: usize = 16;
@@ -86,21 +86,9 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     /// Sends and flushes one frame, and returns its size in bytes. If this is cancelled, the
     /// connection must not be used again.
     pub async fn write(&mut self, value: &impl Serialize, payload: &[Bytes]) -> io::Result<u64> {
-        let mut head =
-            postcard::to_extend(value, vec![0; HEADER_BYTES]).map_err(io::Error::other)?;
+        let mut head = Vec::new();
+        self.append_head(&mut head, value, payload)?;
         let payload_bytes: usize = payload.iter().map(Bytes::len).sum();
-        let (header, value) = head.split_at_mut(HEADER_BYTES);
-        let (fields, mut check) = header.split_at_mut(HEADER_BYTES - 4);
-        let mut cursor = &mut *fields;
-        cursor.put_uint_le(value.len() as u64, 4);
-        cursor.put_uint_le(payload_bytes as u64, 4);
-        let body = [&*value]
-            .into_iter()
-            .chain(payload.iter().map(|part| &part[..]));
-        cursor.put_uint_le(body_crc(body), 4);
-        check.put_u32_le(header_crc(fields, self.number));
-        self.number += 1;
-
         let parts = [&head[..]]
             .into_iter()
             .chain(payload.iter().map(|part| &part[..]));
@@ -117,6 +105,44 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         }
         self.stream.flush().await?;
         Ok((head.len() + payload_bytes) as u64)
+    }
+
+    /// Like [`FrameWriter::write`], for several frames that have no payload. They go in one write.
+    pub(crate) async fn write_all(
+        &mut self,
+        values: impl IntoIterator<Item = impl Serialize>,
+    ) -> io::Result<()> {
+        let mut frames = Vec::new();
+        for value in values {
+            self.append_head(&mut frames, &value, &[])?;
+        }
+        self.stream.write_all(&frames).await?;
+        self.stream.flush().await
+    }
+
+    /// Appends the next frame's header and value to `buffer`.
+    fn append_head(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        value: &impl Serialize,
+        payload: &[Bytes],
+    ) -> io::Result<()> {
+        let start = buffer.len();
+        buffer.resize(start + HEADER_BYTES, 0);
+        *buffer = postcard::to_extend(value, std::mem::take(buffer)).map_err(io::Error::other)?;
+        let payload_bytes: usize = payload.iter().map(Bytes::len).sum();
+        let (header, value) = buffer[start..].split_at_mut(HEADER_BYTES);
+        let (fields, mut check) = header.split_at_mut(HEADER_BYTES - 4);
+        let mut cursor = &mut *fields;
+        cursor.put_uint_le(value.len() as u64, 4);
+        cursor.put_uint_le(payload_bytes as u64, 4);
+        let body = [&*value]
+            .into_iter()
+            .chain(payload.iter().map(|part| &part[..]));
+        cursor.put_uint_le(body_crc(body), 4);
+        check.put_u32_le(header_crc(fields, self.number));
+        self.number += 1;
+        Ok(())
     }
 }
 

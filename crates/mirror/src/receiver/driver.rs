@@ -17,8 +17,9 @@ use tidewater_volume::{Buffer, Checkpoint, Runs, Volume, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, WriteHalf};
 use tokio::sync::{Mutex, mpsc, watch};
 
+use crate::pacing::drive_share::DriveShare;
 use crate::protocol::lane::StreamId;
-use crate::protocol::message::{Content, CutoverMessage, Message, Reply, Span};
+use crate::protocol::message::{Content, CutoverMessage, Message, Reply};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use crate::receiver::inbound::{Inbound, Step};
 use crate::receiver::lanes::{JoinedLanes, LaneTable};
@@ -31,8 +32,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const FAILURE_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 /// How often [`Reply::Busy`] is sent during slow work. The sender gives up after 10 s of silence.
 const BUSY_INTERVAL: Duration = Duration::from_secs(2);
-/// How many frames may be read ahead of the one that is being applied.
-const WAITING_FRAMES_MAX: usize = 8;
+/// How many frames may be read ahead of those that are being applied. They are applied together.
+const WAITING_FRAMES_MAX: usize = 32;
 /// Up to this much data is written on the stream's own thread, which saves a change of thread.
 const INLINE_BYTES_MAX: usize = 128 << 10;
 
@@ -51,8 +52,8 @@ pub trait HandoffTarget {
     /// Returns the count that [`HandoffTarget::heard`] was last given.
     fn bytes_received(&self) -> u64;
 
-    /// Returns whether this host's guests need bulk copy to slow down.
-    fn is_under_pressure(&self) -> bool;
+    /// Returns the limit that this host's copies share on its drive.
+    fn drive(&self) -> Arc<DriveShare>;
 }
 
 /// The cutover message that ended a stream, and the means to answer it.
@@ -86,6 +87,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
     let (reader, writer) = tokio::io::split(connection);
     let receiver = Receiver {
         volume,
+        drive: target.drive(),
         replies: Mutex::new(FrameWriter::new(writer)),
         background_work: Arc::default(),
         ordered_work: Arc::default(),
@@ -176,9 +178,32 @@ async fn read_frame(
     }
 }
 
+/// Applies `batch` at once if no guest waits for the drive, and otherwise a few frames in each turn.
+fn apply_beside_guests(
+    inbound: &mut Inbound,
+    mut batch: Vec<Arrival>,
+    drive: &DriveShare,
+) -> io::Result<Vec<Runs>> {
+    let mut differing = Vec::new();
+    while !batch.is_empty() && drive.has_waiting_guests(Instant::now()) {
+        let bytes_max = drive.depth(Instant::now()).bytes();
+        let mut bytes = 0;
+        let fitting = batch.iter().take_while(|(_, payload)| {
+            bytes += payload.len() as u64;
+            bytes <= bytes_max
+        });
+        let count = fitting.count().max(1);
+        let part = batch.drain(..count).collect();
+        differing.extend(drive.in_turn(bytes.min(bytes_max), || inbound.apply_batch(part))?);
+    }
+    differing.extend(inbound.apply_batch(batch)?);
+    Ok(differing)
+}
+
 /// What the loops of one stream share.
 struct Receiver<'a, W> {
     volume: &'a Arc<Volume>,
+    drive: Arc<DriveShare>,
     replies: Mutex<FrameWriter<W>>,
     /// Held by work on another thread that overlaps with later frames.
     background_work: Arc<Mutex<()>>,
@@ -199,22 +224,21 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         self.reply(Reply::Hello(hello)).await?;
         let mut next = None;
         let mut is_catching_up = false;
-        let mut is_under_pressure = false;
         loop {
-            if is_under_pressure != target.is_under_pressure() {
-                is_under_pressure = !is_under_pressure;
-                self.reply(Reply::DevicePressure(is_under_pressure)).await?;
-            }
             if next.is_none() {
                 next = arrivals.recv().await;
             }
-            let mut blocks = Vec::new();
-            while let Some(Ok((Message::Blocks(spans), payload))) = &mut next {
-                blocks.push((std::mem::take(spans), std::mem::take(payload)));
+            let mut batch = Vec::new();
+            let joins_batch = |next: &mut io::Result<Arrival>| {
+                next.as_ref()
+                    .is_ok_and(|(message, _)| Inbound::may_batch(message))
+            };
+            while let Some(arrival) = next.take_if(joins_batch) {
+                batch.push(arrival?);
                 next = arrivals.try_recv().ok();
             }
-            if !blocks.is_empty() {
-                inbound = self.apply_blocks(inbound, blocks).await?;
+            if !batch.is_empty() {
+                inbound = self.apply_batch(inbound, batch).await?;
                 continue;
             }
             let (message, payload) = next.take().ok_or(io::ErrorKind::BrokenPipe)??;
@@ -283,30 +307,32 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         }
     }
 
-    /// Applies frames of blocks that had queued up, and acknowledges each of them.
-    async fn apply_blocks(
-        &self,
-        mut inbound: Inbound,
-        frames: Vec<(Vec<Span>, Bytes)>,
-    ) -> io::Result<Inbound> {
-        let is_quick = frames
-            .iter()
-            .all(|(spans, _)| spans.iter().all(|span| span.content == Content::Data))
-            && frames
+    /// Applies frames that had queued up, and acknowledges each of them.
+    async fn apply_batch(&self, mut inbound: Inbound, batch: Vec<Arrival>) -> io::Result<Inbound> {
+        let is_plain_data = |(message, _): &Arrival| matches!(message, Message::Blocks(spans) if spans.iter().all(|span| span.content == Content::Data));
+        let is_quick = batch.iter().all(is_plain_data)
+            && batch
                 .iter()
                 .map(|(_, payload)| payload.len())
                 .sum::<usize>()
                 <= INLINE_BYTES_MAX;
+        // A standby's stream does not make room for guests, because a guest may be waiting for it.
+        let shares_drive = !is_quick && self.volume.replica().point().is_none();
+        let drive = shares_drive.then(|| Arc::clone(&self.drive));
         let apply = move |_: &Volume| {
-            inbound
-                .apply_blocks(frames)
-                .map(|differing| (inbound, differing))
+            let differing = match drive {
+                Some(drive) => apply_beside_guests(&mut inbound, batch, &drive)?,
+                None => inbound.apply_batch(batch)?,
+            };
+            Ok((inbound, differing))
         };
         let (inbound, differing) = self.run_in_order(is_quick, apply).await?;
         let durable = self.volume.durable_position();
-        for differing in differing {
-            self.reply(Reply::Applied { differing, durable }).await?;
-        }
+        let acknowledge = |differing| Reply::Applied { differing, durable };
+        let mut replies = self.replies.lock().await;
+        replies
+            .write_all(differing.into_iter().map(acknowledge))
+            .await?;
         Ok(inbound)
     }
 

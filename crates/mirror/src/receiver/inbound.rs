@@ -20,6 +20,8 @@ use crate::receiver::compare;
 
 /// The most that one frame's hashes can make the receiver read. It is far above any honest frame.
 const COMPARED_BYTES_MAX: u64 = 64 << 20;
+/// How many frames of hashes are compared at once. The value is a judgement.
+const COMPARING_THREADS_MAX: usize = 8;
 /// The most backlogs that a cutover message may carry, since each costs a bitmap. An honest sender
 /// has three at most: for a standby, for its replacement and for the source's successor.
 const INHERITED_BACKLOGS_MAX: usize = 8;
@@ -148,17 +150,45 @@ impl Inbound {
         })
     }
 
+    /// Returns whether `message` may be part of a batch for [`Inbound::apply_batch`].
+    pub fn may_batch(message: &Message) -> bool {
+        matches!(message, Message::Blocks(_) | Message::Reached(_))
+    }
+
+    /// Applies consecutive frames together, and returns the differing blocks for each of them.
+    ///
+    /// A busy guest puts a [`Message::Reached`] between any two frames of blocks. It must take effect
+    /// before the blocks that follow it, and may do so earlier, so the highest is applied first.
+    pub fn apply_batch(&mut self, batch: Vec<(Message, Bytes)>) -> io::Result<Vec<Runs>> {
+        self.start.ok_or(ProtocolError::NotStarted)?;
+        let mut reached = None;
+        let to_blocks = |(message, payload)| match message {
+            Message::Blocks(spans) => (spans, payload),
+            Message::Reached(position) => {
+                reached = reached.max(Some(position));
+                (Vec::new(), payload)
+            }
+            _ => unreachable!("the caller has asked `may_batch`"),
+        };
+        let frames = batch.into_iter().map(to_blocks).collect();
+        if let Some(position) = reached {
+            self.volume.replica().note_reached(position)?;
+        }
+        self.apply_blocks(frames)
+    }
+
     /// Applies consecutive frames of [`Message::Blocks`], with the same effect as applying them one
     /// by one, but with one write for adjacent data. Returns the differing blocks for each frame.
     pub fn apply_blocks(&mut self, frames: Vec<(Vec<Span>, Bytes)>) -> io::Result<Vec<Runs>> {
         let (_, key) = self.start.ok_or(ProtocolError::NotStarted)?;
         self.frames += frames.len() as u64;
         let only_compares = |(spans, _): &(Vec<Span>, Bytes)| {
-            spans.iter().all(|span| span.content == Content::Hashes)
+            !spans.is_empty() && spans.iter().all(|span| span.content == Content::Hashes)
         };
         let mut coalesced = CoalescedWrite::default();
         let mut differing = Vec::new();
-        for group in frames.chunk_by(|one, next| only_compares(one) && only_compares(next)) {
+        let groups = frames.chunk_by(|one, next| only_compares(one) && only_compares(next));
+        for group in groups.flat_map(|group| group.chunks(COMPARING_THREADS_MAX)) {
             if let [(spans, payload)] = group {
                 differing.push(self.apply_spans(spans, payload.clone(), &key, &mut coalesced)?);
             } else {

@@ -11,7 +11,7 @@ use tidewater_volume::Volume;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::pacing::device_throttle::DeviceThrottle;
+use crate::pacing::drive_share::DriveShare;
 use crate::pacing::token_bucket::PriorityTokenBucket;
 use crate::sender::cutover::{Cutover, StandbySeed, export_standby_state};
 use crate::sender::error::CommandError;
@@ -33,8 +33,6 @@ pub struct MirrorConfig {
     /// The token buckets of the shared links that the stream crosses. The host's uplink comes
     /// first.
     pub links: Vec<Arc<PriorityTokenBucket>>,
-    /// The throttle of the device that all of this host's streams read from.
-    pub device: Arc<DeviceThrottle>,
     /// The rate limit of this stream alone, if the operator has set one.
     pub limit_bytes_per_second: Option<u64>,
     /// The stream's priority among bulk copies. The lowest value goes first.
@@ -66,7 +64,7 @@ pub struct MirrorStats {
     pub bytes_sent: u64,
     /// How much is left to copy. During the first pass this is an estimate.
     pub bytes_remaining: u64,
-    /// Whether the device throttle at either end is limiting the copy.
+    /// Whether the copy is waiting for its reads, which are limited for the sake of guests.
     pub is_yielding: bool,
     /// When the peer last showed that it works. At first it is when the mirror was created.
     pub heard_at: Instant,
@@ -109,6 +107,7 @@ pub(crate) enum Command {
 #[derive(Debug)]
 pub struct Mirror {
     pub(crate) volume: Arc<Volume>,
+    pub(crate) drive: Arc<DriveShare>,
     pub(crate) peer: CopyId,
     pub(crate) purpose: Purpose,
     pub(crate) mirror_config: watch::Sender<MirrorConfig>,
@@ -130,7 +129,12 @@ pub(crate) fn unix_millis() -> u64 {
 
 impl Mirror {
     /// Creates the handle for `peer`. Nothing is sent before [`Mirror::send`] is called.
-    pub fn new(volume: &Arc<Volume>, peer: CopyId, purpose: Purpose) -> Self {
+    pub fn new(
+        volume: &Arc<Volume>,
+        drive: &Arc<DriveShare>,
+        peer: CopyId,
+        purpose: Purpose,
+    ) -> Self {
         let peer_tracker = volume
             .tracker()
             .and_then(|tracker| tracker.peer_tracker(peer));
@@ -148,6 +152,7 @@ impl Mirror {
         };
         Self {
             volume: Arc::clone(volume),
+            drive: Arc::clone(drive),
             peer,
             purpose,
             mirror_config: watch::Sender::default(),

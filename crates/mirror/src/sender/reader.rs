@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tidewater_volume::{CopyBatch, PeerTracker, WriteOp, crash};
 
+use crate::pacing::drive_share::DriveShare;
 use crate::protocol::compression::Compressor;
 use crate::protocol::message::{Blocks, Frame, Key};
 
@@ -22,9 +23,27 @@ impl Reader {
     ///
     /// This blocks. Copy batches may be read in any order, but must be sent in the planned order.
     pub fn read(&self, copy_batch: &CopyBatch) -> io::Result<Frame> {
+        Ok(self.encode(copy_batch, self.read_image(copy_batch)?))
+    }
+
+    /// Like [`Reader::read`], but first waits for a turn on `drive`.
+    pub(crate) fn read_in_turn(
+        &self,
+        copy_batch: &CopyBatch,
+        drive: &DriveShare,
+    ) -> io::Result<Frame> {
+        let writes = drive.in_turn(copy_batch.data_bytes(), || self.read_image(copy_batch))?;
+        Ok(self.encode(copy_batch, writes))
+    }
+
+    fn read_image(&self, copy_batch: &CopyBatch) -> io::Result<Vec<WriteOp>> {
         crash::point("claim-before-read");
+        self.peer_tracker.read(copy_batch)
+    }
+
+    fn encode(&self, copy_batch: &CopyBatch, writes: Vec<WriteOp>) -> Frame {
         let mut blocks = Blocks::default();
-        for write in self.peer_tracker.read(copy_batch)? {
+        for write in writes {
             let WriteOp::Data { offset, data } = &write else {
                 blocks.push(write);
                 continue;
@@ -41,6 +60,6 @@ impl Reader {
                 }
             }
         }
-        Ok(blocks.into())
+        blocks.into()
     }
 }

@@ -1,7 +1,7 @@
 //! Combines all the rate limits that apply to one stream.
 //!
-//! They are the token buckets of the shared links, the stream's own limit, and the device throttles
-//! at both ends. A stream waits for the slowest of them. The constants are judgements.
+//! They are the token buckets of the shared links, and the stream's own limit. A stream waits for
+//! the slowest of them. The constants are judgements.
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use crate::pacing::bandwidth::{SocketCounters, SocketSampler};
 use crate::pacing::bytes_in;
-use crate::pacing::device_throttle::DeviceThrottle;
 use crate::pacing::token_bucket::{Class, MemberCount, PriorityTokenBucket, Rank};
 use crate::sender::handle::{Mirror, MirrorConfig, Purpose};
 use crate::sender::planner::SendAllowance;
@@ -19,8 +18,6 @@ use crate::sender::planner::SendAllowance;
 const FRAME_TIME: Duration = Duration::from_millis(3);
 /// On a slow link, frames stay large enough that their headers and system calls cost little.
 const FRAME_DATA_BYTES_MIN: u64 = 16 << 10;
-/// The data in one frame on a fast link. It is also the most that the receiver will decompress.
-const FRAME_DATA_BYTES_MAX: u64 = 1 << 20;
 /// After a wait for a shared link, that link counts as the bottleneck for this long.
 const LINK_BOUND_TIME: Duration = Duration::from_millis(500);
 /// The longest sleep for tokens, so that a change of rate is soon noticed.
@@ -43,8 +40,6 @@ pub(super) struct Budget<'a> {
     route: &'a dyn Route,
     /// The stream's own `--limit`.
     limit: PriorityTokenBucket,
-    /// The throttle for the peer's device, which follows the peer's reports of pressure.
-    pub(super) peer_device: DeviceThrottle,
     sampler: RefCell<SocketSampler>,
     /// The buckets in which the stream is queued as a bulk copy, and its rank there.
     queued_on: RefCell<Option<(Vec<Arc<PriorityTokenBucket>>, Rank)>>,
@@ -60,7 +55,6 @@ impl<'a> Budget<'a> {
             mirror,
             route,
             limit: PriorityTokenBucket::default(),
-            peer_device: DeviceThrottle::default(),
             sampler: RefCell::default(),
             queued_on: RefCell::default(),
             waited_at: Cell::default(),
@@ -101,15 +95,15 @@ impl<'a> Budget<'a> {
                 .map(|link| &**link)
                 .chain([&self.limit])
         };
-        let bytes_per_second = links()
-            .filter_map(PriorityTokenBucket::rate)
-            .chain(self.device_rate())
-            .min();
+        let bytes_per_second = links().filter_map(PriorityTokenBucket::rate).min();
         let frame_bytes = bytes_per_second.map_or(u64::MAX, |rate| bytes_in(FRAME_TIME, rate));
         SendAllowance {
             frame_bytes: 1
                 << frame_bytes
-                    .clamp(FRAME_DATA_BYTES_MIN, FRAME_DATA_BYTES_MAX)
+                    .clamp(
+                        FRAME_DATA_BYTES_MIN,
+                        self.mirror.drive.depth(now).request_bytes,
+                    )
                     .ilog2(),
             may_copy: self.copy_delay(now).is_zero(),
             bytes_per_second: links().filter_map(PriorityTokenBucket::guest_share).min(),
@@ -124,37 +118,9 @@ impl<'a> Budget<'a> {
             .is_some_and(|at| now < at + LINK_BOUND_TIME)
     }
 
-    /// Returns how long the next copy batch must wait for the links and the devices.
+    /// Returns how long the next copy batch must wait for the links.
     pub(super) fn copy_delay(&self, now: Instant) -> Duration {
-        let class = self.copy_class();
-        let devices = self.devices(|device| device.bucket.delay(class, now));
-        devices.fold(self.delay(class, now), Duration::max)
-    }
-
-    /// Returns the lower of the two device throttles' rates, if either limits this stream.
-    pub(super) fn device_rate(&self) -> Option<u64> {
-        self.devices(|device| device.bucket.rate()).flatten().min()
-    }
-
-    /// Charges both device throttles for a copy batch. Blocks that are only compared cost the
-    /// devices as much as blocks that are sent.
-    pub(super) fn charge_devices(&self, bytes: u64, now: Instant) {
-        let class = self.copy_class();
-        if matches!(class, Class::Bulk { .. }) {
-            let own_device = Arc::clone(&self.mirror.mirror_config.borrow().device);
-            own_device.charge(class, bytes, now);
-            self.peer_device.charge(class, bytes, now);
-        }
-    }
-
-    /// Queries the device throttle at each end. A standby's catch-up is exempt from both.
-    fn devices<T>(&self, ask: impl Fn(&DeviceThrottle) -> T) -> impl Iterator<Item = T> {
-        let is_bulk = matches!(self.copy_class(), Class::Bulk { .. });
-        let own = Arc::clone(&self.mirror.mirror_config.borrow().device);
-        is_bulk
-            .then(|| [ask(&own), ask(&self.peer_device)])
-            .into_iter()
-            .flatten()
+        self.delay(self.copy_class(), now)
     }
 
     /// Pays for a copy batch when it is planned. Mirrored writes then never queue behind a copy
@@ -209,7 +175,7 @@ impl<'a> Budget<'a> {
             Class::Bulk { rank } if has_blocks_to_copy => Some(rank),
             _ => None,
         };
-        let MirrorConfig { links, device, .. } = &*self.mirror.mirror_config.borrow();
+        let MirrorConfig { links, .. } = &*self.mirror.mirror_config.borrow();
         let queued_on = &mut *self.queued_on.borrow_mut();
         if queued_on.as_ref().map(|(links, rank)| (links.len(), *rank))
             == rank.map(|rank| (links.len(), rank))
@@ -218,11 +184,9 @@ impl<'a> Budget<'a> {
         }
         if let Some((links, rank)) = queued_on.take() {
             links.iter().for_each(|link| link.set_queued(rank, false));
-            device.bucket.set_queued(rank, false);
         }
         if let Some(rank) = rank {
             links.iter().for_each(|link| link.set_queued(rank, true));
-            device.bucket.set_queued(rank, true);
             *queued_on = Some((links.clone(), rank));
         }
     }

@@ -23,6 +23,9 @@ const LOST_AFTER: Duration = Duration::from_millis(1500);
 /// The final throttle has done its work once the writes that the peer lacks would take this long to
 /// send. That time becomes part of the guest's pause. The value is a judgement.
 const SMALL_LAG_TIME: Duration = Duration::from_millis(4);
+/// Staged writes that have waited this long are held up by the drive, so copying makes room for them.
+/// At 300 MB/s that is a little over 4 MiB of writes (`journal/device.md`).
+const STAGED_WRITES_LATE: Duration = Duration::from_millis(15);
 
 /// A lag of this size always counts as small, however slow the link is.
 const SMALL_LAG_BYTES_MIN: u64 = 64 << 10;
@@ -137,6 +140,9 @@ impl<'a> ControlLoop<'a> {
         {
             return Err(Error::PeerSilent(SILENCE_TIMEOUT));
         }
+        if outbound.tracker().applied_until() + STAGED_WRITES_LATE < now {
+            self.stream.mirror.drive.note_waiting_guest(now);
+        }
         let allowance = budget.allowance(now);
         outbound
             .reader()
@@ -243,7 +249,6 @@ impl<'a> ControlLoop<'a> {
             let queued = match item {
                 Item::Ready(frame) => Queued::Ready(frame),
                 Item::Unread(copy_batch) => {
-                    let reader = Arc::clone(outbound.reader());
                     let bytes = if copy_batch.compare {
                         0
                     } else {
@@ -253,10 +258,8 @@ impl<'a> ControlLoop<'a> {
                     if may_prepay {
                         budget.charge_copy_batch(bytes, now);
                     }
-                    budget.charge_devices(copy_batch.data_bytes(), now);
                     may_prepay = may_prepay && budget.copy_delay(now).is_zero();
-                    let reading = tokio::task::spawn_blocking(move || reader.read(&copy_batch));
-                    Queued::Reading(reading, prepaid)
+                    Queued::Reading(self.stream.reads.push(copy_batch, now), prepaid)
                 }
             };
             self.queue
@@ -290,7 +293,10 @@ impl<'a> ControlLoop<'a> {
         let resume_state = outbound.resume_state();
         let is_mirroring = outbound.is_mirroring_whole_disk();
         let bytes_remaining = outbound.bytes_remaining();
-        let is_yielding = bytes_remaining > 0 && self.stream.budget.device_rate().is_some();
+        let reading_since = self.stream.reading_since.get();
+        let is_yielding = reading_since.is_some()
+            && mirror.drive.has_waiting_guests(now)
+            && !self.stream.budget.is_link_bound(now);
         {
             let mut stats = mirror.stats.lock();
             stats.passes = resume_state.passes;
@@ -310,7 +316,6 @@ impl<'a> ControlLoop<'a> {
         if let Some(idle_state) = outbound.idle_state() {
             *mirror.idle_state.lock() = Some(idle_state);
         }
-        let reading_since = self.stream.reading_since.get();
         let is_lost = outbound.silence(now) >= LOST_AFTER
             || reading_since.is_some_and(|since| now >= since + LOST_AFTER)
             || outbound.is_sync_wait_overdue();

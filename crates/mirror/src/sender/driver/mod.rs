@@ -10,6 +10,7 @@
 mod budget;
 mod control;
 mod lanes;
+mod read_queue;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -22,13 +23,13 @@ use tidewater_ownership::{DiskRecord, Position};
 use tidewater_volume::{crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::task::JoinHandle;
 
 use self::budget::Budget;
 pub use self::budget::Route;
 use self::control::ControlLoop;
 use self::lanes::Lanes;
 pub use self::lanes::{LaneDialer, OutgoingLane};
+use self::read_queue::{PendingFrame, ReadQueue};
 use crate::protocol::error::ProtocolError;
 use crate::protocol::lane::StreamId;
 use crate::protocol::message::{Frame, Message, ReceiverHello, Reply};
@@ -48,7 +49,7 @@ enum Queued {
     Ready(Frame),
     /// A copy batch that another thread is reading, and the bytes that were paid for in advance.
     /// With `None`, the frame must still wait for the token buckets.
-    Reading(JoinHandle<io::Result<Frame>>, Option<u64>),
+    Reading(PendingFrame, Option<u64>),
 }
 
 /// What the loops of one stream share.
@@ -57,6 +58,7 @@ struct Stream<'a> {
     outbound: RefCell<Outbound>,
     budget: Budget<'a>,
     lanes: Lanes,
+    reads: Arc<ReadQueue>,
     started: Instant,
     /// When the peer last said that it is waiting for its disk.
     busy_at: Cell<Instant>,
@@ -98,6 +100,7 @@ impl Mirror {
         let stream = Stream {
             mirror: self,
             lanes: Lanes::new(StreamId::of(&outbound.reader().key), Instant::now()),
+            reads: ReadQueue::new(outbound.reader(), &self.drive),
             outbound: outbound.into(),
             budget: Budget::new(self, route),
             started: Instant::now(),
@@ -162,7 +165,7 @@ impl Stream<'_> {
                 }
                 Queued::Reading(reading, charged) => {
                     self.reading_since.set(Some(Instant::now()));
-                    let frame = reading.await??;
+                    let frame = reading.await.map_err(io::Error::other)??;
                     self.reading_since.set(None);
                     if charged.is_none() {
                         self.budget.wait_to_send().await;
@@ -209,10 +212,6 @@ impl Stream<'_> {
                     self.mirror.stats.lock().heard_at = Instant::now();
                 }
                 Reply::Busy => self.busy_at.set(Instant::now()),
-                Reply::DevicePressure(is_under_pressure) => self
-                    .budget
-                    .peer_device
-                    .set_under_pressure(is_under_pressure),
                 Reply::CasResult(record) => {
                     let cas_result = self
                         .cas_result

@@ -9,27 +9,42 @@ use std::time::{Duration, Instant};
 use tidewater_ownership::Epoch;
 use tidewater_volume::COUNT_MAX;
 
-/// A checkpoint is due after this long, or after [`CHECKPOINT_BYTES`] have been copied.
+/// A checkpoint is due after this long, however little has been copied.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
-const CHECKPOINT_BYTES: u64 = 24 << 20;
-/// Copying waits while this much is unsaved. It bounds what must be sent again after a crash.
+/// Copying waits while the unsaved data is more than [`UNSAVED_BYTES_MAX`], and also took longer than
+/// [`UNSAVED_TIME_MAX`] to copy. So a crash costs at most 128 MiB or half a second of the link,
+/// whichever is more, and a fast link is not limited to a fixed amount for each sync of the peer.
 const UNSAVED_BYTES_MAX: u64 = 96 << 20;
+const UNSAVED_TIME_MAX: Duration = Duration::from_millis(375);
+/// A checkpoint is also due once a quarter of both limits has been used.
+const CHECKPOINT_BYTES: u64 = UNSAVED_BYTES_MAX / 4;
+const CHECKPOINT_TIME: Duration = UNSAVED_TIME_MAX.checked_div(4).unwrap();
 
 /// The checkpoints of one stream. Their numbers only rise, and the peer saves them in order.
 #[derive(Debug)]
 pub(crate) struct Checkpoints {
     /// The highest number that has been used.
     number: u64,
-    begun_at: Instant,
     copied_bytes: u64,
-    /// The number of each checkpoint that is not yet saved, and `copied_bytes` when it began.
-    unsaved: VecDeque<(u64, u64)>,
-    /// How much of `copied_bytes` the peer has made durable.
-    saved_bytes: u64,
+    /// Where the newest checkpoint began.
+    begun: Mark,
+    /// The number of each checkpoint that is not yet saved, and where it began.
+    unsaved: VecDeque<(u64, Mark)>,
+    /// Where the newest saved checkpoint began. The peer has made everything before that durable.
+    saved: Mark,
+    /// The time of the latest planning round.
+    now: Instant,
 }
 
-/// Each epoch has a range of this many checkpoint numbers. At one checkpoint for every 24 MiB on a
-/// 25 Gb/s link, that lasts for a year of copying, and for over a century at one a second.
+/// A point in the stream's copying.
+#[derive(Clone, Copy, Debug)]
+struct Mark {
+    at: Instant,
+    copied_bytes: u64,
+}
+
+/// Each epoch has a range of this many checkpoint numbers. That lasts for over ten years of
+/// copying at full speed, and for over a century at one a second.
 const NUMBERS_PER_EPOCH: u64 = 1 << 32;
 
 /// Returns the number after which a new stream must number its checkpoints.
@@ -50,12 +65,17 @@ pub(crate) fn highest_used_number(
 impl Checkpoints {
     /// Starts a stream whose first checkpoint follows `number`.
     pub(crate) fn after(number: u64, now: Instant) -> Self {
+        let start = Mark {
+            at: now,
+            copied_bytes: 0,
+        };
         Self {
             number,
-            begun_at: now,
+            begun: start,
             copied_bytes: 0,
             unsaved: VecDeque::new(),
-            saved_bytes: 0,
+            saved: start,
+            now,
         }
     }
 
@@ -63,8 +83,18 @@ impl Checkpoints {
         self.number
     }
 
+    /// Records the time of a planning round, by which the other methods judge what is due.
+    pub(crate) fn advance_to(&mut self, now: Instant) {
+        self.now = now;
+    }
+
     pub(crate) fn may_copy(&self) -> bool {
-        self.copied_bytes - self.saved_bytes < UNSAVED_BYTES_MAX
+        !self.has_used(self.saved, UNSAVED_BYTES_MAX, UNSAVED_TIME_MAX)
+    }
+
+    /// Returns whether both `bytes` have been copied and `time` has passed since `mark`.
+    fn has_used(&self, mark: Mark, bytes: u64, time: Duration) -> bool {
+        self.copied_bytes - mark.copied_bytes >= bytes && self.now >= mark.at + time
     }
 
     pub(crate) fn count_copied(&mut self, bytes: u64) {
@@ -72,31 +102,76 @@ impl Checkpoints {
     }
 
     /// Returns whether a routine checkpoint is due. Time alone never makes more than two unsaved.
-    pub(crate) fn is_due(&self, now: Instant) -> bool {
-        let covered_bytes = self
-            .unsaved
-            .back()
-            .map_or(self.saved_bytes, |(_, bytes)| *bytes);
-        self.copied_bytes - covered_bytes >= CHECKPOINT_BYTES
-            || (now >= self.begun_at + CHECKPOINT_INTERVAL && self.unsaved.len() < 2)
+    pub(crate) fn is_due(&self) -> bool {
+        self.has_used(self.begun, CHECKPOINT_BYTES, CHECKPOINT_TIME)
+            || (self.has_used(self.begun, 0, CHECKPOINT_INTERVAL) && self.unsaved.len() < 2)
     }
 
     /// Begins the next checkpoint, and returns its number.
     pub(crate) fn begin(&mut self, now: Instant) -> u64 {
         self.number += 1;
-        self.begun_at = now;
-        self.unsaved.push_back((self.number, self.copied_bytes));
+        self.begun = Mark {
+            at: now,
+            copied_bytes: self.copied_bytes,
+        };
+        self.unsaved.push_back((self.number, self.begun));
         self.number
     }
 
     /// Records that the peer has saved checkpoint `number`, and so all earlier ones.
     pub(crate) fn saved(&mut self, number: u64) {
-        while let Some((_, bytes)) = self.unsaved.pop_front_if(|(unsaved, _)| *unsaved <= number) {
-            self.saved_bytes = bytes;
+        while let Some((_, mark)) = self.unsaved.pop_front_if(|(unsaved, _)| *unsaved <= number) {
+            self.saved = mark;
         }
     }
 
     pub(crate) fn are_saved(&self) -> bool {
         self.unsaved.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Copies for ten seconds to a peer whose checkpoints each take `sync_millis` to be saved.
+    /// Returns the share of the link that was used, and the most that was ever unsaved.
+    fn outcome(bytes_per_milli: u64, sync_millis: u64) -> (f64, u64) {
+        let start = Instant::now();
+        let mut checkpoints = Checkpoints::after(0, start);
+        let mut saving = VecDeque::new();
+        let mut unsaved_bytes = 0;
+        for millis in 0..10_000 {
+            let now = start + Duration::from_millis(millis);
+            checkpoints.advance_to(now);
+            if let Some((number, _)) = saving.pop_front_if(|(_, done)| *done <= millis) {
+                checkpoints.saved(number);
+            }
+            if checkpoints.may_copy() {
+                checkpoints.count_copied(bytes_per_milli);
+            }
+            if checkpoints.is_due() {
+                saving.push_back((checkpoints.begin(now), millis + sync_millis));
+            }
+            unsaved_bytes =
+                unsaved_bytes.max(checkpoints.copied_bytes - checkpoints.saved.copied_bytes);
+        }
+        let share = checkpoints.copied_bytes as f64 / (10_000 * bytes_per_milli) as f64;
+        (share, unsaved_bytes)
+    }
+
+    #[test]
+    fn slow_syncs_do_not_hold_up_a_fast_link() {
+        assert_eq!(outcome(3_125_000, 200).0, 1.0);
+    }
+
+    #[test]
+    fn a_crash_costs_at_most_128_mib_or_half_a_second_of_the_link() {
+        for bytes_per_milli in [30_000, 300_000, 3_125_000] {
+            for sync_millis in [1, 200, 3000] {
+                let (_, unsaved_bytes) = outcome(bytes_per_milli, sync_millis);
+                assert!(unsaved_bytes <= (500 * bytes_per_milli).max(128 << 20));
+            }
+        }
     }
 }

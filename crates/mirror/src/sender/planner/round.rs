@@ -33,6 +33,7 @@ impl Outbound {
         unix_millis: u64,
         allowance: &SendAllowance,
     ) -> io::Result<()> {
+        self.checkpoints.advance_to(now);
         self.measure_first_pass(now);
         self.choose_mode(now, allowance);
         if let Some(standby) = &mut self.standby {
@@ -319,7 +320,7 @@ impl Outbound {
         // A round of the pre-sync ends when every checkpoint is saved. If syncs took longer than
         // the usual interval, routine checkpoints would keep that from ever happening.
         let is_due =
-            !matches!(self.preparation, Preparation::Syncing(_)) && self.checkpoints.is_due(now);
+            !matches!(self.preparation, Preparation::Syncing(_)) && self.checkpoints.is_due();
         if backlog.needs_checkpoint() && (is_forced || is_due) {
             let number = self.checkpoints.begin(now);
             backlog.begin_checkpoint(number);
