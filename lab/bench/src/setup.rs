@@ -199,15 +199,34 @@ impl<'a> Imported<'a> {
                 )))
             }
             Protocol::Vhost => {
-                let attach = ["disk", "attach", &self.name, "--host", self.host.name()];
-                let attached: Value = self.cluster.cli().json(&attach)?;
-                let socket = attached["socket"].as_str().context("it named no socket")?;
+                let socket = self.attach("socket")?;
                 Ok(Attachment {
                     endpoint: Endpoint::Vhost(socket.into()),
                     trims_are_hints: false,
                 })
             }
         }
+    }
+
+    /// The NBD URI through which a second client can write beside a guest of this kind.
+    pub(crate) fn uri_beside(&self, protocol: Protocol) -> Result<String> {
+        // An attached disk takes writes only through its attachment.
+        let export = match protocol {
+            Protocol::Vhost => self.attach("nbd_export")?,
+            Protocol::Nbd | Protocol::NbdSocket => self.name.clone(),
+        };
+        self.cluster
+            .guest_uri(&self.host.copy_uri(&export), &self.name)
+    }
+
+    /// Attaches the disk to its first host, unless it is already, and returns a field of the answer.
+    fn attach(&self, field: &str) -> Result<String> {
+        let command = ["disk", "attach", &self.name, "--host", self.host.name()];
+        let answer: Value = self.cluster.cli().json(&command)?;
+        let value = answer[field]
+            .as_str()
+            .with_context(|| format!("no {field} in {answer}"))?;
+        Ok(value.into())
     }
 
     fn over_tcp(&self, uri: &str) -> Result<Attachment> {

@@ -26,13 +26,34 @@ pub(crate) struct Options {
     /// Only the guests whose names contain this: `sequential`, `random` or `hot`
     #[arg(long, default_value = "")]
     pattern: String,
+    /// What the random guest writes [default: a fifth of what the disk of --dir sustains]
+    #[arg(long)]
+    random_mb_s: Option<u64>,
+    /// Give each host a drive of this size in memory. The disk has 4 GiB
+    #[arg(long)]
+    device_gib: Option<f64>,
+    /// Afterwards pause the standby's agent for this long, and time its recovery under the guest
+    #[arg(long)]
+    pause_seconds: Option<f64>,
 }
+
+const HOSTS: [&str; 2] = ["owner", "standby"];
+/// A standby has recovered once it has stayed within `RECOVERED_LAG_SECONDS` for this long.
+const STEADY_SECONDS: f64 = 3.0;
+const RECOVERED_LAG_SECONDS: f64 = 1.0;
 
 pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
     // The last MiB is left empty, for the probe.
     let data_mib = setup.scaled_mib(4096.0);
     let content = Content::new(data_mib + 1, data_mib, Layout::Front, 0);
-    let random_rate = whole(limits::random_write_rate(&setup.dir, &content)? / 5.0);
+    let random_rate = match options.random_mb_s {
+        Some(mb_s) => mb_s * 1_000_000,
+        None => whole(limits::random_write_rate(&setup.dir, &content)? / 5.0),
+    };
+    let drives = options
+        .device_gib
+        .map(|gib| setup.drives(HOSTS.len(), gib))
+        .transpose()?;
     let guests = [
         (
             "sequential",
@@ -56,11 +77,10 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
         let job = job.with("rate", rate).with("size", format!("{span_mib}m"));
         for product in setup.products()? {
             let builder = || {
-                product
-                    .cluster(options.link_mbit)
-                    .hosts(["owner", "standby"])
+                let drives = drives.map_or(Ok(&[][..]), |drives| drives.emptied(HOSTS.len()))?;
+                anyhow::Ok(product.on_drives(options.link_mbit, &HOSTS, drives))
             };
-            let alone = with_cluster(builder(), |cluster| {
+            let alone = with_cluster(builder()?, |cluster| {
                 let disk = Imported::new(cluster, "disk", "owner", &content)?;
                 let guest = Guest::recorded(
                     cluster.sandbox(),
@@ -71,7 +91,7 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
                 sleep(options.seconds);
                 guest.finish()
             })?;
-            let figures = with_cluster(builder(), |cluster| {
+            let figures = with_cluster(builder()?, |cluster| {
                 with_standby(cluster, options, product.guests, &job, &content, &alone)
             })?;
             report.add(&format!("{} {name}", product.label), figures);
@@ -102,19 +122,19 @@ fn with_standby(
 
     let before = counters()?;
     let guest = Guest::recorded(cluster.sandbox(), &disk.following(guests)?, job, content)?;
-    let probe = start_probe(cluster, &disk)?;
+    let probe = start_probe(cluster, &disk, guests)?;
     let mut reported = Vec::new();
     let end = now() + options.seconds;
     while now() < end {
-        reported.push(
-            cli.disk("disk")?
-                .standby
-                .context("the standby is gone")?
-                .lag_seconds,
-        );
+        reported.push(reported_lag_seconds(cluster)?);
         sleep(0.1);
     }
     let lags = finish_probe(probe)?;
+    let paused = now();
+    let recovery = options
+        .pause_seconds
+        .map(|seconds| recovery_seconds(cluster, seconds))
+        .transpose()?;
     let record = guest.finish()?;
     record.ensure_no_error()?;
     let timeline = record.timeline;
@@ -123,6 +143,7 @@ fn with_standby(
     cli.disk_verify("disk").context("WRONG DATA")?;
 
     let life = &timeline.life;
+    let calm = &(life.start..life.end.min(paused));
     let life_alone = &alone.timeline.life;
     let rate_alone = alone.timeline.bytes_per_second(life_alone);
     let per_guest_byte = |at: usize| (after[at] - before[at]) as f64 / timeline.bytes(life) as f64;
@@ -141,25 +162,55 @@ fn with_standby(
         percentile(reported, 99).unwrap_or(f64::NAN),
     );
     figures.merit("guest_alone_mb_s", rate_alone / 1e6);
-    figures.merit("guest_share", timeline.bytes_per_second(life) / rate_alone);
+    figures.merit("guest_share", timeline.bytes_per_second(calm) / rate_alone);
     figures.cost(
         "guest_p99_alone_ms",
         alone.timeline.latency_seconds(life_alone, 99) * 1e3,
     );
-    figures.cost("guest_p99_ms", timeline.latency_seconds(life, 99) * 1e3);
+    figures.cost("guest_p99_ms", timeline.latency_seconds(calm, 99) * 1e3);
     figures.cost("stall_ms", timeline.longest_stall_seconds(life) * 1e3);
+    if let Some(seconds) = recovery {
+        figures.cost("not_recovered", f64::from(seconds.is_nan()));
+        figures.cost("recovery_s", seconds);
+        let share = timeline.bytes_per_second(&(paused..life.end)) / rate_alone;
+        figures.merit("guest_share_from_pause", share);
+    }
     figures.cost("wire_over_guest", per_guest_byte(0));
     figures.cost("write_amplification", per_guest_byte(1));
     Ok(figures)
 }
 
-fn start_probe(cluster: &Cluster, disk: &Imported) -> Result<Process> {
+fn reported_lag_seconds(cluster: &Cluster) -> Result<f64> {
+    let standby = cluster.cli().disk("disk")?.standby;
+    Ok(standby.context("the standby is gone")?.lag_seconds)
+}
+
+/// Pauses the standby, and returns how long after that its reported lag was small again for good.
+/// It gives up with NaN after 30 s and three times the pause.
+fn recovery_seconds(cluster: &Cluster, pause_seconds: f64) -> Result<f64> {
+    cluster.node("standby").pause()?;
+    sleep(pause_seconds);
+    cluster.node("standby").resume()?;
+    let resumed = now();
+    let mut last_behind = resumed;
+    while now() < last_behind + STEADY_SECONDS {
+        if last_behind > resumed + 30.0 + 3.0 * pause_seconds {
+            return Ok(f64::NAN);
+        }
+        sleep(0.1);
+        if reported_lag_seconds(cluster)? > RECOVERED_LAG_SECONDS {
+            last_behind = now();
+        }
+    }
+    Ok(last_behind - resumed)
+}
+
+fn start_probe(cluster: &Cluster, disk: &Imported, guests: Protocol) -> Result<Process> {
     // Debian's own Python, which is the one that has libnbd.
     let mut probe = cluster.client().command("/usr/bin/python3");
     probe.args(["-c", include_str!("lag_probe.py")]);
-    for host in ["owner", "standby"] {
-        probe.arg(cluster.guest_uri(&cluster.node(host).copy_uri(&disk.name), &disk.name)?);
-    }
+    probe.arg(disk.uri_beside(guests)?);
+    probe.arg(cluster.guest_uri(&cluster.node("standby").copy_uri(&disk.name), &disk.name)?);
     cluster.sandbox().spawn(
         "probe",
         probe.arg(disk.content.allocated_bytes().to_string()),

@@ -61,6 +61,27 @@ fn tidewater_and_its_rival_evacuate_the_smoke_workload_with_every_byte_checked()
 }
 
 #[test]
+fn a_life_size_workload_runs_scaled_down_on_drives_with_vhost_user_guests() {
+    let workload = "../workloads/life-host.json --scale=0.004 --guests=vhost --tls";
+    for figures in bench(&format!("evacuate {workload} --only=tidewater")) {
+        assert_eq!(figures["disks_not_moved"], 0.0);
+        for name in ["machine_limit_s", "syncs_per_write_before", "guest_share"] {
+            assert!(figures[name].as_f64() > Some(0.0), "{name}: {figures}");
+        }
+    }
+}
+
+#[test]
+fn serving_is_compared_with_the_bare_drive() {
+    let choice = "--pattern=write_flushed --only=bare,alone --guests=vhost";
+    for figures in bench(&format!("serving {choice} --scale=0.01 --seconds=1")) {
+        for name in ["write_flushed_over_bare", "write_flushed_syncs_per_write"] {
+            assert!(figures[name].as_f64() > Some(0.0), "{name}: {figures}");
+        }
+    }
+}
+
+#[test]
 fn guests_that_follow_their_disks_lose_nothing_across_handoffs() {
     for figures in bench("handoff --count=6 --scale=0.25 --guest-mb-s=2") {
         assert_eq!(figures["handoffs"], 6.0);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::trial::Course;
+use super::trial::{Course, Trial};
 use crate::{
     guest::Record,
     report::Figures,
@@ -15,11 +15,12 @@ const NEWS_SECONDS: f64 = 0.5;
 
 /// Every figure is that of the guest for whom it is worst.
 pub(super) fn report_guests(
+    trial: &Trial,
     course: &Course,
     records: &[Option<Record>],
-    bare_rates: &[f64],
     figures: &mut Figures,
 ) {
+    let bare_rates = &trial.bare_guest_rates;
     let mut bare_shares = Vec::new();
     let mut shares_afterwards = Vec::new();
     let guests: Vec<_> = records
@@ -29,7 +30,13 @@ pub(super) fn report_guests(
         .filter_map(|(disk, (record, handed_over))| {
             let timeline = &record.as_ref()?.timeline;
             let left = handed_over.unwrap_or(course.ended);
-            let felt = Felt::new(timeline, course.baseline_began..course.ordered, left);
+            let asked_rate = trial.plan[disk].guest.as_ref()?.rate();
+            let felt = Felt::new(
+                timeline,
+                asked_rate,
+                course.baseline_began..course.ordered,
+                left,
+            );
             bare_shares.push(
                 [1.0, felt.share, felt.worst_share]
                     .map(|share| share * felt.bytes_per_second_before / bare_rates[disk]),
@@ -104,7 +111,7 @@ impl Felt {
         self.share < 0.95 || self.worst_share < 0.85 || self.stall_seconds >= 0.1
     }
 
-    fn new(timeline: &Timeline, before: Range<f64>, handed_over: f64) -> Self {
+    fn new(timeline: &Timeline, asked_rate: f64, before: Range<f64>, handed_over: f64) -> Self {
         let ordered = before.end;
         // A guest that was refused at the handoff has left. One that failed earlier is stalled.
         let left = timeline.life.end;
@@ -115,7 +122,8 @@ impl Felt {
         };
         let during = ordered..end;
         let before = before.start.max(timeline.life.start)..ordered;
-        let bytes_per_second_before = timeline.bytes_per_second(&before);
+        // A guest that is still catching up after a slow start would set the standard too high.
+        let bytes_per_second_before = timeline.bytes_per_second(&before).min(asked_rate);
         let seconds = (0..)
             .map(|second| ordered + f64::from(second))
             .take_while(|at| at + 1.0 < end);

@@ -79,7 +79,7 @@ impl Trial<'_> {
 
         let mut figures = Figures::default();
         self.report_time(&course, &mut figures);
-        report_guests(&course, &records, &self.bare_guest_rates, &mut figures);
+        report_guests(self, &course, &records, &mut figures);
         course.readings[1].report_since(&course.readings[0], self.data_bytes(), &mut figures);
         if self.cache_mib.is_some() {
             figures.cost("memory_left_mib", mib(memory_left_bytes));

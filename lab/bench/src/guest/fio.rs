@@ -158,7 +158,10 @@ impl Guest {
                 )
             }
             Endpoint::File(path) => {
-                let job = job.clone().with("ioengine", "libaio").with("direct", 1);
+                // With libaio, fio overlaps flushes with writes even at depth 1.
+                let is_serial = job.text("iodepth").is_none_or(|depth| depth == "1");
+                let engine = if is_serial { "psync" } else { "libaio" };
+                let job = job.clone().with("ioengine", engine).with("direct", 1);
                 (
                     Command::new("fio"),
                     job.with("filename", path.to_string_lossy()),

@@ -37,6 +37,25 @@ impl Job {
         self.text("rw").is_some_and(|rw| rw.contains("trim"))
     }
 
+    /// The most that a paced guest asks for, in bytes a second. NaN unless the job gives a plain
+    /// number for each direction that it uses.
+    pub(crate) fn rate(&self) -> f64 {
+        let rates = self.text("rate").unwrap_or_default();
+        let pattern = self.text("rw").unwrap_or_default();
+        let directions = if pattern.ends_with("rw") || pattern.ends_with("trimwrite") {
+            2
+        } else {
+            1
+        };
+        if rates.split(',').count() != directions {
+            return f64::NAN;
+        }
+        rates
+            .split(',')
+            .map(|rate| rate.parse().unwrap_or(f64::NAN))
+            .sum()
+    }
+
     /// The names of the options that are set.
     pub(super) fn options(&self) -> impl Iterator<Item = &str> {
         self.0.keys().map(String::as_str)
