@@ -189,7 +189,7 @@ impl Builder {
     }
 
     /// With `file_systems`, serves each agent's device through FUSE, so that it can be slow, fail,
-    /// or be snapshotted while in use.
+    /// lose unflushed direct writes in a power cut, or be snapshotted while in use.
     pub fn faulty_devices(self) -> Self {
         Self {
             has_faulty_devices: true,

@@ -1,4 +1,4 @@
-//! A block device that can be slow, or fail.
+//! A block device that can be slow, fail, or lose its unflushed writes.
 //!
 //! The faults are made below the file system, so they reach a program however it does its I/O.
 
@@ -13,6 +13,8 @@ use std::{
 use anyhow::{Context, Result};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::ioctl::{Updater, ioctl};
+
+use crate::write_cache::WriteCache;
 
 /// What a file system asks of its device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +49,7 @@ pub enum DeviceFault {
 pub(crate) struct Device {
     state: Mutex<State>,
     fault_changed: Condvar,
+    pub(crate) cache: WriteCache,
 }
 
 /// The fault that is in force. While this is locked, no other operation reaches the device.

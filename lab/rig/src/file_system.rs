@@ -1,7 +1,8 @@
 //! A loop-mounted file system that can lose power.
 //!
 //! A power cut shuts the file system down, so that nothing more reaches its device, and then mounts
-//! the device again. Whatever was only in the page cache is lost.
+//! the device again. Whatever was only in the page cache is lost, and so is what a faulty device
+//! had only in its write cache.
 
 use std::{
     fs::{self, File},
@@ -36,7 +37,8 @@ pub enum FileSystem {
     Xfs,
 }
 
-/// What becomes of unsynced writes. Direct writes that reached the device survive either way.
+/// What becomes of unsynced writes. Writes that reached the device and were not flushed, as direct
+/// writes do, can be lost only with `Builder::faulty_devices`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PowerLoss {
     /// Every unsynced write is lost.
@@ -44,6 +46,13 @@ pub enum PowerLoss {
     /// An arbitrary subset of the unsynced writes survives, which exposes mistakes in the order of
     /// writes.
     Partial {
+        /// Chooses the subset.
+        seed: u64,
+    },
+    /// The page cache is lost, and an arbitrary subset of the device's unflushed blocks survives.
+    /// This exposes mistakes in the order of direct writes. `Partial` seldom does, because it
+    /// commits the file system's journal, which flushes the device.
+    PartOfDeviceCache {
         /// Chooses the subset.
         seed: u64,
     },
@@ -230,7 +239,12 @@ impl LoopMount {
     /// Cuts the power. After this call nothing more reaches the device.
     pub(crate) fn shut_down(&self, loss: PowerLoss) -> Result<()> {
         let how = match loss {
-            PowerLoss::Total => FLUSH_NOTHING,
+            PowerLoss::Total | PowerLoss::PartOfDeviceCache { .. } => {
+                if let Some(device) = &self.device {
+                    device.cache.cut_power();
+                }
+                FLUSH_NOTHING
+            }
             PowerLoss::Partial { seed } => {
                 let written =
                     write_back_some(&self.mount_point, &mut fastrand::Rng::with_seed(seed));
@@ -246,7 +260,31 @@ impl LoopMount {
             Ok(unsafe { ioctl(&root, Setter::<SHUTDOWN, u32>::new(how)) }?)
         });
         self.unless_broken(shut_down).context("cannot shut down")?;
-        self.sever().context("cannot sever the loop device")
+        self.sever().context("cannot sever the loop device")?;
+        self.empty_write_cache(loss)
+    }
+
+    /// Undoes the device's unflushed writes, or some of them. Nothing more may reach the device.
+    fn empty_write_cache(&self, loss: PowerLoss) -> Result<()> {
+        let Some(device) = &self.device else {
+            return Ok(());
+        };
+        let backing = File::options().write(true).open(&self.backing)?;
+        let mut random = match loss {
+            PowerLoss::Total => None,
+            PowerLoss::Partial { seed } | PowerLoss::PartOfDeviceCache { seed } => {
+                Some(fastrand::Rng::with_seed(seed))
+            }
+        };
+        let is_lost = || random.as_mut().is_none_or(fastrand::Rng::bool);
+        Ok(device.cache.settle(&backing, is_lost)?)
+    }
+
+    /// Flushes the device's write cache, as an orderly shutdown does after its sync.
+    pub(crate) fn flush_write_cache(&self) {
+        if let Some(device) = &self.device {
+            device.cache.flush();
+        }
     }
 
     /// A file system whose device has failed may already have shut itself down, or be unable to

@@ -187,15 +187,19 @@ impl Server {
                 let _turn = self
                     .device
                     .admit(Operation::Write, offset..offset + u64::from(length))?;
+                self.device
+                    .cache
+                    .before_change(&self.backing, offset..offset + u64::from(length))?;
                 self.backing
                     .write_all_at(&body[WRITE_HEADER_BYTES..], offset)?;
                 Ok(message(8, &[(0, length)]))
             }
             // The backing file is not synced, since it only has to outlive simulated power cuts.
-            FSYNC => self
-                .device
-                .admit(Operation::Flush, 0..u64::MAX)
-                .map(|_turn| Vec::new()),
+            FSYNC => {
+                let _turn = self.device.admit(Operation::Flush, 0..u64::MAX)?;
+                self.device.cache.flush();
+                Ok(Vec::new())
+            }
             // Discarding and zeroing both leave a hole.
             FALLOCATE => {
                 let offset = u64_at(body, 8);
@@ -203,6 +207,9 @@ impl Server {
                 let _turn = self
                     .device
                     .admit(Operation::Write, offset..offset + length)?;
+                self.device
+                    .cache
+                    .before_change(&self.backing, offset..offset + length)?;
                 let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
                 fallocate(&self.backing, punch, offset, length)?;
                 Ok(Vec::new())

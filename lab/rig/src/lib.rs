@@ -40,6 +40,7 @@ mod threads;
 mod types;
 mod usage;
 mod wait;
+mod write_cache;
 
 pub use binary::built_binary;
 pub use builder::{Builder, NodeSelector, Store};

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     net::{TcpListener, UdpSocket},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     process::Command,
     time::{Duration, Instant},
 };
@@ -228,6 +228,45 @@ fn a_power_cut_brings_back_a_file_system_whose_flushes_failed() {
         ash.cut_power(PowerLoss::Partial { seed: 1 }).unwrap();
         ash.restore_power().unwrap();
         assert!(fs::read(path).unwrap().starts_with(b"slowly"));
+    });
+}
+
+/// Overwrites the file's first `BLOCKS` blocks with direct writes, and does not sync them.
+fn overwrite_directly(path: &std::path::Path, byte: u8) -> File {
+    #[repr(align(4096))]
+    struct Block([u8; 4096]);
+    let mut options = File::options();
+    let file = options
+        .write(true)
+        .custom_flags(libc::O_DIRECT)
+        .open(path)
+        .unwrap();
+    for block in 0..BLOCKS as u64 {
+        file.write_all_at(&Block([byte; 4096]).0, block * 4096)
+            .unwrap();
+    }
+    file
+}
+
+const BLOCKS: usize = 64;
+
+#[test]
+fn a_power_cut_loses_direct_writes_that_were_not_flushed() {
+    on_faulty_devices(|ash, path, file| {
+        drop(file);
+        let survivors = |loss| {
+            overwrite_directly(path, 1).sync_all().unwrap();
+            overwrite_directly(path, 2);
+            ash.cut_power(loss).unwrap();
+            ash.restore_power().unwrap();
+            let bytes = fs::read(path).unwrap();
+            assert_eq!(bytes.len(), BLOCKS * 4096);
+            assert!(bytes.iter().all(|byte| [1, 2].contains(byte)));
+            bytes.chunks(4096).filter(|block| block[0] == 2).count()
+        };
+        assert_eq!(survivors(PowerLoss::Total), 0);
+        let some = survivors(PowerLoss::PartOfDeviceCache { seed: 1 });
+        assert!((1..BLOCKS).contains(&some), "{some} blocks survived");
     });
 }
 

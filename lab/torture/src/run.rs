@@ -262,12 +262,11 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
             .machine("cedar", &["etcd-2"])
             .import_volumes();
     }
-    // Stalls are aimed at handoffs with the help of slow flushes.
-    if plan
-        .faults
-        .iter()
-        .any(|&kind| kind.needs_faulty_device() || kind == FaultKind::ThreadStall)
-    {
+    // Stalls are aimed at handoffs with the help of slow flushes, and only such a device loses
+    // direct writes in a power cut.
+    if plan.faults.iter().any(|&kind| {
+        kind.needs_faulty_device() || matches!(kind, FaultKind::ThreadStall | FaultKind::PowerCut)
+    }) {
         builder = builder.faulty_devices();
     }
     if plan.faults.contains(&FaultKind::ClockJump) {

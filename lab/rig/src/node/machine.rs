@@ -144,6 +144,8 @@ impl Machine {
             syncfs(&root)
                 .or_else(|_earlier| syncfs(&root))
                 .context("cannot sync its files")?;
+            // XFS does not flush its device if its log has nothing to write.
+            mount.flush_write_cache();
         }
         Ok(())
     }

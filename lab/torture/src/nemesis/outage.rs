@@ -113,9 +113,9 @@ impl<'a> Nemesis<'a> {
 
 pub(super) fn any_power_loss(random: &mut Rng) -> PowerLoss {
     let seed = random.u64(..);
-    if random.bool() {
-        PowerLoss::Total
-    } else {
-        PowerLoss::Partial { seed }
+    match (random.bool(), seed % 2) {
+        (true, 0) => PowerLoss::Total,
+        (true, _) => PowerLoss::PartOfDeviceCache { seed },
+        (false, _) => PowerLoss::Partial { seed },
     }
 }
