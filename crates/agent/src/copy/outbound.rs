@@ -191,6 +191,7 @@ impl Streams {
             .filter(|job| job.admitted && job.to == *replica);
         MirrorConfig {
             links: self.copy.context.links_to(&replica.host),
+            to: Some(replica.host.clone()),
             limit_bytes_per_second: job.and_then(|job| job.limit_bytes_per_second),
             // Standbys are seeded after every move, and one after another.
             rank: job.map_or(replica.copy.0 | 1 << 63, |job| job.rank),

@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::pacing::precedence::Precedence;
+
 /// What the copies of a host may have on its drive while no guest waits for it.
 const ALONE: Depth = Depth {
     requests: 4,
@@ -42,6 +44,8 @@ impl Depth {
 /// The limit that all copies to and from one host's drive share. They take turns in order of arrival.
 #[derive(Debug)]
 pub struct DriveShare {
+    /// Which of the copies that leave this host may plan more reads.
+    pub(crate) precedence: Precedence,
     created: Instant,
     /// Until when guests count as waiting, in milliseconds since `created`.
     guests_until_millis: AtomicU64,
@@ -60,6 +64,7 @@ struct Turns {
 impl Default for DriveShare {
     fn default() -> Self {
         Self {
+            precedence: Precedence::default(),
             created: Instant::now(),
             guests_until_millis: 0.into(),
             turns: Mutex::default(),

@@ -2,12 +2,14 @@
 //!
 //! [`token_bucket`] divides a network link among classes of traffic, and [`bandwidth`] estimates
 //! the rate of a link for which none was configured. [`drive_share`] limits how much the copies
-//! have on a host's drive at once. Nothing here does I/O.
+//! have on a host's drive at once, and [`precedence`] says which copy goes first there. Nothing here
+//! does I/O.
 //!
 //! `docs/pacing.md` relates these to the mechanisms that slow a guest.
 
 pub(crate) mod bandwidth;
 pub(crate) mod drive_share;
+pub(crate) mod precedence;
 pub(crate) mod token_bucket;
 
 use std::time::Duration;

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
-use tidewater_ownership::{Attempt, CopyId, DiskRecord, Epoch, MoveStats, Position};
+use tidewater_ownership::{Attempt, CopyId, DiskRecord, Epoch, HostName, MoveStats, Position};
 use tidewater_volume::Volume;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -33,6 +33,8 @@ pub struct MirrorConfig {
     /// The token buckets of the shared links that the stream crosses. The host's uplink comes
     /// first.
     pub links: Vec<Arc<PriorityTokenBucket>>,
+    /// The host that the stream goes to. Streams to one host share its drive.
+    pub to: Option<HostName>,
     /// The rate limit of this stream alone, if the operator has set one.
     pub limit_bytes_per_second: Option<u64>,
     /// The stream's priority among bulk copies. The lowest value goes first.

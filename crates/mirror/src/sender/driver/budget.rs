@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use crate::pacing::bandwidth::{SocketCounters, SocketSampler};
 use crate::pacing::bytes_in;
+use crate::pacing::precedence::Bottleneck;
 use crate::pacing::token_bucket::{Class, MemberCount, PriorityTokenBucket, Rank};
 use crate::sender::handle::{Mirror, MirrorConfig, Purpose};
 use crate::sender::planner::SendAllowance;
@@ -118,9 +119,30 @@ impl<'a> Budget<'a> {
             .is_some_and(|at| now < at + LINK_BOUND_TIME)
     }
 
-    /// Returns how long the next copy batch must wait for the links.
+    /// Returns how long the next copy batch must wait for the links, and for copies that go first.
     pub(super) fn copy_delay(&self, now: Instant) -> Duration {
-        self.delay(self.copy_class(), now)
+        let class = self.copy_class();
+        let for_links = self.delay(class, now);
+        let Class::Bulk { rank: (rank, _) } = class else {
+            return for_links;
+        };
+        let to = &self.mirror.mirror_config.borrow().to;
+        for_links.max(self.mirror.drive.precedence.delay(rank, to.as_ref(), now))
+    }
+
+    /// Keeps later copies off the drive that this one is waiting for. That is the source's drive if
+    /// the copy `has_unread_batches`, and otherwise the destination's.
+    pub(super) fn claim_drive(&self, has_unread_batches: bool, progressed_at: Instant) {
+        let class = self.copy_class();
+        let bottleneck = if has_unread_batches {
+            Some(Bottleneck::Source)
+        } else {
+            let to = self.mirror.mirror_config.borrow().to.clone();
+            to.map(Bottleneck::Destination)
+        };
+        if let (Class::Bulk { rank: (rank, _) }, Some(bottleneck)) = (class, bottleneck) {
+            (self.mirror.drive.precedence).claim(rank, bottleneck, progressed_at);
+        }
     }
 
     /// Pays for a copy batch when it is planned. Mirrored writes then never queue behind a copy

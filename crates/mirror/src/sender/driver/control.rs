@@ -186,6 +186,9 @@ impl<'a> ControlLoop<'a> {
             }
             outbound.plan_frames(now, unix_millis, &allowance)?;
         }
+        if let Some(progressed_at) = outbound.last_progress_at_full_depth() {
+            budget.claim_drive(self.stream.reads.has_waiting(), progressed_at);
+        }
         self.dispatch_items(outbound, &allowance, now)?;
 
         // The guest's pause includes a sync on this host too. So the handoff waits, for a limited

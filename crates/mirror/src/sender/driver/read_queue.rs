@@ -60,6 +60,11 @@ impl ReadQueue {
         pending
     }
 
+    /// Returns whether any batch is waiting for a thread.
+    pub(super) fn has_waiting(&self) -> bool {
+        !self.state.lock().waiting.is_empty()
+    }
+
     fn read_waiting(&self) {
         loop {
             let mut state = self.state.lock();

@@ -109,6 +109,12 @@ impl InFlight {
             .clamp(BYTES_MIN, BYTES_MAX)
     }
 
+    /// Returns when a frame was last acknowledged, if the bound is reached although the path is short.
+    /// A drive is then the stream's bottleneck, and not the time that frames spend on the way.
+    pub(crate) fn last_progress_at_full_depth(&self) -> Option<Instant> {
+        (!self.has_room() && self.round_trip < PIPELINE_TIME / 8).then_some(self.acknowledged_at)
+    }
+
     /// Returns the shortest time in which a frame has been acknowledged.
     pub(crate) fn round_trip(&self) -> Duration {
         self.round_trip

@@ -72,6 +72,12 @@ impl Outbound {
         Ok(())
     }
 
+    /// Returns when the peer last acknowledged a frame, if only a drive keeps this stream from copying
+    /// more now.
+    pub(crate) fn last_progress_at_full_depth(&self) -> Option<Instant> {
+        (self.in_flight.last_progress_at_full_depth()).filter(|_| self.has_blocks_to_copy())
+    }
+
     fn measure_first_pass(&mut self, now: Instant) {
         let written_ahead_bytes = self.peer_tracker.backlog().written_ahead_bytes();
         if self.first_pass.needs_measuring(written_ahead_bytes, now) {
