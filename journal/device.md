@@ -1,5 +1,29 @@
 # Sharing a device with guests
 
+## A fixed rule
+
+Date: 2027-01-05. Status: in force. It replaces the feedback loop that the rest of this file describes.
+
+The loop guessed at a queue that the page cache hid, and it took seconds to settle. With direct I/O the queue is known: a guest's request waits
+behind what the copies have given the drive. So `pacing/drive_share.rs` bounds that. These figures are from a prototype with a drive in memory:
+
+| the copy's requests | copy, GB/s | the share of a guest that reads at depth 1 | its p99 |
+| --- | --- | --- | --- |
+| two of 128 KiB | 2.3 | 86% | 0.25 ms |
+| **two of 256 KiB**, while guests wait | 3.1 | 62% | 0.38 ms |
+| **four of 512 KiB**, otherwise | 3.1 | 36% | 1 ms |
+| eight of 1 MiB | 3.1 | 21% | 2.7 ms |
+
+The prototype had a third state, with one read of 512 KiB while staged writes waited. That is as many bytes as two of 256 KiB, so the two states
+are one here. The rule's price is that it cannot spare a guest on a device that serves one request at a time, as the loop could by copying less.
+
+**A wrong guess: that copies could share a drive in order of arrival.** The controller admits several moves because the link goes to them
+strictly by rank. When a drive was the bottleneck, all twelve moves of `life-host` advanced together instead, and every guest was mirrored
+until the end. Now a copy that keeps a drive full holds later ones off it (`pacing/precedence.rs`). At an eighth of that workload's size, with the
+image still in the page cache, the bytes sent fell from 1.58 to 1.11 times the data, and the time from 4.8 to 3.1 times the wire limit, in one run each.
+
+## The feedback loop (superseded)
+
 **The problem.** With a fast link, copying took all that the disk gave. A guest that flushed kept a tenth of its throughput, since each of its
 syncs queued behind tens of megabytes. `fio` alone showed that the test machine's device serves one request at a time, so no order of requests
 could help, and only copying less:

@@ -29,4 +29,4 @@ writes, 15 interleaved runs on a shared machine:
 | 256 KiB | 1,725 (1,203 to 1,919) | 1.12 |
 
 No gain stood out from the noise, so the buffer went. One stream carries about 12 Gb/s here, so
-filling a 25 Gb/s link takes several.
+filling a 25 Gb/s link takes several. A stream now has them: see [lanes](lanes.md).

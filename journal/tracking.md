@@ -46,7 +46,7 @@ guest's unthrottled rate in a noisy run. In return writes have one order, so the
 
 ## Checkpoints
 
-A block is forgotten when the peer has synced it. A crash may cost only 128 MiB of copying, so that happens every 24 MiB. Syncing the
+A block is forgotten when the peer has synced it. A crash may cost only 128 MiB of copying, so that happens every 24 MiB, or every 94 ms on a fast link ([lanes](lanes.md)). Syncing the
 source's image as often would stall the link behind the guest's dirty pages. Instead the log notes the last batch that the image has
 durably, and recovery marks all later batches dirty again. Until the first such note, 2.2 s after tracking starts, a crash means a
 comparison by hash.

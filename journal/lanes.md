@@ -1,0 +1,44 @@
+# One stream over several connections
+
+Date: 2027-01-05. Status: in force.
+
+## The problem
+
+One thread that checksums, encrypts and sends carries between 12 and 18 Gb/s, so a move could not fill a link of 25 Gb/s with TLS. Bulk copy
+also could not pass 96 MiB for each sync of the destination, which is 31 ms of that link.
+
+## The options
+
+| option | why not, or why |
+| --- | --- |
+| Independent streams, striped by address | Nothing needs reordering. But every recovery point, checkpoint and cutover becomes a barrier across connections, and the simulation and the model would no longer describe what runs. |
+| Several connections under one byte stream | The protocol would not know of it. But a byte stream is read into the caller's buffer, which costs a copy, and the checksums stay on one thread. |
+| Encrypt one connection's records on several threads | TLS libraries do not offer it, and one socket's system calls are half of the cost. |
+| **Send large payloads on lanes, and everything else on the stream's own connection** | Chosen. The order is that of one connection, as before. A payload is not copied, and its checksum is computed on its lane. |
+
+Only the last was built. Its cost is that one slow lane holds up the whole stream.
+
+## The rules
+
+1. A lane is authorized like its stream. It also names that stream by a hash of the stream's random key, so it cannot join a later one.
+2. A payload carries the number of its frame, and is refused for any other frame.
+3. A lane's thread never touches the volume. So the rules of [streams](streams.md) need not wait for it, and it ends when its stream does.
+4. An open lane that fails ends the stream. A lane that cannot be opened does not, and is tried again after 2 s.
+5. Lanes open once a stream sends 16 MiB in 50 ms, and close after 2 s below that rate, when everything on them has been acknowledged. An
+   idle standby therefore has one connection and one thread, and the number of streams with lanes is bounded by the link's rate.
+
+## Checkpoints
+
+A crash may cost 128 MiB or half a second of the link, whichever is more. Scaling the limit by a measured rate would overshoot whenever
+acknowledgements arrive in a burst. So the limit uses no rate: copying waits once the unsaved data is over 96 MiB *and* began more than
+375 ms ago. A checkpoint is due at a quarter of both. Moving 4 GiB took 541 syncs at the destination, and now takes 79.
+
+## Measurements
+
+@@M@@
+
+## What went wrong
+
+- **aws-lc-rs made every command 30 ms slower**, because it seeds its generator from CPU jitter. `.cargo/config.toml` turns that off, and the
+  kernel supplies the entropy, as it did for `ring`. Creating an authority took 10 ms with `ring`, 41 ms with jitter and 15 ms without. The
+  library needs only a C compiler to build.
