@@ -24,6 +24,14 @@ pub struct LaneId {
     pub(crate) index: u8,
 }
 
+impl LaneId {
+    /// Names lane `index` of the stream whose [`Start`](crate::Message::Start) message had `key`.
+    pub fn new(key: &Key, index: u8) -> Self {
+        let stream = StreamId::of(key);
+        Self { stream, index }
+    }
+}
+
 /// Tells a stream from all others, so that a lane which is late cannot join a later stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StreamId([u8; 16]);

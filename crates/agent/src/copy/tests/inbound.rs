@@ -7,18 +7,29 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
-use tidewater_mirror::{CutoverMessage, Message, Reply};
+use tidewater_mirror::{Content, CutoverMessage, LaneId, Message, Reply, Span};
 use tidewater_ownership::{Change, Epoch, Event, MoveStats, Position, Sequence};
 use tidewater_volume::{Checkpoint, WriteOp};
+use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 
 use super::cluster::{Cluster, MOVE, SIZE_BYTES, until};
 use crate::copy::{self, LocalRole};
-use crate::peer::handshake::PeerResponse;
+use crate::peer::handshake::{PeerRequest, PeerResponse, dial};
 
 const EPOCH: Epoch = Epoch(1);
 const LINEAGE: u64 = 9;
+
+fn start() -> Message {
+    Message::Start {
+        lineage: LINEAGE,
+        resumes: false,
+        key: [0; 32],
+        bytes_sent: 0,
+        size_bytes: SIZE_BYTES,
+    }
+}
 
 /// The source's end of a stream.
 struct Stream(UnixStream);
@@ -37,15 +48,8 @@ impl Stream {
 
     /// Sends the stream's first frame, and then `message`.
     async fn send(&mut self, message: Message) {
-        let start = Message::Start {
-            lineage: LINEAGE,
-            resumes: false,
-            key: [0; 32],
-            bytes_sent: 0,
-            size_bytes: SIZE_BYTES,
-        };
         let mut frames = FrameWriter::new(&mut self.0);
-        frames.write(&start, &[]).await.unwrap();
+        frames.write(&start(), &[]).await.unwrap();
         frames.write(&message, &[]).await.unwrap();
     }
 
@@ -171,4 +175,72 @@ async fn an_owners_volume_refuses_replicated_writes() {
     assert!(replica.apply(WriteOp::zero(0..512)).is_err());
     assert!(replica.fill(0, vec![vec![0xee; 512].into()]).is_err());
     assert_eq!(cluster.ash.read().await, 7);
+}
+
+#[tokio::test]
+async fn a_lane_is_accepted_only_from_the_owner_and_ends_with_its_stream() {
+    let cluster = destination().await;
+    let (ash, birch) = (&cluster.ash.copy, &cluster.birch);
+    let mut stream = open_stream(&cluster).await;
+    stream.send(Message::Ping).await;
+    until("the stream has started", || {
+        birch.copy.received.borrow().bytes > 0
+    })
+    .await;
+    let dial_lane = async |from| {
+        let (epoch, id) = (EPOCH, LaneId::new(&[0; 32], 0));
+        let hello = ash.hello(&birch.location, PeerRequest::Lane { from, epoch, id });
+        dial(&ash.context, &birch.location, &hello).await
+    };
+    assert!(
+        dial_lane(cluster.cedar.copy.id())
+            .await
+            .unwrap_err()
+            .is_forbidden()
+    );
+    let (mut lane, _) = dial_lane(ash.id()).await.unwrap();
+
+    let _next = open_stream(&cluster).await;
+    let ended = timeout(Duration::from_secs(30), lane.read_u8()).await;
+    ended.expect("the lane ends").unwrap_err();
+    dial_lane(ash.id()).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_frame_waits_for_its_payload_on_a_lane_and_so_does_the_frame_after_it() {
+    let cluster = destination().await;
+    let (ash, birch) = (&cluster.ash.copy, &cluster.birch);
+    let mut stream = open_stream(&cluster).await;
+    let mut frames = FrameWriter::new(&mut stream.0);
+    frames.write(&start(), &[]).await.unwrap();
+    until("the stream has started", || {
+        birch.copy.received.borrow().bytes > 0
+    })
+    .await;
+    let (from, epoch, id) = (ash.id(), EPOCH, LaneId::new(&[0; 32], 2));
+    let hello = ash.hello(&birch.location, PeerRequest::Lane { from, epoch, id });
+    let (lane, _) = dial(&ash.context, &birch.location, &hello).await.unwrap();
+
+    let spans = |bytes| {
+        vec![Span {
+            bytes,
+            content: Content::Data,
+        }]
+    };
+    let earlier = Message::BlocksOnLane {
+        spans: spans(0..8192),
+        index: 2,
+    };
+    frames.write(&earlier, &[]).await.unwrap();
+    let later = Message::Blocks(spans(0..4096));
+    frames.write(&later, &[vec![2; 4096].into()]).await.unwrap();
+    let mut lane = FrameWriter::new(lane);
+    lane.write(&1_u64, &[vec![1; 8192].into()]).await.unwrap();
+
+    let expected = [[2; 4096], [1; 4096]].concat();
+    let image = birch.copy.volume.image();
+    until("both have landed in order", || {
+        image.read(0..8192).unwrap() == expected
+    })
+    .await;
 }

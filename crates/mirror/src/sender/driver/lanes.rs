@@ -330,10 +330,7 @@ mod tests {
     #[tokio::test]
     async fn a_lane_joins_only_its_own_stream_and_ends_with_it() {
         let table = LaneTable::default();
-        let id = |key, index| LaneId {
-            stream: stream(key),
-            index,
-        };
+        let id = |key, index| LaneId::new(&[key; 32], index);
         let joined = table.open(stream(1));
         assert!(table.join(id(2, 0)).is_none() && table.join(id(1, LANES)).is_none());
         let lane = table.join(id(1, 0)).unwrap();

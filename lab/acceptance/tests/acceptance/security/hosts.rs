@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_agent::handshake::{PeerRequest, PeerResponse, Session, read_hello, send_response};
 use tidewater_device::Request;
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
-use tidewater_mirror::{Message, ReceiverHello, Reply};
+use tidewater_mirror::{LaneId, Message, ReceiverHello, Reply};
 use tidewater_ownership::{Change, DiskRecord, Epoch, MoveStats, Position, Requester};
 use tidewater_rig::{MoveState, StandbyState, TIMEOUT, wait_for, wait_until};
 use tidewater_transport::{ClientCertProof, Security};
@@ -166,11 +166,14 @@ fn only_the_owner_writes_to_a_replica_and_nobody_to_the_owner() -> Result<()> {
                         epoch,
                         history: Default::default(),
                     };
-                    let (_, answer) = rogue.ask(&record, location, wish).await?;
-                    ensure!(
-                        matches!(answer, PeerResponse::Forbidden(_) | PeerResponse::Fenced),
-                        "{answer:?}"
-                    );
+                    let id = LaneId::new(&[0; 32], 0);
+                    for wish in [wish, PeerRequest::Lane { from, epoch, id }] {
+                        let (_, answer) = rogue.ask(&record, location, wish).await?;
+                        ensure!(
+                            matches!(answer, PeerResponse::Forbidden(_) | PeerResponse::Fenced),
+                            "{answer:?}"
+                        );
+                    }
                 }
                 Ok(())
             })?;
