@@ -35,7 +35,9 @@ acknowledgements arrive in a burst. So the limit uses no rate: copying waits onc
 
 ## Measurements
 
-@@M@@
+`life-idle` at an eighth of its size, with TLS, on a busy machine, took 2.05 s with one connection and 1.67 s with lanes, in one run each. It used 1.1
+and 1.6 CPU seconds a GiB. With lanes the link carried 96% of its nominal rate for most of the move, which is all that it can with packets of
+1,500 bytes.
 
 ## What went wrong
 
