@@ -8,7 +8,7 @@ use std::{
     os::fd::OwnedFd,
     path::{Path, PathBuf},
     process::Command,
-    ptr,
+    ptr, thread,
     time::Duration,
 };
 
@@ -207,7 +207,7 @@ impl Activity {
 /// limits on dirty pages.
 #[derive(Debug)]
 pub(crate) struct Ballast {
-    _pieces: Vec<OwnedFd>,
+    pieces: Vec<OwnedFd>,
 }
 
 impl Ballast {
@@ -220,7 +220,18 @@ impl Ballast {
             fallocate(&piece, FallocateFlags::empty(), 0, piece_bytes.max(1))?;
             Ok(piece)
         })?;
-        Ok(Self { _pieces: pieces })
+        Ok(Self { pieces })
+    }
+}
+
+impl Drop for Ballast {
+    /// Frees the pieces in parallel, because the kernel takes their pages back one at a time.
+    fn drop(&mut self) {
+        thread::scope(|scope| {
+            for piece in self.pieces.drain(..) {
+                scope.spawn(|| drop(piece));
+            }
+        });
     }
 }
 
