@@ -35,8 +35,9 @@ It does not tear a 4 KiB block, nor leave a block at a version between the last 
 
 ## Wrong guesses
 
-- Plain fio seemed to commit 12,900 times a second, against 15,500 plain writes. With libaio its flushes appear to overlap its writes, even at
-  depth 1. With `psync` it commits 4,500 times a second.
+- Plain fio committed 12,900 times a second with libaio and 4,500 with `psync`, and the engine was blamed. But `psync` later gave 5,000 and then
+  18,000 within a minute on a busy machine. A request took either about 15 µs or about 80, probably according to whether the loop device's worker had
+  to be woken on an idle CPU. So shares of the bare drive at depth 1 mean little unless the machine is quiet.
 - A guest's baseline is not always at or below its rate. One that was still catching up showed 359 MB/s of 300, which lowered its share. The
   baseline is now capped at the rate.
 - Filling the drives with `write` from many threads spent most of its time at the inode's lock: 154 s of system time for a scaled run, against 47 s with page faults.

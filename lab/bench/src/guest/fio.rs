@@ -158,7 +158,7 @@ impl Guest {
                 )
             }
             Endpoint::File(path) => {
-                // With libaio, fio overlaps flushes with writes even at depth 1.
+                // At depth 1 plain calls leave no doubt that a flush follows its write.
                 let is_serial = job.text("iodepth").is_none_or(|depth| depth == "1");
                 let engine = if is_serial { "psync" } else { "libaio" };
                 let job = job.clone().with("ioengine", engine).with("direct", 1);
