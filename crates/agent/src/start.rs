@@ -11,7 +11,7 @@ use tidewater_api::agent::Registration;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
 use tidewater_transport::{Role, Security};
-use tidewater_volume::storage::{LocalDirectory, Reserve, Slot};
+use tidewater_volume::storage::{LocalDirectory, RESERVE_FILE, Reserve, Slot};
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
 
@@ -143,12 +143,7 @@ pub async fn run(
         .collect();
     tracing::info!(name = %owner, %peer_address, %nbd_address, disks = opening.len(), "started");
 
-    if LocalDirectory(host.context.config.data.clone()).has_stable_writes() == Some(false) {
-        tracing::warn!(
-            "the device under --data lacks stable_writes, so a power cut can very rarely tear a \
-             sector that is being overwritten. The guide says how to set it"
-        );
-    }
+    warn_of_slow_storage(&host.context.config.data);
 
     let exports = Arc::new(Exports(Arc::clone(&host)));
     let mut services = JoinSet::new();
@@ -282,5 +277,19 @@ fn register(config: &Config, peer: SocketAddr, nbd: SocketAddr) -> Registration 
         peer_address,
         data_directory: config.data.clone(),
         uplink_bytes_per_second: config.uplink,
+    }
+}
+
+/// Says so if disks will be served without io_uring or without direct I/O.
+fn warn_of_slow_storage(data: &std::path::Path) {
+    if !tidewater_volume::storage::has_io_uring() {
+        tracing::warn!(
+            "io_uring is not available, so disks are served by plain calls, more slowly"
+        );
+    }
+    if let Ok(false) = LocalDirectory(data.to_owned()).has_direct_io(RESERVE_FILE.as_ref()) {
+        tracing::warn!(
+            "the file system under --data has no direct I/O, so every write is synced, which is slow"
+        );
     }
 }

@@ -4,6 +4,9 @@
 //! a [`BlockDevice`]. A request is a plain value, so it can be forwarded to another host and
 //! retried.
 
+mod buffer;
+
+pub use buffer::Buffer;
 use bytes::Bytes;
 
 /// The size of a sector. Every request's offset and length is a multiple of it.

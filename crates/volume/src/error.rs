@@ -63,6 +63,12 @@ pub enum VolumeError {
     /// Another copy's lock shows that the image has been imported already.
     #[error("it is the image of another Tidewater disk")]
     ImageOfAnotherDisk,
+    /// Another process has the file open for writing, or was killed and still has writes in flight.
+    #[error("an earlier process may still be writing to the file")]
+    EarlierWriter,
+    /// The commit log is missing or damaged, so the image may lack flushed writes.
+    #[error("the commit log is damaged, so the image may lack flushed writes")]
+    CommitLogDamaged,
     /// The tracker has halted, and logs no more batches.
     #[error("change tracking has stopped")]
     TrackingStopped,
@@ -140,13 +146,15 @@ impl VolumeError {
             Self::UnresolvedPath { .. } | Self::RecordTooLarge { .. } => {
                 io::ErrorKind::InvalidInput
             }
-            Self::LockedByAnotherProgram | Self::OpenInQemu | Self::ImageOfAnotherDisk => {
-                io::ErrorKind::ResourceBusy
-            }
+            Self::EarlierWriter
+            | Self::LockedByAnotherProgram
+            | Self::OpenInQemu
+            | Self::ImageOfAnotherDisk => io::ErrorKind::ResourceBusy,
             Self::NoHeadroom { .. } => io::ErrorKind::StorageFull,
             Self::CannotLock { cause, .. } => cause.kind(),
             Self::TrackerFault { kind, .. } => *kind,
             Self::Closed
+            | Self::CommitLogDamaged
             | Self::Failed { .. }
             | Self::NotReplica
             | Self::TrackingStopped

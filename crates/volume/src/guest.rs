@@ -6,28 +6,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use tidewater_device::{Error, Extent, Reply, Request};
+use tidewater_device::{Buffer, Error, Extent, Reply, Request};
 use tidewater_ownership::{Access, Requester, Sequence};
 use tokio::sync::MutexGuard;
 
-use crate::buffer::Buffer;
 use crate::extents::extents;
 use crate::gate::GatePermit;
-use crate::storage::{File, is_out_of_space};
-use crate::tracking::{PIECE_BYTES_MAX, Staged};
-use crate::units::{ByteRange, in_memory, pieces, within};
+use crate::storage::{is_out_of_space, unblock};
+use crate::tracking::{PIECE_BYTES_MAX, Staged, Tracker};
+use crate::units::{ByteRange, pieces, within};
 use crate::volume::Volume;
 use crate::write_op::WriteOp;
-
-/// Runs `work`, which may wait for a device, on a thread that is allowed to block.
-pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is stopping, and is about to drop this future.
-        Err(_) => std::future::pending().await,
-    }
-}
 
 impl Volume {
     /// Serves one request, whose bounds the caller has checked. A request takes these steps:
@@ -36,7 +25,7 @@ impl Volume {
     ///    [`crate::Gate`].
     /// 2. A write goes into the staging log if writes are tracked, and otherwise into the image. A
     ///    read sees the image with the staged writes laid over it.
-    /// 3. A flush, or a write with FUA, applies the staged writes and syncs the image.
+    /// 3. A flush, or a write with FUA, waits until all earlier writes are durable.
     /// 4. If there is a sync standby, the reply waits for its acknowledgement.
     ///
     /// The request waits at the gate while ownership is undecided, but gives up when `hung_up`
@@ -60,7 +49,11 @@ impl Volume {
         let mut reply = Reply::Done;
         match request {
             Request::Read { offset, length } => {
-                reply = Reply::Data(self.read(offset..offset + u64::from(length)).await?.into());
+                reply = Reply::Data(
+                    self.read(offset..offset + u64::from(length))
+                        .await?
+                        .freeze(),
+                );
             }
             Request::Extents { offset, length } => {
                 let bytes = offset..offset + length;
@@ -91,7 +84,7 @@ impl Volume {
             Request::Flush => drop(permit),
         }
         drop(queue_guard);
-        // After a failed write-back the image may return old data. Every later flush fails here, but
+        // After a failed sync the image may return old data. Every later flush fails here, but
         // one would succeed on a replica that has the write and takes the disk over.
         if reply != Reply::Done && self.tracker().is_some() {
             self.image().check_readable()?;
@@ -99,14 +92,14 @@ impl Volume {
         let mut flushed_sequence = Sequence::ZERO;
         if durably {
             self.flushes.fetch_add(1, Ordering::Relaxed);
-            let flushed = self.run_blocking(Volume::flush_for_guest);
+            let flushed = self.flush_for_guest();
             let (flushed, confirmed) = tokio::join!(flushed, self.wait_for_standby(true));
             flushed_sequence = flushed?;
             confirmed?;
         }
         // Every request waits here for the sync standby, if there is one. For a flush this is the
         // second wait, and it has two reasons. An empty batch follows the flush, and the standby
-        // must receive it: see `flush_for_guest`. Synchronous replication may also have begun
+        // must receive it: see `mark_flush`. Synchronous replication may also have begun
         // while the flush ran.
         self.wait_for_standby_to_sync(|_| flushed_sequence).await?;
         Ok(reply)
@@ -198,10 +191,29 @@ impl Volume {
             .map_or(Ok(()), |tracker| tracker.apply_staged())
     }
 
+    /// Makes every write made so far durable, and returns a sequence that covers those writes.
+    async fn flush_for_guest(self: &Arc<Self>) -> io::Result<Sequence> {
+        let writes = self.writes.load(Ordering::Acquire);
+        let Some(tracker) = self.tracker().filter(|tracker| tracker.is_in_background()) else {
+            let flush =
+                move |volume: &Self| volume.flush().and_then(|()| volume.mark_flush(writes));
+            return self.run_blocking(flush).await;
+        };
+        let wait = self.io_wait.begin();
+        tracker.flush_in_background().await?;
+        drop(wait);
+        self.flushed_since_bump.store(true, Ordering::Release);
+        if self.sync_acks().standby().is_none() {
+            return Ok(tracker.newest_sequence());
+        }
+        self.run_blocking(move |volume| volume.mark_flush(writes))
+            .await
+    }
+
     /// Makes every write made so far durable. It blocks.
     pub fn flush(&self) -> io::Result<()> {
         match self.tracker() {
-            Some(tracker) => tracker.apply_staged().and_then(|()| tracker.sync_image())?,
+            Some(tracker) => tracker.flush()?,
             // No replica has these writes, so the sync counter can wait for the next report.
             None => self.image().sync_data_only()?,
         }
@@ -236,72 +248,85 @@ impl Volume {
         copy.freeze()
     }
 
-    /// Makes `write` on this thread if that needs no sync, and otherwise on a blocking thread.
+    /// Makes `write`, which has data. Only a shortage of space takes it to a blocking thread.
     async fn write(self: &Arc<Self>, write: WriteOp) -> io::Result<()> {
-        match self.try_write(&write) {
-            Ok(Staged::Yes) => Ok(()),
+        let attempt = loop {
+            let tracker = match self.submit_untracked(&write) {
+                Ok(written) => {
+                    let _wait = self.io_wait.begin();
+                    let result = written.await;
+                    break result.inspect(|()| self.count_write(&write)).map(Some);
+                }
+                Err(Some(tracker)) => tracker,
+                Err(None) => break Ok(None),
+            };
+            let progress = tracker.progress();
+            match self.try_stage(&tracker, &write) {
+                Ok(Some(Staged::Yes)) => break Ok(Some(())),
+                Ok(Some(Staged::Full)) if tracker.is_in_background() => {
+                    if tracker.request_apply() {
+                        let _wait = self.io_wait.begin();
+                        progress.await;
+                    }
+                }
+                Ok(Some(Staged::Full)) => break Ok(None),
+                Ok(None) => {}
+                Err(error) => break Err(error),
+            }
+        };
+        match attempt {
+            Ok(Some(())) => Ok(()),
             Err(error) if !is_out_of_space(&error) => Err(error),
-            Ok(Staged::Full) | Err(_) => {
+            Ok(None) | Err(_) => {
                 self.run_blocking(move |volume| volume.write_blocking(&write))
                     .await
             }
         }
     }
 
-    /// Reads the image, and lays the staged writes over the result. It passes no gate, so a guest's
-    /// request must go through [`Volume::execute`].
-    pub async fn read(self: &Arc<Self>, bytes: ByteRange) -> io::Result<Vec<u8>> {
-        let overlaid = |mut buffer: Vec<u8>, writes: Vec<WriteOp>| {
-            writes
-                .iter()
-                .for_each(|write| write.overlay(&mut buffer, bytes.start));
-            buffer
-        };
-        if let Some(tracker) = self.tracker() {
-            // This first try takes no range lock, so it never waits for a batch to be applied.
-            // Unless a batch finishes meanwhile, any write that races with the read is still staged
-            // afterwards, and replaces whatever was read of it.
-            let applied = tracker.applied_sequence();
-            let buffer = self.read_image(bytes.clone(), false).await?;
-            if let (Some(still), staged) = tracker.staged_in(&bytes)
-                && still == applied
-            {
-                return Ok(overlaid(buffer, staged));
+    /// Queues `write` on the image, unless writes are tracked or space is short. Otherwise this
+    /// returns the tracker, if there is one.
+    fn submit_untracked(
+        &self,
+        write: &WriteOp,
+    ) -> Result<impl Future<Output = io::Result<()>>, Option<Arc<Tracker>>> {
+        let _write_barrier = self.write_barrier.read();
+        match (self.tracker(), write) {
+            (None, WriteOp::Data { offset, data }) if self.image().has_whole_reserve() => {
+                Ok(self.image().submit_write(*offset, vec![data.clone()]))
             }
+            (tracker, _) => Err(tracker),
         }
-        // The staged writes are looked up before the image is read, because a write that has left
-        // the staging log by then is in the image.
-        let staged = self
-            .tracker()
-            .map(|tracker| tracker.staged_in(&bytes).1)
-            .unwrap_or_default();
-        Ok(overlaid(
-            self.read_image(bytes.clone(), true).await?,
-            staged,
-        ))
     }
 
-    /// Reads from the page cache on this thread if possible, and otherwise on a blocking thread.
-    async fn read_image(
-        self: &Arc<Self>,
-        bytes: ByteRange,
-        takes_read_lock: bool,
-    ) -> io::Result<Vec<u8>> {
-        let offset = bytes.start;
-        let mut buffer = vec![0; in_memory(bytes.end - offset)];
-        let guarded = if takes_read_lock {
-            bytes
-        } else {
-            offset..offset
-        };
-        if self.image().with_read_lock(guarded.clone(), |file| {
-            file.read_cached(&mut buffer, offset)
-        }) {
-            return Ok(buffer);
+    /// Like [`Volume::try_write`], but returns `None` if `tracker` has been stopped.
+    fn try_stage(&self, tracker: &Arc<Tracker>, write: &WriteOp) -> io::Result<Option<Staged>> {
+        let _write_barrier = self.write_barrier.read();
+        if !self
+            .tracker()
+            .is_some_and(|live| Arc::ptr_eq(&live, tracker))
+        {
+            return Ok(None);
         }
-        let read = move |file: &dyn File| file.read_at(&mut buffer, offset).map(|()| buffer);
-        self.run_blocking(move |volume| volume.image().with_read_lock(guarded, read))
-            .await
+        let staged = tracker.stage(write)?;
+        if staged == Staged::Yes {
+            self.count_write(write);
+        }
+        Ok(Some(staged))
+    }
+
+    /// Reads the image, and lays the staged writes over the result. It passes no gate, so a guest's
+    /// request must go through [`Volume::execute`].
+    pub async fn read(self: &Arc<Self>, bytes: ByteRange) -> io::Result<Buffer> {
+        // The staged writes are looked up before the image is read, because a write that has left
+        // the staging log by then is in the image.
+        let staged = self.tracker().map(|tracker| tracker.staged_in(&bytes));
+        let _wait = self.io_wait.begin();
+        let mut buffer = self.image().submit_read(bytes.clone()).await?;
+        for write in staged.iter().flatten() {
+            write.overlay(&mut buffer, bytes.start);
+        }
+        Ok(buffer)
     }
 
     /// Returns which parts of `bytes` are data and which are holes. It blocks.

@@ -5,33 +5,35 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tidewater_device::Buffer;
 
-use crate::buffer::Buffer;
 use crate::error::VolumeError;
 use crate::heat_map::WriteHeatMap;
-use crate::range_lock::{Access, RangeLock};
 use crate::state::{Cache, StateFile};
-use crate::storage::{File, Reservation, Reserve, data_in};
+use crate::storage::{
+    Completion, File, Operation, Reservation, Reserve, block_on, data_in, is_out_of_space,
+};
 use crate::sync_counter::SyncCounter;
-use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory, pieces};
-use crate::write_op::WriteOp;
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory};
+use crate::write_op::{WriteOp, net_effect};
 
-/// The smallest part of the image that is written back by itself. See "Syncing the source" in
-/// `journal/data-path.md` for its effect on other guests' stalls.
-const SLICE_BYTES_MIN: u64 = 2 << 20;
-/// How much dirty data is written back at once, if the kernel can tell what is dirty. The value is
-/// a judgement, and was not measured.
-const SLICE_DIRTY_BYTES: u64 = 512 << 10;
-/// Into how many slices an image is cut if the kernel cannot tell. The value is a judgement, and
-/// was not measured.
-const FALLBACK_SLICES: u64 = 1024;
+/// How many of one group's writes the device is given at once. A drive needs about this many small
+/// writes to reach its rate.
+const WRITE_DEPTH: usize = 32;
+/// The most data that is in flight for one group of writes, which is what a read may queue behind.
+const WRITE_DEPTH_BYTES: u64 = 4 << 20;
+/// Adjacent writes are joined until they have this much data, or [`JOINED_PARTS_MAX`] parts.
+const JOINED_BYTES_MAX: u64 = 1 << 20;
+/// A quarter of what the kernel takes in one call.
+const JOINED_PARTS_MAX: usize = 256;
 
 /// Reads, writes and syncs a copy's image. Any number of threads may use it.
 ///
-/// The first failed sync or write-back is remembered, and every later write and sync fails too. The
-/// kernel may have dropped unsynced writes by then, and a later sync that succeeded would hide
-/// that.
+/// The first failed sync is remembered, and every later write and sync fails too. The device may
+/// have dropped unsynced writes by then, and a later sync that succeeded would hide that.
 #[derive(Debug)]
 pub struct Image {
     file: Arc<dyn File>,
@@ -42,9 +44,8 @@ pub struct Image {
     /// How many writes are durable. The lock is held during a sync, because the kernel reports a
     /// failure to only one of the syncs that it concerns.
     synced: Mutex<u64>,
-    /// Why a sync or a write-back failed, if one has.
+    /// Why a sync failed, if one has.
     failure: OnceLock<String>,
-    range_lock: RangeLock,
     heat_map: WriteHeatMap,
     /// The state file of the copy whose image this is. A failure of either counts as a failure of
     /// both.
@@ -63,7 +64,6 @@ impl Image {
             write_count: 1.into(),
             synced: 0.into(),
             failure: OnceLock::new(),
-            range_lock: RangeLock::default(),
             heat_map: WriteHeatMap::default(),
             state,
             reserve: Arc::default(),
@@ -122,25 +122,25 @@ impl Image {
             .or_else(|| self.state.as_ref()?.failure())
     }
 
-    /// Reads `bytes`. It takes no range lock, so it may see part of a concurrent write.
-    pub fn read(&self, bytes: ByteRange) -> io::Result<Vec<u8>> {
-        let mut buffer = vec![0; in_memory(bytes.end - bytes.start)];
-        self.file.read_at(&mut buffer, bytes.start)?;
-        Ok(buffer)
+    /// Queues a read of `bytes`.
+    pub fn submit_read(&self, bytes: ByteRange) -> Completion {
+        Arc::clone(&self.file).submit(Operation::Read(bytes))
     }
 
-    /// Reads `bytes` without keeping them in the page cache. No guest may be writing to this image.
-    pub(crate) fn read_once(&self, bytes: ByteRange) -> io::Result<Bytes> {
-        let mut buffer = Buffer::new(in_memory(bytes.end - bytes.start));
-        self.file
-            .read_once(&mut buffer, bytes.start, true)
-            .map(|()| buffer.freeze())
+    /// Reads `bytes`. It blocks.
+    pub fn read(&self, bytes: ByteRange) -> io::Result<Vec<u8>> {
+        Ok(block_on(self.submit_read(bytes))?.to_vec())
+    }
+
+    /// Like [`Image::read`], but without a copy of the data.
+    pub fn read_shared(&self, bytes: ByteRange) -> io::Result<Bytes> {
+        block_on(self.submit_read(bytes)).map(Buffer::freeze)
     }
 
     pub(crate) fn read_as_write(&self, bytes: ByteRange) -> io::Result<WriteOp> {
         Ok(WriteOp::Data {
             offset: bytes.start,
-            data: Bytes::from(self.read(bytes)?),
+            data: self.read_shared(bytes)?,
         })
     }
 
@@ -174,30 +174,113 @@ impl Image {
         &*self.file
     }
 
-    /// Runs `read` while nothing writes to `bytes`.
-    pub(crate) fn with_read_lock<T>(
-        &self,
-        bytes: ByteRange,
-        read: impl FnOnce(&dyn File) -> T,
-    ) -> T {
-        self.range_lock
-            .with(bytes, Access::Read, || read(&*self.file))
-    }
-
     pub(crate) fn write_count(&self) -> u64 {
         self.write_count.load(Ordering::Acquire)
     }
 
-    pub(crate) fn apply(&self, write: &WriteOp) -> io::Result<()> {
-        self.check()?;
-        let result = self
-            .range_lock
-            .with(write.bytes(), Access::Write, || match write {
-                WriteOp::Data { offset, data } => self.overwrite(data, *offset),
-                WriteOp::Zero { .. } => self.zero(write.bytes()),
-            });
+    /// Queues a write of consecutive `parts`. It has its place in the order of writes on return.
+    pub(crate) fn submit_write(
+        &self,
+        offset: u64,
+        parts: Vec<Bytes>,
+    ) -> impl Future<Output = io::Result<()>> {
+        let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
+        assert!(
+            offset + length <= self.size_bytes(),
+            "a write lies within the disk"
+        );
+        let write = Operation::Write {
+            offset,
+            parts,
+            durably: false,
+        };
+        let queued = self.check().map(|()| Arc::clone(&self.file).submit(write));
+        async move {
+            let result = queued?.await;
+            self.write_count.fetch_add(1, Ordering::Release);
+            result.map(drop)
+        }
+    }
+
+    /// Waits until every write that was queued has ended, so that the next sync covers it.
+    pub(crate) fn drain(&self) -> io::Result<()> {
+        block_on(Arc::clone(&self.file).submit(Operation::Drain))?;
         self.write_count.fetch_add(1, Ordering::Release);
-        result
+        Ok(())
+    }
+
+    /// Makes one write. It blocks.
+    pub(crate) fn apply(&self, write: &WriteOp) -> io::Result<()> {
+        match write {
+            WriteOp::Data { offset, data } => self.fill(*offset, vec![data.clone()]),
+            WriteOp::Zero { .. } => {
+                self.check()?;
+                let result = self.zero(write.bytes());
+                self.write_count.fetch_add(1, Ordering::Release);
+                result
+            }
+        }
+    }
+
+    /// Has the effect of making `writes` in order, but gives the device many at once. It blocks.
+    ///
+    /// No write is put over a later one, even for a moment. After an error any of them may have
+    /// landed.
+    pub(crate) fn apply_all(&self, writes: &[WriteOp]) -> io::Result<()> {
+        self.apply_all_with(writes, |write| self.apply(write), |_| {})
+    }
+
+    /// Like [`Image::apply_all`], for writes that must not fail for lack of space. `on_written` is
+    /// told the size of each part of the data that has landed.
+    pub(crate) fn apply_all_from_reserve(
+        &self,
+        writes: &[WriteOp],
+        on_written: impl FnMut(u64),
+    ) -> io::Result<()> {
+        self.apply_all_with(writes, |write| self.apply_from_reserve(write), on_written)
+    }
+
+    /// `apply_alone` makes the trims, and tries again each write that has found no space.
+    fn apply_all_with(
+        &self,
+        writes: &[WriteOp],
+        apply_alone: impl Fn(&WriteOp) -> io::Result<()>,
+        mut on_written: impl FnMut(u64),
+    ) -> io::Result<()> {
+        let (data, trims): (Vec<_>, Vec<_>) = net_effect(writes)
+            .into_iter()
+            .partition(|write| matches!(write, WriteOp::Data { .. }));
+        trims.iter().try_for_each(&apply_alone)?;
+
+        let mut runs = adjacent_runs(&data).peekable();
+        let mut without_space = Vec::new();
+        let mut result = Ok(());
+        block_on(async {
+            let mut in_flight = FuturesUnordered::new();
+            let mut bytes_in_flight = 0;
+            loop {
+                while let Some((run, bytes)) = runs.next_if(|_| {
+                    result.is_ok()
+                        && in_flight.len() < WRITE_DEPTH
+                        && bytes_in_flight < WRITE_DEPTH_BYTES
+                }) {
+                    let parts = run.iter().filter_map(WriteOp::data).cloned().collect();
+                    let written = self.submit_write(run[0].bytes().start, parts);
+                    in_flight.push(async move { (run, bytes, written.await) });
+                    bytes_in_flight += bytes;
+                }
+                let Some((run, bytes, written)) = in_flight.next().await else {
+                    break;
+                };
+                bytes_in_flight -= bytes;
+                match written {
+                    Ok(()) => on_written(bytes),
+                    Err(error) if is_out_of_space(&error) => without_space.extend(run),
+                    Err(error) => result = Err(error),
+                }
+            }
+        });
+        result.and_then(|()| without_space.into_iter().try_for_each(apply_alone))
     }
 
     /// Applies a write that must not fail for lack of space. That is one that has been
@@ -255,29 +338,14 @@ impl Image {
         Ok(true)
     }
 
-    /// Writes `data` so that a power cut does not leave half of a sector changed.
-    ///
-    /// The kernel lets a page change while it is being written back, which can put a mixed sector
-    /// on the device. So this waits for any write-back first. Write-back can still begin just after
-    /// that wait, in which case the data is synced.
-    fn overwrite(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        let bytes = offset..offset + data.len() as u64;
-        self.file
-            .await_write_back(bytes)
-            .inspect_err(|error| self.fail(error))?;
-        self.file.write_at(&[data], offset)?;
-        self.file
-            .sync_if_raced(data, offset)
-            .inspect_err(|error| self.fail(error))
-    }
-
     /// Punches a hole. Part of a block cannot become a hole, so it is overwritten like any data.
     fn zero(&self, bytes: ByteRange) -> io::Result<()> {
         let start = bytes.start.next_multiple_of(BLOCK_BYTES).min(bytes.end);
         let end = (bytes.end - bytes.end % BLOCK_BYTES).max(start);
         for part in [bytes.start..start, end..bytes.end] {
             if !part.is_empty() && !self.is_hole(&part)? {
-                self.overwrite(&vec![0; in_memory(part.end - part.start)], part.start)?;
+                let zeroes = vec![0; in_memory(part.end - part.start)];
+                self.fill(part.start, vec![zeroes.into()])?;
             }
         }
         if start == end || self.is_hole(&(start..end))? {
@@ -286,13 +354,14 @@ impl Image {
         self.file.punch(start..end)
     }
 
-    /// Like [`Image::apply`], for consecutive data that no other thread is reading or writing.
-    pub(crate) fn fill(&self, offset: u64, parts: &[Bytes]) -> io::Result<()> {
-        self.check()?;
-        let parts: Vec<_> = parts.iter().map(|part| &part[..]).collect();
-        let result = self.file.write_once(&parts, offset);
-        self.write_count.fetch_add(1, Ordering::Release);
-        result
+    /// Like [`Image::apply`], for consecutive `parts` of data.
+    pub(crate) fn fill(&self, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
+        block_on(async { self.submit_write(offset, parts).await })
+    }
+
+    /// Whether a write may take new blocks without first asking the host's reserve.
+    pub(crate) fn has_whole_reserve(&self) -> bool {
+        self.reserve.is_whole()
     }
 
     /// Makes every finished write durable, and then raises the sync counter if the image has one.
@@ -333,60 +402,9 @@ impl Image {
             .inspect_err(|error| self.fail(error))
     }
 
-    /// Writes back most of the dirty pages, a slice at a time, ahead of a sync. A sync queues all
-    /// of them at once, and every other guest's flush on the device then waits behind that.
-    pub(crate) fn write_back_in_slices(&self) -> io::Result<()> {
-        let whole = 0..self.size_bytes();
-        let mut before = u64::MAX;
-        let mut slow_rounds = 0;
-        // Each round writes back what the guest wrote during the previous one. The loop ends once
-        // little is dirty, or once two rounds have failed to reduce the amount by a quarter.
-        loop {
-            let Some(dirty) = self.file.dirty_bytes(whole.clone()) else {
-                return self.write_back_in(FALLBACK_SLICES, whole);
-            };
-            slow_rounds += u32::from(dirty > std::mem::replace(&mut before, dirty) / 4 * 3);
-            if dirty <= SLICE_DIRTY_BYTES || slow_rounds == 2 {
-                return Ok(());
-            }
-            self.write_back_in(dirty.div_ceil(SLICE_DIRTY_BYTES), whole.clone())?;
-        }
-    }
-
-    /// Writes `bytes` back in about `slices` parts, and divides again any part that has too much
-    /// dirty data.
-    fn write_back_in(&self, slices: u64, bytes: ByteRange) -> io::Result<()> {
-        let slice_bytes = (bytes.end - bytes.start).div_ceil(slices);
-        pieces(bytes, slice_bytes.next_multiple_of(SLICE_BYTES_MIN)).try_for_each(|slice| {
-            let is_divisible = slice.end - slice.start > SLICE_BYTES_MIN;
-            match self.file.dirty_bytes(slice.clone()) {
-                Some(0) => Ok(()),
-                Some(dirty) if is_divisible && dirty > 2 * SLICE_DIRTY_BYTES => {
-                    self.write_back_in(dirty / SLICE_DIRTY_BYTES, slice)
-                }
-                _ => self.write_back(slice),
-            }
-        })
-    }
-
-    fn write_back(&self, bytes: ByteRange) -> io::Result<()> {
-        let synced = self.synced.lock();
-        self.check()?;
-        let written = self
-            .file
-            .write_back(bytes)
-            .inspect_err(|error| self.fail(error));
-        MutexGuard::unlock_fair(synced);
-        written
-    }
-
-    /// Fails if the image may return old data, because a write-back has failed. It asks the kernel
-    /// too, since no sync may have reported that yet. A failure of the state file does not count.
+    /// Fails if the image may return old data, because a sync has failed. A failure of the state
+    /// file does not count.
     pub(crate) fn check_readable(&self) -> io::Result<()> {
-        let nothing = self.size_bytes()..self.size_bytes() + 1;
-        self.file
-            .await_write_back(nothing)
-            .inspect_err(|error| self.fail(error))?;
         self.failure.get().map_or(Ok(()), |_| self.check())
     }
 
@@ -410,99 +428,22 @@ impl Image {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A file that records the calls that change it, and fails the tenth of them.
-    #[derive(Debug, Default)]
-    struct RecordingFile(Mutex<Vec<(&'static str, ByteRange)>>);
-
-    impl RecordingFile {
-        fn note(&self, call: &'static str, bytes: ByteRange) -> io::Result<()> {
-            let calls = &mut *self.0.lock();
-            calls.push((call, bytes));
-            if calls.len() == 10 {
-                Err(io::ErrorKind::Other.into())
-            } else {
-                Ok(())
-            }
+/// Groups `writes`, which are sorted data, into runs that can each be one write. Each comes with its
+/// size.
+fn adjacent_runs(mut writes: &[WriteOp]) -> impl Iterator<Item = (&[WriteOp], u64)> {
+    std::iter::from_fn(move || {
+        let mut bytes = writes.first()?.bytes();
+        let mut count = 1;
+        while let Some(next) = writes.get(count).map(WriteOp::bytes)
+            && next.start == bytes.end
+            && next.end - bytes.start <= JOINED_BYTES_MAX
+            && count < JOINED_PARTS_MAX
+        {
+            bytes.end = next.end;
+            count += 1;
         }
-    }
-
-    impl File for RecordingFile {
-        fn await_write_back(&self, bytes: ByteRange) -> io::Result<()> {
-            self.note("await", bytes)
-        }
-
-        fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-            self.note("write", offset..offset + parts[0].len() as u64)
-        }
-
-        fn sync_if_raced(&self, data: &[u8], offset: u64) -> io::Result<()> {
-            self.note("sync_if_raced", offset..offset + data.len() as u64)
-        }
-
-        fn sync(&self) -> io::Result<()> {
-            Ok(())
-        }
-
-        fn read_at(&self, _: &mut [u8], _: u64) -> io::Result<()> {
-            unreachable!()
-        }
-
-        fn punch(&self, bytes: ByteRange) -> io::Result<()> {
-            self.note("punch", bytes)
-        }
-
-        fn length(&self) -> io::Result<u64> {
-            unreachable!()
-        }
-
-        fn set_length(&self, _: u64) -> io::Result<()> {
-            unreachable!()
-        }
-
-        fn allocated_bytes(&self) -> io::Result<u64> {
-            unreachable!()
-        }
-
-        fn seek_data(&self, offset: u64) -> io::Result<Option<u64>> {
-            Ok(Some(offset))
-        }
-
-        fn seek_hole(&self, _: u64) -> io::Result<u64> {
-            unreachable!()
-        }
-    }
-
-    #[test]
-    fn the_ragged_ends_of_a_trim_are_kept_from_write_back_as_data_is() {
-        let file = Arc::new(RecordingFile::default());
-        Image::new(file.clone(), 16384, None)
-            .apply(&WriteOp::zero(512..8704))
-            .unwrap();
-        let guarded = |bytes: ByteRange| {
-            ["await", "write", "sync_if_raced"].map(|call| (call, bytes.clone()))
-        };
-        let expected = [
-            &guarded(512..4096)[..],
-            &guarded(8192..8704),
-            &[("punch", 4096..8192)],
-        ];
-        assert_eq!(*file.0.lock(), expected.concat());
-    }
-
-    #[test]
-    fn a_failure_of_write_back_that_a_write_hears_of_fails_every_later_sync() {
-        let image = Image::new(Arc::new(RecordingFile::default()), 4096, None);
-        let write = || {
-            image.apply(&WriteOp::Data {
-                offset: 512,
-                data: vec![1; 512].into(),
-            })
-        };
-        assert!((0..3).all(|_| write().is_ok()) && image.sync().is_ok());
-        assert!(write().is_err() && image.sync().is_err());
-    }
+        let run;
+        (run, writes) = writes.split_at(count);
+        Some((run, bytes.end - bytes.start))
+    })
 }

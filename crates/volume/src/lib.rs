@@ -15,7 +15,6 @@
 //! by step and cut the power anywhere.
 
 mod attachments;
-mod buffer;
 pub mod crash;
 mod doubt;
 mod error;
@@ -27,7 +26,6 @@ mod heat_map;
 mod image;
 mod io_wait;
 mod notes;
-mod range_lock;
 mod replica;
 mod state;
 pub mod storage;
@@ -38,15 +36,15 @@ mod units;
 mod volume;
 mod write_op;
 
-pub use buffer::Buffer;
 pub use error::{Corruption, VolumeError};
 pub use gate::Gate;
-pub use guest::unblock;
 pub use image::Image;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{Replica, SnapshotReader};
 pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint};
+pub use storage::{block_on, unblock};
 pub use sync_ack::{StandbyProgress, SyncAckWaiter};
+pub use tidewater_device::Buffer;
 pub use tracking::{Backlog, Backpressure, CopyBatch, PeerTracker, ResumeState, Staged, Tracker};
 pub use units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, Runs, block_count, pieces};
 pub use volume::{Activity, Volume};

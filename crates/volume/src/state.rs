@@ -72,6 +72,8 @@ pub(crate) struct State {
     pub cache: Cache,
     /// The salt of the current intent log, while writes are tracked.
     pub intents: Option<u64>,
+    /// The salt of the commit log, while that holds flushed writes which the image may lack.
+    pub commits: Option<u64>,
     /// The last checkpoint that this copy made durable as a replica.
     pub checkpoint: Option<Checkpoint>,
     /// The recovery point that the image equals, before any that are in the journal.

@@ -74,6 +74,14 @@ impl WriteOp {
         }
     }
 
+    /// Returns the data to be written, unless this is a [`WriteOp::Zero`].
+    pub fn data(&self) -> Option<&Bytes> {
+        match self {
+            Self::Data { data, .. } => Some(data),
+            Self::Zero { .. } => None,
+        }
+    }
+
     /// Returns roughly what it costs to keep or to send this write: its payload and a fixed
     /// overhead. The cost is never zero, so a bound on the total cost also bounds the number of
     /// writes.
@@ -133,9 +141,15 @@ impl WriteOp {
 }
 
 /// Returns writes that do not overlap, and that have the same effect as making `writes` in order.
+/// They are sorted by their offsets.
 pub(crate) fn net_effect(writes: &[WriteOp]) -> Vec<WriteOp> {
+    let mut net = writes.to_vec();
+    net.sort_unstable_by_key(|write| write.bytes().start);
+    if net.is_sorted_by(|write, next| write.bytes().end <= next.bytes().start) {
+        return net;
+    }
+    net.clear();
     let mut covered = RangeSet::new();
-    let mut net = Vec::new();
     for write in writes.iter().rev() {
         let mut visible = RangeSet::from_iter([write.bytes()]);
         covered
@@ -150,5 +164,6 @@ pub(crate) fn net_effect(writes: &[WriteOp]) -> Vec<WriteOp> {
             WriteOp::Zero { .. } => WriteOp::zero(part),
         }));
     }
+    net.sort_unstable_by_key(|write| write.bytes().start);
     net
 }

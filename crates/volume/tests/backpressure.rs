@@ -3,7 +3,8 @@
 use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Waker};
+use std::time::Duration;
 
 use tidewater_device::Request;
 use tidewater_ownership::{
@@ -64,8 +65,8 @@ async fn a_newcomers_large_write_that_waits_for_the_registry_does_not_hold_up_th
     let context = &mut Context::from_waker(Waker::noop());
     let mut newcomers = pin!(write(2, 1 << 20));
     assert!(newcomers.as_mut().poll(context).is_pending());
-    assert!(matches!(
-        pin!(write(1, 512)).poll(context),
-        Poll::Ready(Ok(_))
-    ));
+    // Nothing here ever answers the newcomer, so a write that waits behind it never ends.
+    let written = tokio::time::timeout(Duration::from_secs(60), write(1, 512)).await;
+    written.unwrap().unwrap();
+    assert!(newcomers.poll(context).is_pending());
 }

@@ -26,6 +26,8 @@ const STEPS: usize = 680;
 enum Action {
     Write,
     Flush,
+    /// Several writes that are each flushed, which opens the commit log.
+    Commits,
     Read,
     ApplyStaged,
     SyncImage,
@@ -60,9 +62,10 @@ enum Action {
 }
 
 /// How likely each action is. These are judgements, checked by the mutants that they must catch.
-const WEIGHTS: [(Action, usize); 32] = [
+const WEIGHTS: [(Action, usize); 33] = [
     (Action::Write, 60),
     (Action::Flush, 6),
+    (Action::Commits, 2),
     (Action::Read, 2),
     (Action::ApplyStaged, 30),
     (Action::SyncImage, 6),
@@ -158,6 +161,8 @@ pub(crate) fn random_limits() -> Limits {
     Limits {
         batch_bytes: any(&[8 << 10, 64 << 10, 8 << 20]),
         mirror_queue_bytes: any(&[16 << 10, 128 << 10, 64 << 20]),
+        commit_batch_bytes: any(&[0, 16 << 10, 256 << 10, 256 << 10]),
+        commit_log_bytes: any(&[32 << 10, 256 << 10]),
         log_step_bytes: 16 << 10,
         log_slack_bytes: any(&[0, 1 << 10, 8 << 20]),
         slice_blocks: any(&[1, 8, 1 << 17]),
@@ -275,6 +280,14 @@ impl World {
             }
             Action::Flush => {
                 self.flush();
+            }
+            Action::Commits => {
+                for _ in 0..fastrand::u8(1..8) {
+                    self.submit_write(&self.guest.random_write());
+                    if !self.flush() {
+                        break;
+                    }
+                }
             }
             Action::Read => self.read(),
             Action::Grow => self.grow(any(&[1, 3, 8, 45])),
@@ -423,7 +436,8 @@ impl World {
         disk.crash(Fault::Kill);
         let mut files = disk.list();
         files.retain(|(name, length)| {
-            *length > 0 && name != IMAGE && name != "spill" && name != RESERVE_FILE
+            let holds_data = [IMAGE, "spill", "commits"].iter().any(|data| name == *data);
+            *length > 0 && !holds_data && name != RESERVE_FILE
         });
         let (name, length) = &files[fastrand::usize(..files.len())];
         let offset = fastrand::u64(..any(&[100, 2000, u64::MAX]).min(*length));

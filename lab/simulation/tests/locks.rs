@@ -21,7 +21,6 @@ fn inspect(volume: &Volume) {
     black_box(volume.is_in_doubt());
     black_box(volume.notes().get());
     black_box(volume.highest_known_position());
-    black_box(volume.is_sync_overdue());
     black_box(volume.replica().point());
     black_box(volume.gate().is_open());
     black_box(volume.sync_acks().standby());

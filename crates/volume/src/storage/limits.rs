@@ -8,6 +8,11 @@
 pub struct Limits {
     /// A batch takes no more writes from this size on.
     pub batch_bytes: u64,
+    /// Only a batch of at most this cost goes through the commit log, where its data is written a
+    /// second time.
+    pub commit_batch_bytes: u64,
+    /// The size of the commit log's file, which must be whole blocks.
+    pub commit_log_bytes: u64,
     /// A mirror queue that outgrows this turns into dirty blocks, so a slow peer never fills
     /// memory.
     pub mirror_queue_bytes: u64,
@@ -30,6 +35,8 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             batch_bytes: 16 << 20,
+            commit_batch_bytes: 256 << 10,
+            commit_log_bytes: 8 << 20,
             log_step_bytes: 256 << 10,
             mirror_queue_bytes: 64 << 20,
             log_slack_bytes: 8 << 20,

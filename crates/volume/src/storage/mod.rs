@@ -10,6 +10,8 @@
 
 mod limits;
 mod local;
+mod queue;
+mod range_lock;
 mod records;
 mod reserve;
 mod slot;
@@ -20,6 +22,9 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use tidewater_device::Buffer;
 use tidewater_ownership::CopyId;
 
 use crate::error::VolumeError;
@@ -27,6 +32,7 @@ use crate::units::ByteRange;
 
 pub use limits::Limits;
 pub use local::{ImportedFile, LocalDirectory, OtherUsers};
+pub use queue::{block_on, has_io_uring, is_blocking, unblock};
 pub use records::{Reader, Writer};
 pub(crate) use reserve::Reservation;
 pub use reserve::{RESERVE_FILE, Reserve, WithReserve};
@@ -36,9 +42,55 @@ pub use slot::Slot;
 /// Files that this version wrote carry this number, and no others are read.
 pub const FORMAT_VERSION: u32 = 2;
 
-/// An open file that several threads may use at once. Every method may block. The methods that have
-/// defaults are optimizations, or protections that not all storage can offer.
+/// A read or a write of a disk's data, which does not go through the page cache.
+#[derive(Debug)]
+pub enum Operation {
+    /// Reads these bytes. What lies past the end of the file reads as zeroes.
+    Read(ByteRange),
+    /// Writes whole sectors.
+    Write {
+        /// Where the first part goes.
+        offset: u64,
+        /// The data, whose parts follow each other in the file.
+        parts: Vec<Bytes>,
+        /// Whether the write must be durable when it completes.
+        durably: bool,
+    },
+    /// Completes once every write that was submitted before it has.
+    Drain,
+}
+
+impl Operation {
+    /// Returns a write of `data` that need not be durable.
+    pub fn write(offset: u64, data: Bytes) -> Self {
+        Self::Write {
+            offset,
+            parts: vec![data],
+            durably: false,
+        }
+    }
+}
+
+/// The end of an [`Operation`], with what it has read.
+pub type Completion = BoxFuture<'static, io::Result<Buffer>>;
+
+/// An open file that several threads may use at once.
+///
+/// A disk's data goes through [`File::submit`], many operations at a time. Every other method may
+/// block. Those that have defaults are protections that not all storage can offer.
 pub trait File: Debug + Send + Sync {
+    /// Queues `operation`, which starts when its completion is first polled. Operations that overlap
+    /// take effect in the order of these calls, and the others in any order.
+    ///
+    /// A write whose completion is dropped may still land, but never after a later one that it
+    /// overlaps.
+    fn submit(self: Arc<Self>, operation: Operation) -> Completion;
+
+    /// Waits until no write that an earlier process submitted can land any more.
+    fn claim(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Fills `buffer` from `offset` on. What lies past the end of the file reads as zeroes.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
 
@@ -73,46 +125,6 @@ pub trait File: Debug + Send + Sync {
     /// The first byte from `offset` on that is in a hole, or the file's end.
     fn seek_hole(&self, offset: u64) -> io::Result<u64>;
 
-    /// Reads only if that needs no wait for the device, and says whether it did.
-    fn read_cached(&self, _buffer: &mut [u8], _offset: u64) -> bool {
-        false
-    }
-
-    /// Reads data that is needed only once, without pushing guests' data out of the page cache.
-    /// `is_quiet` says that nobody is writing to the file.
-    fn read_once(&self, buffer: &mut [u8], offset: u64, _is_quiet: bool) -> io::Result<()> {
-        self.read_at(buffer, offset)
-    }
-
-    /// Writes what will not be read soon. Nobody else may be using these bytes.
-    fn write_once(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-        self.write_at(parts, offset)
-    }
-
-    /// How much of `bytes` has yet to be written out of the cache, if that can be told.
-    fn dirty_bytes(&self, _bytes: ByteRange) -> Option<u64> {
-        None
-    }
-
-    /// Writes `bytes` out of the cache and waits for that, without making them durable.
-    /// It can report a failure in place of the next sync.
-    fn write_back(&self, _bytes: ByteRange) -> io::Result<()> {
-        Ok(())
-    }
-
-    /// Waits until none of `bytes` is being written back. An error must be treated as a failed
-    /// sync.
-    fn await_write_back(&self, _bytes: ByteRange) -> io::Result<()> {
-        Ok(())
-    }
-
-    /// Syncs `data`, which has just been written at `offset`, if write-back was running meanwhile.
-    /// The device could otherwise be left with half of a sector. An error must be treated as a
-    /// failed sync.
-    fn sync_if_raced(&self, _data: &[u8], _offset: u64) -> io::Result<()> {
-        Ok(())
-    }
-
     /// Keeps QEMU, and every copy but `copy`, from writing to an imported image for as long as this
     /// file is open. Fails with `ResourceBusy` if one of them is using the image already.
     fn lock_for(&self, _copy: CopyId) -> io::Result<()> {
@@ -134,9 +146,6 @@ pub trait File: Debug + Send + Sync {
     fn sync_with_attributes(&self) -> io::Result<()> {
         self.sync()
     }
-
-    /// Hints that `bytes` will soon be read.
-    fn prefetch(&self, _bytes: ByteRange) {}
 
     /// Hints that `bytes` need not stay in memory.
     fn evict(&self, _bytes: ByteRange) {}

@@ -11,10 +11,6 @@ use crate::storage::Limits;
 use crate::units::{BlockBitmap, BlockRange, BlockSet, Runs};
 use crate::write_op::WriteOp;
 
-/// A guest that writes nothing during this many copy batches is taken to be idle. The value is a
-/// judgement, and was not measured.
-const QUIET_COPY_BATCHES: u32 = 32;
-
 /// What the intent log keeps of a backlog, apart from its blocks, so that a stream can resume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumeState {
@@ -125,8 +121,6 @@ pub struct Backlog {
     begun: Sequence,
     /// The newest batch of which a copy batch may have read anything.
     read: Sequence,
-    /// How many copy batches have been opened since the guest's last write.
-    quiet_copy_batches: u32,
     rewrites: Rewrites,
     written_ahead_bytes: u64,
 }
@@ -157,7 +151,6 @@ impl Backlog {
             applied,
             begun: applied.sequence,
             read: Sequence::ZERO,
-            quiet_copy_batches: 0,
             rewrites: Rewrites::default(),
             written_ahead_bytes: 0,
         }
@@ -199,10 +192,6 @@ impl Backlog {
     /// How much data the guest has written, in all, to blocks that the first pass had not reached.
     pub fn written_ahead_bytes(&self) -> u64 {
         self.written_ahead_bytes
-    }
-
-    pub(crate) fn is_quiet(&self) -> bool {
-        self.quiet_copy_batches >= QUIET_COPY_BATCHES
     }
 
     /// Whether new writes go into the mirror queue.
@@ -337,7 +326,6 @@ impl Backlog {
     /// Counts a copy batch as open, until a matching call of [`Backlog::close_copy_batch`].
     pub(crate) fn open_copy_batch(&mut self) {
         self.open_copy_batches += 1;
-        self.quiet_copy_batches = self.quiet_copy_batches.saturating_add(1);
     }
 
     /// Whether any copy batch has yet to be read, or to be compared by the peer.
@@ -409,7 +397,6 @@ impl Backlog {
     /// Queues or marks the writes of a batch that is now completely in the image.
     pub(crate) fn record_batch(&mut self, writes: &[WriteOp], applied: AppliedBatch) {
         self.applied = applied;
-        self.quiet_copy_batches = 0;
         self.has_new_position |= writes.is_empty();
         for write in writes {
             let Some(blocks) = write.blocks().before(self.scan_cursor) else {

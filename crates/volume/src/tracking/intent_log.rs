@@ -18,6 +18,7 @@ use crate::error::VolumeError;
 use crate::state::StateFile;
 use crate::storage::{Directory, Writer, reuse_or_create};
 use crate::units::{BlockRange, Runs};
+use crate::write_op::WriteOp;
 
 /// One record of the intent log. The order of the variants is part of the stored format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +44,14 @@ pub(crate) enum Entry {
 
     /// A peer is no longer tracked.
     Dropped { peer: CopyId },
+}
+
+impl Entry {
+    /// Returns the intent of the batch that has these `writes`.
+    pub(crate) fn batch(sequence: Sequence, writes: &[WriteOp]) -> Self {
+        let runs = writes.iter().map(WriteOp::blocks).collect();
+        Self::Batch { sequence, runs }
+    }
 }
 
 /// Returns the name of the log with this salt. Logs alternate between two names, and the state file

@@ -10,6 +10,9 @@
 //!    batch's block numbers go into the [`intent_log`], with one sync for all of them.
 //! 3. The batch is applied to the image, and recorded in each peer's [`backlog`].
 //!
+//! A guest that flushes every few writes would wait for two syncs each time. Its batches go into the
+//! [`commit_log`] instead, with their data, which takes one.
+//!
 //! A write is acknowledged before it reaches the image, so it must be sure to find room there. It
 //! is staged only with a reservation on the host's [`crate::storage::Reserve`], or else once its
 //! blocks in the image have been allocated. If neither is possible, the guest is told that there is
@@ -21,6 +24,7 @@
 
 mod backlog;
 mod backpressure;
+mod commit_log;
 mod intent_log;
 mod mirror_queue;
 mod peer_tracker;

@@ -3,14 +3,15 @@
 use std::io;
 use std::sync::Arc;
 
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_ownership::CopyId;
 use tokio::sync::Notify;
 
 use super::backlog::Backlog;
-use crate::buffer::Buffer;
 use crate::image::Image;
-use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory};
+use crate::storage::block_on;
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count};
 use crate::write_op::WriteOp;
 
 /// The most runs in one copy batch, so that scattered blocks do not make it slow to read. The value
@@ -19,8 +20,9 @@ const RUNS_MAX: usize = 128;
 /// A dirty run this long may be part of a trim, which is far quicker to skip than to read. The
 /// value is a judgement, and was not measured.
 const TRIM_BLOCKS_MIN: u64 = 16;
-/// Shorter runs are read through the page cache. It matches the smallest size for direct I/O.
-const SCATTERED_BYTES_MAX: u64 = 64 << 10;
+/// How many of a copy batch's runs are read at once. A drive needs about this many small reads to
+/// reach its rate.
+const READ_DEPTH: usize = 32;
 
 /// One peer's [`Backlog`], together with the image that its blocks are read from.
 ///
@@ -48,8 +50,6 @@ pub struct CopyBatch {
     pub deferred_bytes: u64,
     /// Whether the peer may have these blocks already, so that hashes should be sent instead.
     pub compare: bool,
-    /// Whether the guest has written nothing for a while.
-    is_quiet: bool,
 }
 
 /// What a pass does with the run that it has come to.
@@ -134,7 +134,6 @@ impl PeerTracker {
         let first_pass = !backlog.unscanned().is_empty();
         let mut copy_batch = CopyBatch {
             compare: first_pass && backlog.resume_state().compare,
-            is_quiet: backlog.is_quiet(),
             ..CopyBatch::default()
         };
         let mut blocks_left = block_count(bytes_max);
@@ -222,42 +221,22 @@ impl PeerTracker {
             writes.push(WriteOp::zero(self.bytes(hole)));
         }
         writes.extend(self.read_data(copy_batch)?);
-        // After a failed write-back, what was read may be older than what was written.
-        self.image.check_readable()?;
+        // After a failed sync, what was read may be older than what was written.
         self.image.check().map(|()| writes)
     }
 
     fn read_data(&self, copy_batch: &CopyBatch) -> io::Result<Vec<WriteOp>> {
-        let file = self.image.file();
-        let mut buffer = Buffer::new(in_memory(copy_batch.data_bytes()));
-        let mut used = 0;
-        let mut place = |run: BlockRange| {
-            let bytes = self.bytes(run);
-            let start = used;
-            used += in_memory(bytes.end - bytes.start);
-            (bytes, start..used)
-        };
-        let places: Vec<_> = copy_batch.data.iter().copied().map(&mut place).collect();
-        // Scattered blocks are mostly in the page cache. The rest are prefetched together, so that
-        // the device can work on them in parallel.
-        let mut missed = Vec::new();
-        for (bytes, place) in &places {
-            if bytes.end - bytes.start >= SCATTERED_BYTES_MAX {
-                file.read_once(&mut buffer[place.clone()], bytes.start, copy_batch.is_quiet)?;
-            } else if !file.read_cached(&mut buffer[place.clone()], bytes.start) {
-                file.prefetch(bytes.clone());
-                missed.push((bytes, place));
-            }
-        }
-        for (bytes, place) in missed {
-            file.read_at(&mut buffer[place.clone()], bytes.start)?;
-        }
-        let data = buffer.freeze();
-        let write = |(bytes, place): (ByteRange, _)| WriteOp::Data {
-            offset: bytes.start,
-            data: data.slice(place),
-        };
-        Ok(places.into_iter().map(write).collect())
+        let reads = copy_batch.data.iter().map(|run| {
+            let bytes = self.bytes(*run);
+            let offset = bytes.start;
+            self.image
+                .submit_read(bytes)
+                .map_ok(move |buffer| WriteOp::Data {
+                    offset,
+                    data: buffer.freeze(),
+                })
+        });
+        block_on(stream::iter(reads).buffered(READ_DEPTH).try_collect())
     }
 
     fn bytes(&self, blocks: BlockRange) -> ByteRange {

@@ -7,14 +7,15 @@ use std::io;
 use tidewater_ownership::{CopyId, Sequence};
 
 use super::backlog::ResumeState;
+use super::commit_log;
 use super::intent_log::{Entry, file_name};
 use super::staging_log::Batch;
 use crate::error::Corruption;
 use crate::image::Image;
-use crate::state::COUNT_MAX;
+use crate::state::{COUNT_MAX, StateFile};
 use crate::storage::{Directory, Reader, sync_and_evict};
 use crate::units::{BlockBitmap, BlockRange, Runs, block_count};
-use crate::write_op::{WriteOp, net_effect};
+use crate::write_op::WriteOp;
 
 /// The state of tracking after recovery. The image is durable, and holds every batch up to
 /// `sequence`.
@@ -45,14 +46,45 @@ struct Replay {
     ever_synced: bool,
 }
 
+/// Puts the batches in the commit log into the image, if that log is open, and returns their intents.
+///
+/// They may have been flushed. So this needs no other log, and an error must keep the copy from
+/// being opened.
+pub(crate) fn replay_commits(
+    directory: &dyn Directory,
+    image: &Image,
+    state: &StateFile,
+) -> io::Result<Vec<Entry>> {
+    let Some(salt) = state.get().commits else {
+        return Ok(Vec::new());
+    };
+    let batches = commit_log::read(directory, salt)?;
+    let intents = batches
+        .iter()
+        .map(|(sequence, writes)| Entry::batch(*sequence, writes));
+    let intents = intents.collect();
+    let writes: Vec<_> = batches.into_iter().flat_map(|(_, writes)| writes).collect();
+    if writes
+        .iter()
+        .any(|write| write.bytes().end > image.size_bytes())
+    {
+        return Err(Corruption::StagedWriteOutsideDisk.into());
+    }
+    image.apply_all_from_reserve(&writes, |_| {})?;
+    image.sync()?;
+    Ok(intents)
+}
+
 /// Replays the intent log that has this `salt`, applies what the staging log still holds, and syncs
-/// the image. `sequence_min` is a sequence number that the log is known to have reached.
+/// the image. `commits` is the result of [`replay_commits`].
 pub(crate) fn recover(
     directory: &dyn Directory,
     image: &Image,
+    state: &StateFile,
     salt: u64,
-    sequence_min: Sequence,
+    mut commits: Vec<Entry>,
 ) -> io::Result<Recovered> {
+    let sequence_min = state.get().sequence;
     let file = directory
         .open(&file_name(salt))?
         .ok_or(Corruption::IntentLogMissing)?;
@@ -75,6 +107,18 @@ pub(crate) fn recover(
     }
     let mut log = reader.finish()?;
     log.set_reserve(Some(directory.reserve()));
+    commits.retain(
+        |entry| matches!(entry, Entry::Batch { sequence, .. } if *sequence > replay.sequence),
+    );
+    if !commits.is_empty() {
+        commits
+            .iter()
+            .try_for_each(|entry| log.append(entry, &[]))?;
+        log.sync()?;
+        commits.into_iter().for_each(|entry| replay.step(entry));
+    }
+    // The commit log must be closed before any batch that it lacks reaches the image.
+    state.update(|state| state.commits = None)?;
     if !(sequence_min..Sequence(COUNT_MAX)).contains(&replay.sequence) {
         return Err(Corruption::IntentLogEnd {
             sequence: replay.sequence,
@@ -113,9 +157,7 @@ pub(crate) fn recover(
         }
         // The batch may have been flushed, and a second power cut may take the staging log away. So
         // no write may be put over a later one, even for a moment.
-        net_effect(&batch.writes)
-            .iter()
-            .try_for_each(|write| image.apply_from_reserve(write))?;
+        image.apply_all_from_reserve(&batch.writes, |_| {})?;
     }
     image.sync()?;
     Ok(replay.finish())

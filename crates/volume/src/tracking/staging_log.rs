@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
+use super::intent_log::Entry;
 use crate::error::Corruption;
 use crate::storage::{
     Directory, File, Reader, Reservation, Reserve, Writer, is_out_of_space, reuse_or_create,
@@ -78,6 +79,10 @@ pub(crate) struct StagingLog {
     open_bytes: u64,
     /// The batch that takes no more writes. It stays here until it is in the image.
     sealed: Option<Arc<Batch>>,
+    /// The work that is left of both batches, in which no write counts for less than a block.
+    unwritten_bytes: u64,
+    /// The part of that which belongs to the open batch.
+    open_work_bytes: u64,
 }
 
 /// The two files that hold the same batches as a [`StagingLog`], for recovery after a crash.
@@ -130,6 +135,11 @@ impl Batch {
 
     pub(crate) fn cost_bytes(&self) -> u64 {
         self.cost_bytes
+    }
+
+    /// Returns the batch's entry for the intent log.
+    pub(crate) fn intent(&self) -> Entry {
+        Entry::batch(self.sequence, &self.writes)
     }
 
     fn push(&mut self, write: WriteOp) {
@@ -219,6 +229,8 @@ impl StagingLog {
             open: Batch::new(applied.next()),
             open_bytes: 0,
             sealed: None,
+            unwritten_bytes: 0,
+            open_work_bytes: 0,
         }
     }
 
@@ -227,10 +239,15 @@ impl StagingLog {
         self.open.sequence
     }
 
-    /// Whether the open batch must be applied before there is room for another write.
+    /// Whether some staged writes must reach the image before there is room for another.
+    ///
+    /// Room is made as each write lands, and not a batch at a time. A guest that is faster than the
+    /// device is therefore slowed evenly, and a flush never has much to wait for.
     pub(crate) fn is_full(&self) -> bool {
         let is_memory_short = HELD_BYTES.load(Ordering::Relaxed) >= HELD_BYTES_MAX;
-        self.open_bytes >= self.batch_bytes_max || (is_memory_short && self.is_filling())
+        self.open_bytes >= self.batch_bytes_max
+            || self.unwritten_bytes > self.batch_bytes_max / 4
+            || (is_memory_short && self.is_filling())
     }
 
     /// Adds a write to the open batch. `open_bytes` is what [`StagingFiles::append`] returned for
@@ -241,6 +258,9 @@ impl StagingLog {
         reservation: Option<Reservation>,
         open_bytes: u64,
     ) {
+        let work_bytes = (write.payload().len() as u64).max(BLOCK_BYTES);
+        self.unwritten_bytes += work_bytes;
+        self.open_work_bytes += work_bytes;
         self.open.reservations.extend(reservation);
         self.open.push(write);
         self.open_bytes = open_bytes;
@@ -264,6 +284,7 @@ impl StagingLog {
         if self.sealed.is_none() && self.open.is_pending() {
             let next = self.open.sequence.next();
             self.open_bytes = 0;
+            self.open_work_bytes = 0;
             self.sealed = Some(Arc::new(std::mem::replace(
                 &mut self.open,
                 Batch::new(next),
@@ -272,8 +293,15 @@ impl StagingLog {
         self.sealed.clone()
     }
 
+    /// Records that `bytes` of the sealed batch have reached the image.
+    pub(crate) fn written(&mut self, bytes: u64) {
+        let left_bytes = self.unwritten_bytes.saturating_sub(bytes);
+        self.unwritten_bytes = left_bytes.max(self.open_work_bytes);
+    }
+
     /// Drops the sealed batch, which is now in the image.
     pub(crate) fn applied(&mut self) {
+        self.unwritten_bytes = self.open_work_bytes;
         self.sealed = None;
     }
 

@@ -67,6 +67,7 @@ pub(super) fn open(
 /// applying them to an older image would make one that matches no point of the disk.
 fn quarantine(state: &mut State) {
     state.intents = None;
+    state.commits = None;
     if state.epochs.validity == Validity::Live {
         state.epochs.validity = Validity::Quarantined;
     }
@@ -97,5 +98,6 @@ pub(super) fn open_and_lock(
                 cause,
             })?;
     }
+    file.claim()?;
     Ok(Some(file))
 }

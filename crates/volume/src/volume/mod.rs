@@ -78,7 +78,7 @@ pub struct Volume {
     written_since_bump: AtomicBool,
     /// Whether the copy has been flushed since then.
     pub(crate) flushed_since_bump: AtomicBool,
-    writes: AtomicU64,
+    pub(crate) writes: AtomicU64,
     /// How many of `writes` have been flushed, and then followed by a batch for the sync standby.
     writes_marked: AtomicU64,
     written_bytes: AtomicU64,
@@ -265,12 +265,6 @@ impl Volume {
         }
     }
 
-    /// Whether the tracker's background sync is taking so long that unsynced writes pile up.
-    pub fn is_sync_overdue(&self) -> bool {
-        self.tracker()
-            .is_some_and(|tracker| tracker.is_sync_overdue())
-    }
-
     /// Returns the lowest position that this copy can have after a power cut. That is zero if its
     /// image was rolled back, because nothing tells how far back it went.
     pub fn durable_position(&self) -> Position {
@@ -388,6 +382,8 @@ impl Volume {
                 let no_writes = self.write_barrier.write();
                 *self.tracker.write() = Some(Arc::clone(&tracker));
                 drop(no_writes);
+                // An untracked write that is still in flight could land in what was taken for a hole.
+                self.image.drain()?;
                 // The peer is about to get writes whose flush left the counter for later.
                 self.image.raise_sync_counter()?;
                 tracker

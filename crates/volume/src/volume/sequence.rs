@@ -62,15 +62,13 @@ impl Volume {
             .update(|state| state.sequence = state.sequence.max(sequence))
     }
 
-    /// Flushes for a guest, and returns a sequence that covers the writes which were flushed.
+    /// Follows a flush that began after `writes` writes, and returns a sequence that covers them.
     ///
     /// With a sync standby, an empty batch follows the flush. A snapshot of the owner's device from
     /// before the flush therefore has a lower position than the standby, which can then tell that
     /// the owner was rolled back. Without that batch, the snapshot would look like the result of
     /// an ordinary power cut, and the standby would give up the flushed writes.
-    pub(crate) fn flush_for_guest(&self) -> io::Result<Sequence> {
-        let writes = self.writes.load(Ordering::Acquire);
-        self.flush()?;
+    pub(crate) fn mark_flush(&self, writes: u64) -> io::Result<Sequence> {
         let Some(tracker) = self.tracker() else {
             return Ok(Sequence::ZERO);
         };

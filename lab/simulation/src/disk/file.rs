@@ -1,14 +1,16 @@
 //! An open file on a simulated disk.
 
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::task::Poll;
 use std::{fmt, io};
 
-use tidewater_device::SECTOR_BYTES;
+use tidewater_device::{Buffer, SECTOR_BYTES};
 use tidewater_volume::ByteRange;
-use tidewater_volume::storage::File;
+use tidewater_volume::storage::{Completion, File, Operation, is_blocking};
 
 use super::inode::Inode;
-use super::{Disk, IMAGE, index};
+use super::{Disk, IMAGE, TURNS_MAX, index};
 
 #[derive(Debug)]
 pub(super) struct Handle {
@@ -69,7 +71,53 @@ impl fmt::Display for Handle {
     }
 }
 
+/// Lets the other operations that are in flight go first, a random number of times.
+///
+/// That happens only while a caller blocks on them all. A guest's request would otherwise keep its
+/// operation in flight through steps that the real queue makes wait for it.
+async fn take_random_time() {
+    let mut turns = if is_blocking() {
+        fastrand::u8(..TURNS_MAX)
+    } else {
+        0
+    };
+    std::future::poll_fn(|context| {
+        if turns == 0 {
+            return Poll::Ready(());
+        }
+        turns -= 1;
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
 impl File for Handle {
+    fn submit(self: Arc<Self>, operation: Operation) -> Completion {
+        Box::pin(async move {
+            take_random_time().await;
+            match operation {
+                Operation::Read(bytes) => {
+                    let mut buffer = Buffer::new(index(bytes.end - bytes.start));
+                    self.read_at(&mut buffer, bytes.start)?;
+                    return Ok(buffer);
+                }
+                Operation::Write {
+                    offset,
+                    parts,
+                    durably,
+                } => {
+                    self.write_at(&Vec::from_iter(parts.iter().map(|part| &part[..])), offset)?;
+                    if durably {
+                        self.sync()?;
+                    }
+                }
+                Operation::Drain => {}
+            }
+            Ok(Buffer::new(0))
+        })
+    }
+
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         const EIO: i32 = 5;
         if self.is_unreadable(offset..offset + buffer.len() as u64) {
@@ -160,10 +208,6 @@ impl File for Handle {
 
     fn seek_hole(&self, offset: u64) -> io::Result<u64> {
         self.operate(|inode| inode.seek_hole(offset))
-    }
-
-    fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
-        self.read_at(buffer, offset).is_ok()
     }
 
     fn evict(&self, _bytes: ByteRange) {

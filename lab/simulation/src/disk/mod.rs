@@ -20,6 +20,9 @@ use tidewater_volume::storage::{Directory, File, Limits, Metadata};
 use file::Handle;
 use inode::Inode;
 
+/// A queued operation ends by the time that it has been polled this often.
+pub(crate) const TURNS_MAX: u8 = 4;
+
 /// The name of a copy's image. [`Disk::has_dropped_writes`] reports this file's failed syncs.
 pub(crate) const IMAGE: &str = "image";
 

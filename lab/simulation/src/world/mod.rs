@@ -485,7 +485,7 @@ impl World {
             Request::Read { offset: 0, length },
             std::future::pending(),
         );
-        let answer = disk.without_faults(|| read.now_or_never());
+        let answer = disk.without_faults(|| without_waiting(read));
         if self.is_guest_paused() {
             volume.gate().close();
         }
@@ -494,7 +494,7 @@ impl World {
             // An image whose sync has failed refuses a guest's read. What it holds is checked anyway.
             Some(Err(error)) if error.to_string().contains("syncing the image failed") => {
                 let read = volume.read(0..volume.size_bytes());
-                let data = disk.without_faults(|| read.now_or_never());
+                let data = disk.without_faults(|| without_waiting(read));
                 stamps_of(&data.expect("nothing waits").expect("no fault strikes"))
             }
             other => panic!("an owner answers a read: {other:?}"),
@@ -514,4 +514,10 @@ impl World {
             self.guest.reached(position);
         }
     }
+}
+
+/// Returns the result of `request`, unless it waits for more than the simulated disk.
+fn without_waiting<T>(request: impl Future<Output = T>) -> Option<T> {
+    let mut request = std::pin::pin!(request);
+    (0..crate::disk::TURNS_MAX).find_map(|_| request.as_mut().now_or_never())
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 use tidewater_volume::ByteRange;
-use tidewater_volume::storage::{Directory, File, LocalDirectory, Metadata};
+use tidewater_volume::storage::{Completion, Directory, File, LocalDirectory, Metadata, Operation};
 
 /// The faults of one host's device.
 #[derive(Default)]
@@ -128,6 +128,15 @@ impl Directory for OnDevice {
 }
 
 impl File for FileOnDevice {
+    fn submit(self: Arc<Self>, mut operation: Operation) -> Completion {
+        if let Operation::Write { durably, .. } = &mut operation
+            && std::mem::take(durably)
+        {
+            self.device.wait_while_hung(&self.name);
+        }
+        Arc::clone(&self.file).submit(operation)
+    }
+
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.file.read_at(buffer, offset)
     }

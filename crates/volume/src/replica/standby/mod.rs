@@ -217,12 +217,23 @@ impl Replica {
         })
     }
 
+    /// Like [`Replica::apply`] for each of `writes` in order, but with many in flight at once.
+    pub fn apply_all(&self, writes: Vec<WriteOp>) -> io::Result<()> {
+        if self.point().is_some() {
+            return writes.into_iter().try_for_each(|write| self.apply(write));
+        }
+        self.run_step(|inner| {
+            self.admit_write(inner, writes.iter().map(WriteOp::cost_bytes).sum())?;
+            self.image.apply_all(&writes)
+        })
+    }
+
     /// Like [`Replica::apply`], for consecutive `parts` of copied data from `offset` on.
     pub fn fill(&self, mut offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
         if self.point().is_none() {
             return self.run_step(|inner| {
                 self.admit_write(inner, parts.iter().map(|part| part.len() as u64).sum())?;
-                self.image.fill(offset, &parts)
+                self.image.fill(offset, parts)
             });
         }
         parts.into_iter().try_for_each(|data| {
@@ -242,7 +253,7 @@ impl Replica {
             return self
                 .image
                 .check()
-                .and_then(|()| self.image.read_once(bytes));
+                .and_then(|()| self.image.read_shared(bytes));
         }
         self.run_step(|inner| {
             self.apply_to_image(inner)?;
@@ -277,7 +288,7 @@ impl Replica {
         let read = self
             .image
             .is_hole(&bytes)
-            .and_then(|is_hole| is_hole.then(|| seed.read_once(bytes)).transpose());
+            .and_then(|is_hole| is_hole.then(|| seed.read_shared(bytes)).transpose());
         read.unwrap_or_else(|error| {
             tracing::debug!(%error, "cannot use the seed image for a range");
             None

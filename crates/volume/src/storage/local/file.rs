@@ -1,23 +1,24 @@
-//! A file on this host. Each kind of request chooses between the page cache, direct I/O and
-//! io_uring.
+//! A file on this host. Queued operations use direct I/O, and the blocking calls the page cache.
 
 use std::fs;
-use std::io::{self, IoSlice, IoSliceMut};
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::io;
+use std::num::NonZeroU64;
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use rustix::fs::{Advice, FallocateFlags, SeekFrom, XattrFlags};
-use rustix::io::{Errno, ReadWriteFlags};
+use rustix::io::Errno;
+use tidewater_device::Buffer;
 use tidewater_ownership::CopyId;
 
-use super::descriptors::Descriptors;
-use super::{cache, imported, ring};
-use crate::storage::{File, data_in};
-use crate::units::{ByteRange, pieces, within};
+use super::direct::Direct;
+use super::imported;
+use crate::storage::queue::{self, block_on, read_all, unblock, write_all};
+use crate::storage::range_lock::Access;
+use crate::storage::{Completion, File, Operation, data_in};
+use crate::units::{ByteRange, in_memory, pieces, within};
 
-/// `RWF_DONTCACHE`: drop the pages that this read brings in, and no others. Linux 6.14 has it.
-const UNCACHED: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
 /// From this size on, an image on ext4 allocates the blocks of isolated writes itself.
 /// `journal/data-path.md` describes the failure that this avoids.
 const HUGE_IMAGE_BYTES_MIN: u64 = 64 << 30;
@@ -29,47 +30,89 @@ const SYNC_COUNTER_ATTRIBUTE: &str = "user.tidewater.syncs";
 
 #[derive(Debug)]
 pub(super) struct LocalFile {
-    open: Descriptors,
-    /// Where the last read from the page cache ended. Only a read that starts there gets
-    /// read-ahead.
-    read_until: AtomicU64,
+    plain: Arc<fs::File>,
+    /// Opened when it is first needed.
+    direct: OnceLock<Arc<Direct>>,
     is_huge_on_ext4: OnceLock<bool>,
-}
-
-fn write_all(file: &fs::File, parts: &[&[u8]], mut offset: u64) -> io::Result<()> {
-    if let [only] = parts {
-        return file.write_all_at(only, offset);
-    }
-    let mut slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
-    let mut left = &mut slices[..];
-    while !left.is_empty() {
-        let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, left, offset))?;
-        IoSlice::advance_slices(&mut left, written);
-        offset += written as u64;
-    }
-    Ok(())
 }
 
 impl LocalFile {
     pub(super) fn new(file: fs::File) -> Self {
         Self {
-            open: Descriptors::new(file),
-            read_until: 0.into(),
+            plain: Arc::new(file),
+            direct: OnceLock::new(),
             is_huge_on_ext4: OnceLock::new(),
         }
     }
 
-    /// Allocates `bytes` ahead of a write to a huge image on ext4, if no data lies just before
-    /// them.
+    fn direct(&self) -> io::Result<&Direct> {
+        if let Some(direct) = self.direct.get() {
+            return Ok(direct);
+        }
+        let direct = Direct::of(&self.plain)?;
+        Ok(self.direct.get_or_init(|| direct))
+    }
+
+    fn queue_read(&self, bytes: ByteRange) -> io::Result<Completion> {
+        let transfer = self.direct()?.read(&bytes);
+        let wanted = within(&bytes, transfer.offset);
+        Ok(Box::pin(async move {
+            let blocks = queue::run(transfer).await?;
+            if blocks.len() == wanted.len() {
+                return Ok(blocks);
+            }
+            let mut part = Buffer::new(wanted.len());
+            part.copy_from_slice(&blocks[wanted]);
+            Ok(part)
+        }))
+    }
+
+    fn queue_write(
+        self: Arc<Self>,
+        offset: u64,
+        parts: Vec<Bytes>,
+        durably: bool,
+    ) -> io::Result<Completion> {
+        let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
+        let bytes = offset..offset + length;
+        let direct = self.direct()?;
+        direct.claim()?;
+        let transfer = direct.write(&self.plain, &bytes, parts, durably);
+        if !self.needs_allocating(&bytes) {
+            return Ok(Box::pin(queue::run(transfer)));
+        }
+        Ok(Box::pin(async move {
+            transfer.await_turn().await;
+            unblock(move || {
+                // The write that follows reports any error that matters.
+                if let Err(error) = self.allocate(bytes) {
+                    tracing::debug!(%error, "cannot allocate blocks ahead of a write");
+                }
+                transfer.run_with_plain_calls()
+            })
+            .await
+        }))
+    }
+
+    fn queue_drain(&self) -> io::Result<Completion> {
+        let guard = self.direct()?.range_lock.enqueue(0..u64::MAX, Access::Read);
+        Ok(Box::pin(async move {
+            guard.granted().await;
+            Ok(Buffer::new(0))
+        }))
+    }
+
+    /// Whether `bytes` must be allocated ahead of a write. That is so in a huge image on ext4, if no
+    /// data lies just before them.
     ///
     /// ext4 sets up to 8 MiB aside around each block that it allocates for a write. Scattered
     /// writes to a huge image soon set the whole file system aside, and then syncs become very slow
     /// or fail for lack of space. An explicit allocation is not rounded up.
-    fn allocate_if_isolated(&self, bytes: ByteRange) {
+    fn needs_allocating(&self, bytes: &ByteRange) -> bool {
         // A probe that fails only skips the allocation. The write that follows reports any real
         // fault of the file.
         let is_at_risk = self.is_huge_on_ext4.get_or_init(|| {
-            let system = rustix::fs::fstatfs(&self.open.plain);
+            let system = rustix::fs::fstatfs(&self.plain);
             system.is_ok_and(|system| system.f_type == libc::EXT4_SUPER_MAGIC)
                 && self
                     .length()
@@ -79,13 +122,7 @@ impl LocalFile {
             let next_data = self.seek_data(bytes.start.saturating_sub(NEARBY_BYTES));
             next_data.is_ok_and(|data| data.is_none_or(|data| data >= bytes.end))
         };
-        if *is_at_risk
-            && is_isolated()
-            && let Err(error) = self.allocate(bytes)
-        {
-            // The write that follows reports any error that matters.
-            tracing::debug!(%error, "cannot allocate blocks ahead of a write");
-        }
+        *is_at_risk && is_isolated()
     }
 
     /// Zeroes `bytes` on a file system that cannot punch holes.
@@ -93,9 +130,8 @@ impl LocalFile {
         let zeroes = vec![0; 1 << 20];
         for data in data_in(self, bytes) {
             for piece in pieces(data?, zeroes.len() as u64) {
-                self.open
-                    .plain
-                    .write_all_at(&zeroes[within(&piece, piece.start)], piece.start)?;
+                let zeroes = &zeroes[..in_memory(piece.end - piece.start)];
+                write_all(&self.plain, &[zeroes], piece.start, true)?;
             }
         }
         Ok(())
@@ -103,77 +139,46 @@ impl LocalFile {
 }
 
 impl File for LocalFile {
-    fn read_at(&self, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
-        while !buffer.is_empty() {
-            match self.open.plain.read_at(buffer, offset) {
-                Ok(0) => break,
-                Ok(read) => {
-                    buffer = &mut buffer[read..];
-                    offset += read as u64;
-                }
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
-        buffer.fill(0);
-        Ok(())
+    fn submit(self: Arc<Self>, operation: Operation) -> Completion {
+        let queued = match operation {
+            Operation::Read(bytes) => self.queue_read(bytes),
+            Operation::Write {
+                offset,
+                parts,
+                durably,
+            } => self.queue_write(offset, parts, durably),
+            Operation::Drain => self.queue_drain(),
+        };
+        queued.unwrap_or_else(|error| Box::pin(async { Err(error) }))
+    }
+
+    fn claim(&self) -> io::Result<()> {
+        self.direct()?.claim()
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        read_all(&self.plain, buffer, offset)
     }
 
     fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
         let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
-        self.allocate_if_isolated(offset..offset + length);
-        write_all(&self.open.plain, parts, offset)
-    }
-
-    /// Reads through the page cache if that holds much of the range, or any data that the device
-    /// lacks. Otherwise this uses direct I/O. A plain direct read locks writers out until it ends,
-    /// so a file that is being written is read through io_uring.
-    fn read_once(&self, buffer: &mut [u8], offset: u64, is_quiet: bool) -> io::Result<()> {
-        let bytes = offset..offset + buffer.len() as u64;
-        let is_cold = || {
-            cache::usage(&self.open.plain, bytes).map_or(is_quiet, |usage| {
-                usage.dirty + usage.in_write_back == 0 && usage.cached < buffer.len() as u64 / 2
-            })
-        };
-        let direct = self.open.direct(&[buffer], offset).filter(|_| is_cold());
-        let read_with_flags = |file, buffer: &mut [u8], flags| {
-            rustix::io::preadv2(file, &mut [IoSliceMut::new(buffer)], offset, flags).ok()
-        };
-        let read = match direct {
-            Some(direct) if is_quiet => read_with_flags(direct, buffer, ReadWriteFlags::empty()),
-            Some(direct) => ring::try_read(direct, buffer, offset),
-            None => None,
-        };
-        let read = read
-            .or_else(|| read_with_flags(self.open.exact()?, buffer, UNCACHED))
-            .unwrap_or(0);
-        // If the reads above failed or fell short, this reads the rest, or reports the real error.
-        self.read_at(&mut buffer[read..], offset + read as u64)
-    }
-
-    fn write_once(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-        match self
-            .open
-            .direct(parts, offset)
-            .map(|direct| write_all(direct, parts, offset))
+        let bytes = offset..offset + length;
+        if self.needs_allocating(&bytes)
+            && let Err(error) = self.allocate(bytes)
         {
-            // The device wants a coarser alignment.
-            Some(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => {
-                self.write_at(parts, offset)
-            }
-            Some(result) => result,
-            None => self.write_at(parts, offset),
+            tracing::debug!(%error, "cannot allocate blocks ahead of a write");
         }
+        write_all(&self.plain, parts, offset, false)
     }
 
     fn punch(&self, bytes: ByteRange) -> io::Result<()> {
+        let direct = self.direct()?;
+        let guard = direct
+            .range_lock
+            .enqueue(direct.widen(&bytes), Access::Write);
+        block_on(guard.granted());
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        match rustix::fs::fallocate(
-            &self.open.plain,
-            flags,
-            bytes.start,
-            bytes.end - bytes.start,
-        ) {
+        match rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start) {
             Err(Errno::OPNOTSUPP) => self.overwrite_with_zeroes(bytes),
             result => Ok(result?),
         }
@@ -182,102 +187,47 @@ impl File for LocalFile {
     fn allocate(&self, bytes: ByteRange) -> io::Result<()> {
         let length = bytes.end - bytes.start;
         Ok(rustix::io::retry_on_intr(|| {
-            rustix::fs::fallocate(
-                &self.open.plain,
-                FallocateFlags::KEEP_SIZE,
-                bytes.start,
-                length,
-            )
+            rustix::fs::fallocate(&self.plain, FallocateFlags::KEEP_SIZE, bytes.start, length)
         })?)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.open.plain.sync_data()
+        self.plain.sync_data()
     }
 
     fn length(&self) -> io::Result<u64> {
-        Ok(self.open.plain.metadata()?.len())
+        Ok(self.plain.metadata()?.len())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.open.plain.set_len(length)
+        self.plain.set_len(length)
     }
 
     fn allocated_bytes(&self) -> io::Result<u64> {
-        Ok(self.open.plain.metadata()?.blocks() * 512)
+        Ok(self.plain.metadata()?.blocks() * 512)
     }
 
     fn seek_data(&self, offset: u64) -> io::Result<Option<u64>> {
-        match rustix::fs::seek(&self.open.plain, SeekFrom::Data(offset)) {
+        match rustix::fs::seek(&self.plain, SeekFrom::Data(offset)) {
             Err(Errno::NXIO) => Ok(None),
             result => Ok(Some(result?)),
         }
     }
 
     fn seek_hole(&self, offset: u64) -> io::Result<u64> {
-        match rustix::fs::seek(&self.open.plain, SeekFrom::Hole(offset)) {
+        match rustix::fs::seek(&self.plain, SeekFrom::Hole(offset)) {
             Err(Errno::NXIO) => Ok(offset),
             result => Ok(result?),
         }
     }
 
-    fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
-        let wanted = buffer.len();
-        let slices = &mut [IoSliceMut::new(buffer)];
-        let is_next = self
-            .read_until
-            .swap(offset + wanted as u64, Ordering::Relaxed)
-            == offset;
-        let file = if is_next {
-            &self.open.plain
-        } else {
-            self.open.exact().unwrap_or(&self.open.plain)
-        };
-        rustix::io::preadv2(file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(wanted)
-    }
-
-    fn dirty_bytes(&self, bytes: ByteRange) -> Option<u64> {
-        cache::usage(&self.open.plain, bytes).map(|usage| usage.dirty)
-    }
-
-    fn write_back(&self, bytes: ByteRange) -> io::Result<()> {
-        cache::sync_range(
-            &self.open.plain,
-            bytes,
-            libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER,
-        )
-    }
-
-    fn await_write_back(&self, bytes: ByteRange) -> io::Result<()> {
-        let Some(file) = self.open.exact() else {
-            return Ok(());
-        };
-        cache::sync_range(file, bytes, libc::SYNC_FILE_RANGE_WAIT_BEFORE)
-    }
-
-    fn sync_if_raced(&self, data: &[u8], offset: u64) -> io::Result<()> {
-        let usage = cache::usage(&self.open.plain, offset..offset + data.len() as u64);
-        let is_at_risk = usage.is_some_and(|usage| usage.in_write_back > 0);
-        let Some(file) = self.open.exact().filter(|_| is_at_risk) else {
-            return Ok(());
-        };
-        // Writing the data again with `RWF_DSYNC` is the only way to sync this range alone.
-        let written =
-            rustix::io::pwritev2(file, &[IoSlice::new(data)], offset, ReadWriteFlags::DSYNC)?;
-        if written == data.len() {
-            Ok(())
-        } else {
-            file.sync_data()
-        }
-    }
-
     fn lock_for(&self, copy: CopyId) -> io::Result<()> {
-        imported::lock(&self.open.plain, copy)
+        imported::lock(&self.plain, copy)
     }
 
     fn sync_counter(&self) -> io::Result<u64> {
         let mut value = [0; 8];
-        match rustix::fs::fgetxattr(&self.open.plain, SYNC_COUNTER_ATTRIBUTE, &mut value) {
+        match rustix::fs::fgetxattr(&self.plain, SYNC_COUNTER_ATTRIBUTE, &mut value) {
             Ok(8) => Ok(u64::from_be_bytes(value)),
             Ok(_) | Err(Errno::NODATA | Errno::RANGE) => Ok(0),
             Err(error) => Err(error.into()),
@@ -286,7 +236,7 @@ impl File for LocalFile {
 
     fn set_sync_counter(&self, value: u64) -> io::Result<()> {
         Ok(rustix::fs::fsetxattr(
-            &self.open.plain,
+            &self.plain,
             SYNC_COUNTER_ATTRIBUTE,
             &value.to_be_bytes(),
             XattrFlags::empty(),
@@ -294,14 +244,15 @@ impl File for LocalFile {
     }
 
     fn sync_with_attributes(&self) -> io::Result<()> {
-        self.open.plain.sync_all()
-    }
-
-    fn prefetch(&self, bytes: ByteRange) {
-        cache::advise(&self.open.plain, bytes, Advice::WillNeed);
+        self.plain.sync_all()
     }
 
     fn evict(&self, bytes: ByteRange) {
-        cache::advise(&self.open.plain, bytes, Advice::DontNeed);
+        if let Some(length) = NonZeroU64::new(bytes.end - bytes.start)
+            && let Err(error) =
+                rustix::fs::fadvise(&self.plain, bytes.start, Some(length), Advice::DontNeed)
+        {
+            tracing::debug!(%error, "the kernel refused advice about the page cache");
+        }
     }
 }

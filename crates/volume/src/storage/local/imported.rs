@@ -152,7 +152,7 @@ fn is_locked_by_another(file: &fs::File, bytes: Range<i64>) -> io::Result<bool> 
 }
 
 /// Runs one of the `F_OFD_*` commands, and returns the lock as the kernel left it.
-fn byte_lock(
+pub(super) fn byte_lock(
     file: &fs::File,
     command: libc::c_int,
     kind: libc::c_int,

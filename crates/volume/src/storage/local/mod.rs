@@ -1,10 +1,8 @@
 //! Storage on this host's file system.
 
-mod cache;
-mod descriptors;
+mod direct;
 mod file;
 mod imported;
-mod ring;
 
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -30,20 +28,10 @@ const ZFS_MAGIC: rustix::fs::FsWord = 0x2fc1_2fc1;
 pub struct LocalDirectory(pub PathBuf);
 
 impl LocalDirectory {
-    /// Whether the kernel keeps a page from changing while it is being written back. Returns `None`
-    /// if that cannot be told.
-    pub fn has_stable_writes(&self) -> Option<bool> {
-        let device = probe("stat", rustix::fs::stat(&self.0))?.st_dev;
-        let major = rustix::fs::major(device);
-        let minor = rustix::fs::minor(device);
-        // A partition has its disk's queue.
-        let read = |up| {
-            fs::read(format!(
-                "/sys/dev/block/{major}:{minor}/{up}queue/stable_writes"
-            ))
-        };
-        probe("stable_writes", read("").or_else(|_| read("../")))
-            .map(|setting| setting.starts_with(b"1"))
+    /// Whether the file `name` can be read and written past the page cache.
+    pub fn has_direct_io(&self, name: &Path) -> io::Result<bool> {
+        let file = fs::File::open(self.0.join(name))?;
+        Ok(direct::Direct::of(&file)?.is_direct)
     }
 }
 

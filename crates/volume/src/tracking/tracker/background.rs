@@ -4,8 +4,10 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use super::{Shared, Tracker};
-use crate::tracking::peer_tracker::PeerTracker;
+use tokio::sync::futures::Notified;
+
+use super::Tracker;
+use crate::storage::unblock;
 
 /// How long a write that nobody waits for stays staged, so that later writes can share its sync of
 /// the intent log. The value is a judgement, and was not measured.
@@ -14,14 +16,7 @@ const BATCH_DELAY: Duration = Duration::from_millis(5);
 /// `journal/data-path.md` measures the stalls at this interval, but records no comparison with
 /// another.
 const SYNC_INTERVAL: Duration = Duration::from_millis(2200);
-/// The longest that the first sync is delayed. The intent log cannot be shortened past the last
-/// sync, so this must not be long. The value is a judgement, and was not measured.
-const FIRST_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
-/// A peer that has been sent less than this loses little by starting over. The value is a
-/// judgement, and was not measured.
-const BARELY_STARTED_BYTES: u64 = 32 << 20;
-/// The pause after a batch could not be applied, and between checks while the first sync is
-/// delayed.
+/// The pause after a batch could not be applied.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Tracker {
@@ -54,13 +49,48 @@ impl Tracker {
         }
     }
 
-    /// Whether a background sync has run for two intervals, which means that the guest writes to
-    /// the page cache faster than the device can follow.
-    pub(crate) fn is_sync_overdue(&self) -> bool {
-        self.shared
-            .lock()
-            .syncing_since
-            .is_some_and(|since| since.elapsed() > 2 * SYNC_INTERVAL)
+    /// Whether [`Tracker::run_in_background`] has been called.
+    pub(crate) fn is_in_background(&self) -> bool {
+        self.this.get().is_some()
+    }
+
+    /// Returns a future that ends when more staged writes have reached the image or become durable,
+    /// or when that has failed.
+    pub(crate) fn progress(&self) -> Notified<'_> {
+        self.progress.notified()
+    }
+
+    /// Asks the background thread to apply the staged writes now, because somebody is waiting for
+    /// them. Returns whether there are any.
+    pub(crate) fn request_apply(&self) -> bool {
+        let mut shared = self.shared.lock();
+        let is_pending = shared.staging_log.waiting_since().is_some();
+        if is_pending {
+            shared.is_apply_requested = true;
+            self.apply_due.notify_one();
+        }
+        is_pending
+    }
+
+    /// Like [`Tracker::flush`], but waits for the background thread.
+    pub(crate) async fn flush_in_background(self: &Arc<Self>) -> io::Result<()> {
+        let wanted = self.want_flush();
+        self.request_apply();
+        loop {
+            let progress = self.progress();
+            let (is_durable, is_coming) = {
+                let shared = self.shared.lock();
+                let is_coming = shared.applied < wanted && shared.fault.is_none() && !shared.halted;
+                (shared.durable >= Some(wanted), is_coming)
+            };
+            if is_durable {
+                return self.image.check();
+            } else if !is_coming {
+                let tracker = Arc::clone(self);
+                return unblock(move || tracker.flush_through(wanted)).await;
+            }
+            progress.await;
+        }
     }
 
     fn keep_applying_staged(&self) {
@@ -88,28 +118,8 @@ impl Tracker {
         }
     }
 
-    /// Whether the first sync is still to come, and every peer's copy has barely started.
-    ///
-    /// Until the first sync, a crash makes every peer start over. That costs nothing while the
-    /// peers are still waiting for their share of the link, and the move that is using the link
-    /// needs the device more.
-    fn may_delay_first_sync(&self) -> bool {
-        let is_waiting = |peer_tracker: &Arc<PeerTracker>| {
-            let backlog = peer_tracker.backlog();
-            backlog.has_blocks_to_copy() && backlog.resume_state().bytes_sent < BARELY_STARTED_BYTES
-        };
-        let Shared { synced, halted, .. } = *self.shared.lock();
-        synced.is_none() && !halted && self.peer_trackers().iter().all(is_waiting)
-    }
-
-    /// Syncs the image at each interval until all of it is durable. The first sync also waits for
-    /// one interval, because it may have a lot to write, and a small disk will have moved away by
-    /// then.
+    /// Syncs the image at each interval until all of it is durable.
     fn keep_syncing(&self) {
-        let first_sync_deadline = Instant::now() + FIRST_SYNC_TIMEOUT;
-        while self.may_delay_first_sync() && Instant::now() < first_sync_deadline {
-            std::thread::sleep(RETRY_INTERVAL);
-        }
         let mut due = Instant::now() + SYNC_INTERVAL;
         loop {
             std::thread::sleep(due.saturating_duration_since(Instant::now()));
@@ -117,16 +127,10 @@ impl Tracker {
                 return;
             }
             due = Instant::now() + SYNC_INTERVAL;
-            self.shared.lock().syncing_since = Some(Instant::now());
-            let written_back = self.image.write_back_in_slices();
-            if let Err(error) = written_back
-                .and_then(|()| self.sync_image())
-                .and_then(|()| self.record_sync())
-            {
+            if let Err(error) = self.sync_image().and_then(|()| self.record_sync()) {
                 tracing::warn!(%error, "cannot sync the image");
             }
             let mut shared = self.shared.lock();
-            shared.syncing_since = None;
             if shared.synced == Some(shared.applied) {
                 shared.has_syncer = false;
                 return;

@@ -2,6 +2,7 @@
 
 mod admission;
 mod background;
+mod commits;
 
 use std::io;
 use std::path::Path;
@@ -11,12 +12,16 @@ use std::time::Instant;
 use parking_lot::{Condvar, Mutex};
 use tidewater_ownership::{CopyId, Position, Sequence};
 
+use tokio::sync::Notify;
+
 use self::admission::Admission;
+use self::commits::Commits;
 use super::backlog::{AppliedBatch, Backlog, ResumeState};
 use super::backpressure::Backpressure;
+use super::commit_log::COMMIT_LOG_FILE;
 use super::intent_log::{Entry, IntentLog, file_name};
 use super::peer_tracker::PeerTracker;
-use super::recovery::{Recovered, recover};
+use super::recovery::{Recovered, recover, replay_commits};
 use super::staging_log::{Batch, STAGING_FILES, StagingFiles, StagingLog};
 use crate::crash;
 use crate::error::VolumeError;
@@ -24,21 +29,24 @@ use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::state::{Cache, StateFile};
 use crate::storage::{Directory, is_corrupt, is_out_of_space};
-use crate::units::{BlockBitmap, ByteRange, Runs, block_count};
+use crate::units::{BLOCK_BYTES, BlockBitmap, ByteRange, Runs, block_count};
 use crate::write_op::WriteOp;
 
 /// A copy whose intent log is damaged cannot know its sequence number. It adds this to the stored
 /// one, which takes it well past any number that it can have reached.
 const SEQUENCE_JUMP: u64 = 1 << 32;
 
+/// Writes that wait for room in the staging log are woken each time this much has reached the image.
+const ROOM_STEP_BYTES: u64 = 128 << 10;
+
 /// Stages a guest's writes, and applies them in batches to the image and to every peer's backlog.
 ///
 /// A volume has a tracker while any peer needs its writes. Guests' requests stage the writes. A
-/// batch is applied by whoever needs it in the image first, which is a flush or the thread that
-/// [`Tracker::run_in_background`] starts. Streams add their peers with
+/// batch is applied by the thread that [`Tracker::run_in_background`] starts, or by a blocking
+/// caller that needs it in the image first. Streams add their peers with
 /// [`Tracker::reset_peer_tracker`], and report progress with [`Tracker::complete_checkpoint`].
 ///
-/// No write reaches the image or a backlog before the intent log durably lists its blocks. Locks
+/// No write reaches the image or a backlog before a log durably lists its blocks. Locks
 /// are taken in this order: `log`, a backlog, `admission`, the reserve's, `shared`.
 #[derive(Debug)]
 pub struct Tracker {
@@ -56,6 +64,8 @@ pub struct Tracker {
     log: Mutex<Log>,
     /// Wakes the background thread that applies batches.
     apply_due: Condvar,
+    /// Wakes the guests' requests that wait for that thread.
+    progress: Notify,
     /// Set once the tracker runs in the background, so that it can start the thread that syncs.
     this: OnceLock<Weak<Self>>,
 }
@@ -69,14 +79,16 @@ struct Shared {
     applied: Sequence,
     /// The newest batch that is durable in the image. It is `None` until the first sync.
     synced: Option<Sequence>,
+    /// The newest batch that is durable, in the image or in the commit log.
+    durable: Option<Sequence>,
+    /// The newest batch that a flush has waited for.
+    flush_wanted: Sequence,
     /// Why the last batch could not be applied. New writes are refused until a retry succeeds.
     fault: Option<(io::ErrorKind, String)>,
     /// Whether somebody is waiting for the staged writes to be applied.
     is_apply_requested: bool,
     /// Whether the background thread that syncs the image is running.
     has_syncer: bool,
-    /// When the background sync that is running began.
-    syncing_since: Option<Instant>,
     /// Set once tracking has stopped or the copy has been closed.
     halted: bool,
 }
@@ -85,6 +97,7 @@ struct Shared {
 #[derive(Debug)]
 struct Log {
     intents: IntentLog,
+    commits: Commits,
     /// The newest batch in the log. It is ahead of the image while applying that batch is being
     /// retried.
     logged: Sequence,
@@ -118,10 +131,11 @@ impl Tracker {
         backpressure: &Arc<Backpressure>,
         files: FileEvidence,
     ) -> io::Result<Option<Arc<Self>>> {
+        let commits = replay_commits(&**directory, image, state)?;
         let Some(salt) = state.get().intents else {
             return Ok(None);
         };
-        match recover(&**directory, image, salt, state.get().sequence) {
+        match recover(&**directory, image, state, salt, commits) {
             Ok(recovered) => {
                 state.update(|state| state.sequence = recovered.sequence)?;
                 match Self::start(directory, state, image, backpressure, recovered, true) {
@@ -147,6 +161,7 @@ impl Tracker {
                 };
                 state.update(|state| {
                     state.intents = None;
+                    state.commits = None;
                     state.sequence = state.sequence.plus(jump);
                     state.cache = Cache::Lost;
                 })?;
@@ -193,10 +208,11 @@ impl Tracker {
             peer_trackers,
             applied: sequence,
             synced,
+            durable: synced,
+            flush_wanted: Sequence::ZERO,
             fault: None,
             is_apply_requested: false,
             has_syncer: false,
-            syncing_since: None,
             halted: false,
         };
         Ok(Arc::new(Self {
@@ -208,11 +224,13 @@ impl Tracker {
             shared: shared.into(),
             log: Mutex::new(Log {
                 intents,
+                commits: Commits::default(),
                 logged: sequence,
                 synced,
                 cost_bytes,
             }),
             apply_due: Condvar::new(),
+            progress: Notify::new(),
             this: OnceLock::new(),
         }))
     }
@@ -341,14 +359,9 @@ impl Tracker {
         self.shared.lock().fault.clone().map(|(_, message)| message)
     }
 
-    /// Returns the number of the last applied batch, or `None` if tracking has ended, and the
-    /// staged writes that touch `bytes`.
-    pub(crate) fn staged_in(&self, bytes: &ByteRange) -> (Option<Sequence>, Vec<WriteOp>) {
-        let shared = self.shared.lock();
-        (
-            (!shared.halted).then_some(shared.applied),
-            shared.staging_log.writes_in(bytes),
-        )
+    /// Returns the staged writes that touch `bytes`, oldest first.
+    pub(crate) fn staged_in(&self, bytes: &ByteRange) -> Vec<WriteOp> {
+        self.shared.lock().staging_log.writes_in(bytes)
     }
 
     /// Makes sure that there will be a batch after `sequence`, which must have been applied. If the
@@ -361,19 +374,12 @@ impl Tracker {
         }
     }
 
-    /// Asks the background thread to apply the staged writes now, because somebody is waiting for
-    /// them.
-    pub(crate) fn request_apply(&self) {
-        let mut shared = self.shared.lock();
-        if shared.staging_log.waiting_since().is_some() {
-            shared.is_apply_requested = true;
-            self.apply_due.notify_one();
-        }
-    }
-
     /// Applies every staged write to the image. After an error the writes stay staged.
     pub fn apply_staged(&self) -> io::Result<()> {
-        let wanted = self.newest_sequence();
+        self.apply_through(self.newest_sequence())
+    }
+
+    fn apply_through(&self, wanted: Sequence) -> io::Result<()> {
         while self.applied_sequence() < wanted {
             let mut log = self.log.lock();
             let Some(batch) = self.seal_unless_applied(wanted) else {
@@ -384,18 +390,41 @@ impl Tracker {
         Ok(())
     }
 
+    /// Makes every staged write durable. It blocks.
+    pub(crate) fn flush(&self) -> io::Result<()> {
+        self.flush_through(self.want_flush())
+    }
+
+    fn flush_through(&self, wanted: Sequence) -> io::Result<()> {
+        self.apply_through(wanted)?;
+        if self.shared.lock().durable < Some(wanted) {
+            self.sync_image()?;
+        }
+        self.image.check()
+    }
+
+    /// Records that a flush waits for the newest batch, and returns that batch's number.
+    fn want_flush(&self) -> Sequence {
+        let shared = &mut *self.shared.lock();
+        shared.flush_wanted = shared.staging_log.newest_sequence();
+        shared.flush_wanted
+    }
+
     /// Makes every applied batch durable.
     pub fn sync_image(&self) -> io::Result<()> {
         let applied = self.applied_sequence();
         self.image.sync()?;
-        let synced = &mut self.shared.lock().synced;
-        *synced = Some(applied).max(*synced);
+        let shared = &mut *self.shared.lock();
+        shared.synced = shared.synced.max(Some(applied));
+        shared.durable = shared.durable.max(shared.synced);
         Ok(())
     }
 
     /// Records in the intent log how much of the image is durable, unless the log says so already.
+    /// This also closes the commit log.
     pub fn record_sync(&self) -> io::Result<()> {
         let mut log = self.log.lock();
+        self.close_commit_log(&mut log)?;
         let synced = self.shared.lock().synced;
         match synced.filter(|_| synced > log.synced) {
             Some(sequence) => self.record(&mut log, Entry::Synced { sequence }),
@@ -425,6 +454,7 @@ impl Tracker {
             .as_ref()
             .err()
             .map(|error| (error.kind(), error.to_string()));
+        self.progress.notify_waiters();
         result
     }
 
@@ -436,8 +466,9 @@ impl Tracker {
         } = *batch;
         if log.logged < sequence {
             crash::point("batch-before-intent");
-            let runs = writes.iter().map(WriteOp::blocks).collect();
-            self.record(log, Entry::Batch { sequence, runs })?;
+            if !self.try_commit(log, batch)? {
+                self.record(log, batch.intent())?;
+            }
             log.logged = sequence;
             crash::point("batch-after-intent");
         }
@@ -445,9 +476,15 @@ impl Tracker {
         peer_trackers
             .iter()
             .for_each(|peer_tracker| peer_tracker.backlog().begin_batch(sequence));
-        writes
-            .iter()
-            .try_for_each(|write| self.image.apply_from_reserve(write))?;
+        let mut written_bytes = 0;
+        self.image.apply_all_from_reserve(writes, |bytes| {
+            written_bytes += bytes.max(BLOCK_BYTES);
+            if written_bytes >= ROOM_STEP_BYTES {
+                let written_bytes = std::mem::take(&mut written_bytes);
+                self.shared.lock().staging_log.written(written_bytes);
+                self.progress.notify_waiters();
+            }
+        })?;
         log.cost_bytes += batch.cost_bytes();
         for peer_tracker in &peer_trackers {
             peer_tracker.backlog().record_batch(
@@ -478,6 +515,9 @@ impl Tracker {
         peer_trackers: &[Arc<PeerTracker>],
         applied: Sequence,
     ) -> io::Result<()> {
+        if !log.commits.intents.is_empty() {
+            return Ok(());
+        }
         let synced = || self.shared.lock().synced;
         if log.intents.is_sync_urgent(synced()) {
             self.sync_image()?;
@@ -511,11 +551,13 @@ impl Tracker {
             }
             self.image.sync()?;
             log.intents.rewrite(&self.peer_trackers(), applied, true)?;
+            log.commits.intents.clear();
         }
         let newly_synced = synced
             .filter(|_| synced > log.synced)
             .map(|sequence| Entry::Synced { sequence });
-        let entries: Vec<_> = newly_synced.into_iter().chain(entries).collect();
+        let committed = log.commits.intents.drain(..);
+        let entries: Vec<_> = committed.chain(newly_synced).chain(entries).collect();
         log.intents.record(&entries)?;
         log.synced = synced;
         Ok(())
@@ -524,7 +566,8 @@ impl Tracker {
     /// Ends tracking for good. No write may be staged or made meanwhile.
     pub(crate) fn stop(&self) -> io::Result<()> {
         self.apply_staged()?;
-        let log = self.log.lock();
+        let mut log = self.log.lock();
+        self.close_commit_log(&mut log)?;
         // This must be durable before any write bypasses the staging log. Otherwise recovery could
         // put an old staged write over it.
         self.state.update(|state| {
@@ -542,6 +585,7 @@ impl Tracker {
         let _log = self.log.lock();
         self.shared.lock().halted = true;
         self.apply_due.notify_all();
+        self.progress.notify_waiters();
     }
 
     pub(crate) fn remove_files(&self) {
@@ -554,6 +598,7 @@ fn remove_files(directory: &dyn Directory) {
         .map(Into::into)
         .into_iter()
         .chain([0, 1].map(file_name))
+        .chain([COMMIT_LOG_FILE.into()])
     {
         // A file that is left behind is ignored, and is started over when tracking next starts.
         if let Err(error) = directory.remove(Path::new(&name)) {

@@ -1,4 +1,4 @@
-//! Large buffers for blocks in transit, which are cut from huge pages and reused.
+//! Buffers that are aligned for direct I/O. Large ones are cut from huge pages and reused.
 //!
 //! Fresh memory costs a page fault and a page of zeroing for every 4 KiB, which takes as long as
 //! copying the data into it. Also, a device takes 1 MiB of a huge page as one segment. With small
@@ -12,10 +12,10 @@ use bytes::Bytes;
 use memmap2::{Advice, MmapMut, MmapRaw};
 use parking_lot::Mutex;
 
-/// The alignment that direct I/O requires of addresses, offsets and lengths.
-pub(crate) const ALIGNMENT: usize = 4096;
+/// The alignment of every buffer, which is enough for direct I/O on nearly all devices.
+const ALIGNMENT: usize = 512;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// Smaller buffers come from the allocator. It matches the smallest size for direct I/O.
+/// Smaller buffers come from the allocator. The value is a judgement.
 const POOLED_BYTES_MIN: usize = 64 << 10;
 /// The most memory that the pool keeps for buffers that are not in use. The value is a judgement,
 /// and was not measured.
@@ -34,7 +34,8 @@ pub struct Buffer {
 
 #[derive(Debug)]
 enum Allocation {
-    Small(Vec<u8>),
+    /// The buffer starts at this index, which is the first aligned one.
+    Small(Vec<u8>, usize),
     Pooled(Piece),
 }
 
@@ -76,9 +77,18 @@ impl Piece {
 impl Buffer {
     /// Returns a buffer of `length` bytes, whose contents are arbitrary.
     pub fn new(length: usize) -> Self {
+        Self::aligned(length, ALIGNMENT)
+    }
+
+    /// Like [`Buffer::new`], at an address that is a multiple of `alignment`. That must be a power
+    /// of two, and at most 64 KiB.
+    pub fn aligned(length: usize, alignment: usize) -> Self {
         if length < POOLED_BYTES_MIN {
+            let alignment = if length == 0 { 1 } else { alignment };
+            let bytes = vec![0; length + alignment - 1];
+            let start = bytes.as_ptr().addr().wrapping_neg() % alignment;
             return Self {
-                memory: Allocation::Small(vec![0; length]),
+                memory: Allocation::Small(bytes, start),
                 length,
             };
         }
@@ -110,7 +120,7 @@ impl Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        let memory = std::mem::replace(&mut self.memory, Allocation::Small(Vec::new()));
+        let memory = std::mem::replace(&mut self.memory, Allocation::Small(Vec::new(), 0));
         if let Allocation::Pooled(piece) = memory {
             let mut spare = SPARE.lock();
             spare.push(piece);
@@ -126,7 +136,7 @@ impl Deref for Buffer {
 
     fn deref(&self) -> &[u8] {
         match &self.memory {
-            Allocation::Small(bytes) => bytes,
+            Allocation::Small(bytes, start) => &bytes[*start..][..self.length],
             // SAFETY: the piece keeps its bytes mapped, and only this buffer reaches them.
             Allocation::Pooled(piece) => &(unsafe { &*piece.bytes() })[..self.length],
         }
@@ -136,7 +146,7 @@ impl Deref for Buffer {
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         match &mut self.memory {
-            Allocation::Small(bytes) => bytes,
+            Allocation::Small(bytes, start) => &mut bytes[*start..][..self.length],
             // SAFETY: as in `deref`, and the buffer is borrowed exclusively.
             Allocation::Pooled(piece) => &mut (unsafe { &mut *piece.bytes() })[..self.length],
         }
@@ -155,7 +165,7 @@ mod tests {
 
     #[test]
     fn buffers_are_aligned_and_never_share_a_byte() {
-        let lengths = [64 << 10, 65 << 10, 1 << 20, 3 << 20]
+        let lengths = [512, 4096, 64 << 10, 65 << 10, 1 << 20, 3 << 20]
             .into_iter()
             .cycle()
             .take(24);

@@ -1,0 +1,111 @@
+//! Runs reads and writes without a thread for each, so that a device can work on many at once.
+//!
+//! Each thread has an io_uring of its own, which is made when the thread first needs it. A thread
+//! that runs tasks has one more task, which submits to the ring and takes its completions. Any other
+//! thread does that itself, inside [`block_on`]. Where io_uring is not available, the same
+//! transfers are made with plain system calls.
+
+mod driver;
+mod ring;
+mod transfer;
+
+use std::cell::Cell;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::Thread;
+
+use tidewater_device::Buffer;
+
+use self::ring::Ring;
+pub(super) use self::transfer::{Direction, Transfer, read_all, write_all};
+
+thread_local! {
+    static IS_BLOCKING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread is inside [`block_on`], and so may wait for a device.
+pub fn is_blocking() -> bool {
+    IS_BLOCKING.get()
+}
+
+/// Whether this process may use io_uring.
+pub fn has_io_uring() -> bool {
+    io_uring::IoUring::new(1).is_ok()
+}
+
+/// Runs `work` to its end on this thread, together with the I/O that it submits.
+pub fn block_on<T>(work: impl Future<Output = T>) -> T {
+    struct Unpark {
+        thread: Thread,
+        is_woken: AtomicBool,
+    }
+    impl Wake for Unpark {
+        fn wake(self: Arc<Self>) {
+            self.wake_by_ref();
+        }
+
+        fn wake_by_ref(self: &Arc<Self>) {
+            self.is_woken.store(true, Ordering::Release);
+            self.thread.unpark();
+        }
+    }
+    struct Restore(bool);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            IS_BLOCKING.set(self.0);
+        }
+    }
+
+    let _restore = Restore(IS_BLOCKING.replace(true));
+    // The caller may be a task, whose runtime would otherwise make `work` yield to it.
+    let mut work = pin!(tokio::task::unconstrained(work));
+    let unpark = Arc::new(Unpark {
+        thread: std::thread::current(),
+        is_woken: false.into(),
+    });
+    let waker = Waker::from(Arc::clone(&unpark));
+    loop {
+        if let Poll::Ready(result) = work.as_mut().poll(&mut Context::from_waker(&waker)) {
+            return result;
+        }
+        while !unpark.is_woken.swap(false, Ordering::Acquire) {
+            if !Ring::existing().is_some_and(|ring| ring.lock().wait()) {
+                std::thread::park();
+            }
+        }
+    }
+}
+
+/// Runs `work`, which may wait for a device, on a thread that is allowed to block.
+pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    if is_blocking() {
+        return work();
+    }
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is stopping, and is about to drop this future.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Makes `transfer`, and returns what it has read. Once it has been submitted, it runs to its end
+/// and keeps its range locked until then, even if this future is dropped.
+pub(super) async fn run(mut transfer: Transfer) -> io::Result<Buffer> {
+    transfer.await_turn().await;
+    if let Some(ring) = Ring::of_this_thread() {
+        let completed = ring.lock().push(transfer);
+        if !is_blocking() {
+            driver::start_or_wake(&ring);
+        }
+        let result;
+        (transfer, result) = completed.await.map_err(io::Error::other)?;
+        if let Some(result) = result {
+            return result.map(|()| transfer.into_buffer());
+        }
+    }
+    unblock(move || transfer.run_with_plain_calls()).await
+}

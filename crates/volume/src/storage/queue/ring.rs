@@ -1,0 +1,224 @@
+//! One thread's io_uring, and the table that owns each transfer until the kernel has finished it.
+
+use std::cell::OnceCell;
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::task::Waker;
+
+use io_uring::{IoUring, opcode, squeue, types};
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::sync::oneshot;
+
+use super::transfer::{Direction, Transfer};
+
+/// The most transfers that the kernel has at once. It is a guest's usual queue size.
+const DEPTH_MAX: u32 = 128;
+/// Transfers are submitted once this many are queued, so that the device starts on them while the
+/// next are prepared.
+const SUBMIT_BATCH: usize = 8;
+/// The most kernel threads that work for one ring. They take the transfers that would block, such as
+/// writes into holes, and those mostly wait for the same lock.
+const WORKERS_MAX: u32 = 4;
+
+thread_local! {
+    /// Holds `None` where io_uring is missing or forbidden.
+    static RING: OnceCell<Option<Arc<Mutex<Ring>>>> = const { OnceCell::new() };
+}
+
+/// A transfer that the ring has finished with. The result is `None` if the transfer was cut short
+/// and must be made again.
+pub(super) type Completed = (Transfer, Option<io::Result<()>>);
+
+pub(super) struct Ring {
+    ring: IoUring,
+    /// The transfers whose memory the kernel may be using.
+    in_flight: Slab<Entry>,
+    /// The transfers that wait for room in `in_flight`.
+    waiting: VecDeque<Entry>,
+    /// Whether a task is driving this ring.
+    pub has_driver: bool,
+    /// Wakes that task while it sleeps.
+    pub driver: Option<Waker>,
+}
+
+struct Entry {
+    transfer: Transfer,
+    /// Where a write's parts are. The kernel reads this list as `iovec`s.
+    vectors: Vec<[usize; 2]>,
+    done: oneshot::Sender<Completed>,
+}
+
+impl Ring {
+    /// Returns this thread's ring, which is made on the first call.
+    pub(super) fn of_this_thread() -> Option<Arc<Mutex<Self>>> {
+        let create = || {
+            Self::new()
+                .inspect_err(|error| tracing::debug!(%error, "cannot make an io_uring"))
+                .ok()
+                .map(|ring| Arc::new(Mutex::new(ring)))
+        };
+        RING.with(|ring| ring.get_or_init(create).clone())
+    }
+
+    /// Returns this thread's ring, if it has made one.
+    pub(super) fn existing() -> Option<Arc<Mutex<Self>>> {
+        RING.with(|ring| ring.get()?.clone())
+    }
+
+    fn new() -> io::Result<Self> {
+        // Linux 5.19 can leave completions until the thread's next system call, and not interrupt it.
+        let ring = (IoUring::builder().setup_coop_taskrun().build(DEPTH_MAX))
+            .or_else(|_| IoUring::new(DEPTH_MAX))?;
+        let submitter = ring.submitter();
+        if let Err(error) = submitter.register_iowq_max_workers(&mut [WORKERS_MAX; 2]) {
+            tracing::debug!(%error, "cannot limit the kernel's threads for an io_uring");
+        }
+        Ok(Self {
+            ring,
+            in_flight: Slab::new(),
+            waiting: VecDeque::new(),
+            has_driver: false,
+            driver: None,
+        })
+    }
+
+    /// Returns a descriptor that is readable while there are completions to take.
+    pub(super) fn descriptor(&self) -> io::Result<OwnedFd> {
+        // SAFETY: the ring keeps its descriptor open while it is borrowed.
+        unsafe { BorrowedFd::borrow_raw(self.ring.as_raw_fd()) }.try_clone_to_owned()
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    pub(super) fn has_unsubmitted(&mut self) -> bool {
+        !self.ring.submission().is_empty()
+    }
+
+    /// Queues `transfer`. It reaches the kernel by the next [`Ring::turn`] or [`Ring::wait`].
+    pub(super) fn push(&mut self, transfer: Transfer) -> oneshot::Receiver<Completed> {
+        let (done, completed) = oneshot::channel();
+        self.waiting.push_back(Entry {
+            transfer,
+            vectors: Vec::new(),
+            done,
+        });
+        self.queue_waiting();
+        if self.ring.submission().len() >= SUBMIT_BATCH {
+            self.enter(0);
+        }
+        completed
+    }
+
+    /// Submits what is queued, and takes the completions. Returns whether there were any.
+    pub(super) fn turn(&mut self) -> bool {
+        let mut has_completed = self.take_completions();
+        while self.has_unsubmitted() {
+            self.enter(0);
+            has_completed |= self.take_completions();
+        }
+        has_completed
+    }
+
+    /// Blocks until a transfer has ended. Returns `false` at once if there is none.
+    pub(super) fn wait(&mut self) -> bool {
+        if self.is_idle() {
+            return false;
+        }
+        while !self.take_completions() {
+            self.enter(1);
+        }
+        if self.has_unsubmitted() {
+            self.enter(0);
+        }
+        true
+    }
+
+    /// Blocks until every transfer has ended.
+    pub(super) fn drain(&mut self) {
+        while self.wait() {}
+    }
+
+    /// The kernel refuses only for want of memory or because of a signal, so callers try again.
+    fn enter(&mut self, completions: usize) {
+        if let Err(error) = self.ring.submit_and_wait(completions)
+            && error.kind() != io::ErrorKind::Interrupted
+        {
+            tracing::debug!(%error, "cannot submit to an io_uring");
+            std::thread::yield_now();
+        }
+    }
+
+    fn queue_waiting(&mut self) {
+        while self.in_flight.len() < DEPTH_MAX as usize
+            && let Some(entry) = self.waiting.pop_front()
+        {
+            let key = self.in_flight.insert(entry);
+            let request = self.in_flight[key].request().user_data(key as u64);
+            // SAFETY: the entry owns the descriptor and the memory that the request points to, none
+            // of which moves with it. It stays in `in_flight` until the request has completed.
+            let pushed = unsafe { self.ring.submission().push(&request) };
+            pushed.expect("the submission queue has room for every transfer in flight");
+        }
+    }
+
+    fn take_completions(&mut self) -> bool {
+        let mut has_completed = false;
+        for completion in self.ring.completion() {
+            let key = usize::try_from(completion.user_data()).expect("it was made from a key");
+            self.in_flight.remove(key).complete(completion.result());
+            has_completed = true;
+        }
+        self.queue_waiting();
+        has_completed
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        self.drain();
+    }
+}
+
+impl Entry {
+    fn request(&mut self) -> squeue::Entry {
+        let file = types::Fd(self.transfer.file.as_raw_fd());
+        let count = |count: usize| u32::try_from(count).expect("a transfer is far below 4 GiB");
+        match &mut self.transfer.direction {
+            Direction::Read(buffer) => {
+                opcode::Read::new(file, buffer.as_mut_ptr(), count(buffer.len()))
+                    .offset(self.transfer.offset)
+                    .build()
+            }
+            Direction::Write { parts, durably } => {
+                let vectors = parts.iter();
+                let vectors = vectors.map(|part| [part.as_ptr().expose_provenance(), part.len()]);
+                self.vectors = vectors.collect();
+                opcode::Writev::new(file, self.vectors.as_ptr().cast(), count(parts.len()))
+                    .offset(self.transfer.offset)
+                    .rw_flags(if *durably { libc::RWF_DSYNC } else { 0 })
+                    .build()
+            }
+        }
+    }
+
+    fn complete(mut self, result: i32) {
+        let result = match usize::try_from(result) {
+            Ok(bytes) => (bytes == self.transfer.length()).then_some(Ok(())),
+            // An old kernel answers `EINVAL` to a kind of request that it does not know.
+            Err(_) => match -result {
+                libc::EAGAIN | libc::EINTR | libc::ECANCELED | libc::EINVAL => None,
+                code => Some(Err(io::Error::from_raw_os_error(code))),
+            },
+        };
+        if result.is_some() {
+            self.transfer.guard = None;
+        }
+        // Nobody listens if the transfer's future was dropped.
+        self.done.send((self.transfer, result)).ok();
+    }
+}

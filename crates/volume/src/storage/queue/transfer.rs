@@ -1,0 +1,108 @@
+//! One read or write of a file, with everything that must stay alive until it has ended.
+
+use std::fs;
+use std::io::{self, IoSlice};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rustix::io::ReadWriteFlags;
+use tidewater_device::Buffer;
+
+use crate::storage::range_lock::RangeGuard;
+
+/// A read or a write that is ready for the kernel.
+#[derive(Debug)]
+pub(crate) struct Transfer {
+    pub file: Arc<fs::File>,
+    pub offset: u64,
+    pub direction: Direction,
+    /// Keeps conflicting transfers waiting until this one has ended.
+    pub guard: Option<RangeGuard>,
+}
+
+/// Which way a transfer's data goes, and the memory that holds it.
+#[derive(Debug)]
+pub(crate) enum Direction {
+    Read(Buffer),
+    Write { parts: Vec<Bytes>, durably: bool },
+}
+
+impl Transfer {
+    /// Waits until no earlier transfer conflicts with this one.
+    pub(crate) async fn await_turn(&self) {
+        if let Some(guard) = &self.guard {
+            guard.granted().await;
+        }
+    }
+
+    /// Returns how many bytes the transfer moves.
+    pub(super) fn length(&self) -> usize {
+        match &self.direction {
+            Direction::Read(buffer) => buffer.len(),
+            Direction::Write { parts, .. } => parts.iter().map(Bytes::len).sum(),
+        }
+    }
+
+    /// Returns what was read, which is nothing for a write.
+    pub(super) fn into_buffer(self) -> Buffer {
+        match self.direction {
+            Direction::Read(buffer) => buffer,
+            Direction::Write { .. } => Buffer::new(0),
+        }
+    }
+
+    /// Makes the whole transfer on this thread. What lies past the end of the file reads as zeroes.
+    pub(crate) fn run_with_plain_calls(mut self) -> io::Result<Buffer> {
+        match &mut self.direction {
+            Direction::Read(buffer) => read_all(&self.file, buffer, self.offset)?,
+            Direction::Write { parts, durably } => {
+                let parts: Vec<_> = parts.iter().map(|part| &part[..]).collect();
+                write_all(&self.file, &parts, self.offset, *durably)?;
+            }
+        }
+        Ok(self.into_buffer())
+    }
+}
+
+/// Fills `buffer`, with zeroes where it reaches past the end of the file.
+pub(crate) fn read_all(file: &fs::File, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
+    while !buffer.is_empty() {
+        match file.read_at(buffer, offset) {
+            Ok(0) => break,
+            Ok(read) => {
+                buffer = &mut buffer[read..];
+                offset += read as u64;
+                // Direct I/O could refuse another read from an end that is not aligned.
+                if !buffer.is_empty() && offset >= file.metadata()?.len() {
+                    break;
+                }
+            }
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    buffer.fill(0);
+    Ok(())
+}
+
+/// Writes `parts` one after the other.
+pub(crate) fn write_all(
+    file: &fs::File,
+    parts: &[&[u8]],
+    mut offset: u64,
+    durably: bool,
+) -> io::Result<()> {
+    let mut flags = ReadWriteFlags::empty();
+    flags.set(ReadWriteFlags::DSYNC, durably);
+    let mut slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
+    let mut left = &mut slices[..];
+    IoSlice::advance_slices(&mut left, 0);
+    while !left.is_empty() {
+        let written =
+            rustix::io::retry_on_intr(|| rustix::io::pwritev2(file, left, offset, flags))?;
+        IoSlice::advance_slices(&mut left, written);
+        offset += written as u64;
+    }
+    Ok(())
+}

@@ -1,0 +1,168 @@
+//! The commit log, which lets a flush of a few small writes wait for one durable write.
+//!
+//! Without it such a flush takes three steps in series: the intent, the image, and the image's sync.
+//! While the commit log is *open*, each batch is instead written to it whole, data included. That
+//! record is the batch's intent, and it also makes the batch's writes durable.
+//!
+//! Recovery puts every record into the image again, so one rule must hold: **while the log is open,
+//! every batch goes through it.** The image is synced before the log is opened and before it is
+//! closed, and the state file says which it is.
+//!
+//! ```text
+//! salt: u64 | length: u32 | crc: u32 | sequence and ranges | data | zeroes up to a whole block
+//! ```
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use crc_fast::crc32_iscsi as crc;
+use tidewater_device::Buffer;
+use tidewater_ownership::Sequence;
+
+use crate::error::{Corruption, VolumeError};
+use crate::storage::{Directory, File, Operation, block_on, reuse_or_create};
+use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
+use crate::write_op::WriteOp;
+
+pub(super) const COMMIT_LOG_FILE: &str = "commits";
+
+const HEADER_BYTES: usize = 16;
+/// Recovery treats a longer file as damage. It is far above
+/// [`crate::storage::Limits::commit_log_bytes`].
+const FILE_BYTES_MAX: u64 = 256 << 20;
+
+/// A batch's number, and for each of its writes the range and whether data follows.
+type Contents = (Sequence, Vec<(ByteRange, bool)>);
+
+/// A commit log that is open.
+#[derive(Debug)]
+pub(super) struct CommitLog {
+    file: Arc<dyn File>,
+    salt: u64,
+    /// The part of the file that has no record yet.
+    room: ByteRange,
+}
+
+impl CommitLog {
+    /// Starts the file over. The caller must store `salt` in the state file before it appends.
+    pub(super) fn create(directory: &dyn Directory, salt: u64) -> io::Result<Self> {
+        let length = directory.limits().commit_log_bytes;
+        let file = reuse_or_create(directory, Path::new(COMMIT_LOG_FILE))?;
+        // A durable write to blocks that were never written would wait for the file system's journal.
+        if file.length()? < length {
+            let mut zeroes = Buffer::new(in_memory(length));
+            zeroes.fill(0);
+            block_on(Arc::clone(&file).submit(Operation::write(0, zeroes.freeze())))?;
+        }
+        file.sync()?;
+        directory.sync()?;
+        Ok(Self {
+            file,
+            salt,
+            room: 0..length,
+        })
+    }
+
+    /// Starts the file over under another salt, which the caller must store before it appends.
+    pub(super) fn restart(self, salt: u64) -> Self {
+        Self {
+            salt,
+            room: 0..self.room.end,
+            ..self
+        }
+    }
+
+    /// Makes a batch durable. Returns `false` if there is no room for it, and after any error.
+    pub(super) fn append(&mut self, sequence: Sequence, writes: &[WriteOp]) -> io::Result<bool> {
+        let ranges = writes.iter();
+        let ranges = ranges.map(|write| (write.bytes(), !write.payload().is_empty()));
+        let contents: Contents = (sequence, ranges.collect());
+        let contents = postcard::to_stdvec(&contents).map_err(VolumeError::Encoding)?;
+        let data_bytes: usize = writes.iter().map(|write| write.payload().len()).sum();
+        let body_bytes = contents.len() + data_bytes;
+        let length = ((HEADER_BYTES + body_bytes) as u64).next_multiple_of(BLOCK_BYTES);
+        let offset = self.room.start;
+        if offset + length > self.room.end {
+            return Ok(false);
+        }
+
+        let mut record = Buffer::new(in_memory(length));
+        let (mut header, body) = record.split_at_mut(HEADER_BYTES);
+        let mut rest = &mut *body;
+        rest.put_slice(&contents);
+        writes
+            .iter()
+            .for_each(|write| rest.put_slice(write.payload()));
+        rest.fill(0);
+        header.put_u64_le(self.salt);
+        header.put_uint_le(body_bytes as u64, 4);
+        header.put_u32_le(checksum(&body[..body_bytes], offset));
+
+        self.room.start = self.room.end;
+        block_on(Arc::clone(&self.file).submit(Operation::Write {
+            offset,
+            parts: vec![record.freeze()],
+            durably: true,
+        }))?;
+        self.room.start = offset + length;
+        Ok(true)
+    }
+}
+
+/// Returns the batches in the log that has this `salt`, in order. It fails if one is damaged, other
+/// than the last, which a power cut may have torn.
+pub(super) fn read(
+    directory: &dyn Directory,
+    salt: u64,
+) -> io::Result<Vec<(Sequence, Vec<WriteOp>)>> {
+    let file = directory.open(Path::new(COMMIT_LOG_FILE))?;
+    let file = file.ok_or(VolumeError::CommitLogDamaged)?;
+    file.claim()?;
+    // The last record may not be durable yet, and recovery is about to rely on it.
+    crate::storage::sync_and_evict(&*file)?;
+    let length = file.length()?.min(FILE_BYTES_MAX);
+    let log = block_on(file.submit(Operation::Read(0..length)))?.freeze();
+    let mut batches = Vec::new();
+    let mut next_offset = 0;
+    for offset in (0..length).step_by(in_memory(BLOCK_BYTES)) {
+        let Some(body) = body_at(&log, offset, salt).filter(|_| offset >= next_offset) else {
+            continue;
+        };
+        if offset > next_offset {
+            return Err(VolumeError::CommitLogDamaged.into());
+        }
+        next_offset += ((HEADER_BYTES + body.len()) as u64).next_multiple_of(BLOCK_BYTES);
+        batches.push(decode(&body).ok_or(Corruption::ImpossibleStagedWrite)?);
+    }
+    Ok(batches)
+}
+
+/// Includes the offset, so that a record is valid only where it was written.
+fn checksum(body: &[u8], offset: u64) -> u32 {
+    crc(body) ^ crc(&offset.to_le_bytes())
+}
+
+/// Returns the body of the record at `offset`, if there is a whole one.
+fn body_at(log: &Bytes, offset: u64, salt: u64) -> Option<Bytes> {
+    let mut rest = log.slice(in_memory(offset)..);
+    if rest.len() < HEADER_BYTES || rest.get_u64_le() != salt {
+        return None;
+    }
+    let (length, check) = (rest.get_u32_le() as usize, rest.get_u32_le());
+    (checksum(rest.get(..length)?, offset) == check).then(|| rest.slice(..length))
+}
+
+fn decode(body: &Bytes) -> Option<(Sequence, Vec<WriteOp>)> {
+    let ((sequence, ranges), data): (Contents, _) = postcard::take_from_bytes(body).ok()?;
+    let mut data = body.slice_ref(data);
+    let writes = ranges.into_iter().map(|(bytes, has_data)| {
+        let length = bytes.end.checked_sub(bytes.start)? * u64::from(has_data);
+        let length = usize::try_from(length)
+            .ok()
+            .filter(|it| *it <= data.len())?;
+        WriteOp::from_record(bytes, data.split_to(length))
+    });
+    Some((sequence, writes.collect::<Option<_>>()?))
+}
