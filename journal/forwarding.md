@@ -37,6 +37,27 @@ all. Hosts now report what they want to forward to each other host, and that is 
 - Copying could claim a seventh of a full feed at once, which is 9 MiB. Only what the link has tokens for is now paid in advance, and
   the rest is paced as it is sent.
 
+## A queue that priority does not get past
+
+A guest whose disk had just left got a third of its small writes through while the next disk was copied. Its requests had their tokens at once,
+but then waited in the network. The bucket lets a copy make up for a slow moment with a burst of 12 ms, and batches that were paid for in advance
+are sent in bursts too. A link that is paced at 99.7% takes four seconds to drain such a queue.
+
+| option | why not, or why |
+| --- | --- |
+| A smaller bucket | Its depth is what gives each class its threshold, and it does not govern when a batch that was paid for is sent. |
+| Small socket buffers, or the kernel's pacing | They cost wake-ups or timers on every stream, also when nobody is waiting. |
+| Pace copy batches again at the socket, only while requests are forwarded (kept) | A burst is then at most 1.5 ms, and the link has 2% to spare (`pacing/burst_limit.rs`). |
+
+| a guest with eight 4 KiB writes in flight, paced at 40 MB/s; a link of 6 Gb/s; median (worst) of three | before | after |
+| --- | --- | --- |
+| its share after its disk has left | 0.37 (0.32) | 1.01 (1.00) |
+| the evacuation's time over the wire limit | 1.07 (1.07) | 1.16 (1.23) |
+
+The guest's own extra writes take 3.5% of that link, and the spare share 2%. We put the rest down to late timers on a machine that was overloaded. The
+benchmark's shaper lets a burst of 2 ms through, and a real link does not, so there a request may still wait for about a millisecond. The limit
+needs `--uplink`.
+
 ## What is left
 
 A link whose rate was found by trial, without `--uplink`, still holds back only bulk copy, and its debt was already bounded. While no

@@ -319,6 +319,7 @@ impl OwnerProxy {
 
     /// Sends a request to a remote owner. Returns `None` if it must be tried again on a new route.
     async fn forward(&self, remote: &Remote, request: &Request) -> Option<Result<Reply, Error>> {
+        remote.pacer.note_request();
         if let Request::Write { data, .. } = request {
             let bytes = data.len() as u64;
             remote

@@ -59,6 +59,14 @@ impl Pacer {
         }
     }
 
+    /// Tells the links that a guest now depends on their latency.
+    pub(crate) fn note_request(&self) {
+        let now = Instant::now();
+        for link in self.context.links_to(&self.peer) {
+            link.note_forwarding(now);
+        }
+    }
+
     /// Waits until a write of `bytes` may be sent.
     pub(crate) async fn pay_for_write(&self, bytes: u64) {
         self.pay(bytes, Duration::MAX).await;
@@ -86,6 +94,7 @@ impl Pacer {
                 let slice = slices.fold(bytes, u64::min);
                 for link in &path.links {
                     link.charge(Class::Forwarded, slice, self.overhead, now);
+                    link.note_sending(slice, self.overhead, now);
                 }
                 self.traffic.paid_bytes.fetch_add(slice, Ordering::Relaxed);
                 bytes -= slice;

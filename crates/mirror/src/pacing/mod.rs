@@ -8,6 +8,7 @@
 //! `docs/pacing.md` relates these to the mechanisms that slow a guest.
 
 pub(crate) mod bandwidth;
+pub(crate) mod burst_limit;
 pub(crate) mod drive_share;
 pub(crate) mod precedence;
 pub(crate) mod token_bucket;

@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::pacing::bandwidth::{BandwidthEstimator, DeliverySample};
+use crate::pacing::burst_limit::BurstLimit;
 use crate::pacing::saturating_u64;
 
 /// The distance between two thresholds, as time on the link. It is also how long unused tokens take
@@ -85,6 +86,7 @@ struct Bucket {
     ranks: BTreeSet<Rank>,
     /// Present if the rate is estimated. An estimate may be too low, so it delays only bulk copy.
     estimator: Option<BandwidthEstimator>,
+    burst_limit: BurstLimit,
 }
 
 impl MemberCount {
@@ -180,7 +182,8 @@ impl PriorityTokenBucket {
         let Some((_, step)) = bucket.refill(now) else {
             return;
         };
-        let bytes = bytes as f64 * overhead;
+        // The tokens must run out before the burst limit does, or frames would pile up unsent.
+        let bytes = bytes as f64 * overhead * bucket.burst_limit.cost_factor(now);
         let is_bulk = matches!(class, Class::Bulk { .. });
         // With an estimated rate, the other classes are never delayed. Their debt must be bounded,
         // or bulk copy could never pay it off.
@@ -202,6 +205,30 @@ impl PriorityTokenBucket {
             bytes
         };
         bucket.forwarding_credit = (bucket.forwarding_credit + earned).clamp(0.0, 4.0 * step);
+    }
+
+    /// Records that a guest's request of any kind is being forwarded over this link. An estimated
+    /// rate is not exact enough for the burst limit that this turns on.
+    pub fn note_forwarding(&self, now: Instant) {
+        let mut bucket = self.bucket.lock();
+        if bucket.estimator.is_none() {
+            bucket.burst_limit.note_forwarding(now);
+        }
+    }
+
+    /// Records that `bytes` are going to a socket now, however long ago they were charged.
+    pub fn note_sending(&self, bytes: u64, overhead: f64, now: Instant) {
+        let mut bucket = self.bucket.lock();
+        if let Some(rate) = bucket.bytes_per_second {
+            let time = Duration::from_secs_f64(bytes as f64 * overhead / rate as f64);
+            bucket.burst_limit.sending(time, now);
+        }
+    }
+
+    /// Returns how long a copy batch that has been charged for must still wait, so that forwarded
+    /// requests do not queue behind it.
+    pub(crate) fn burst_delay(&self, now: Instant) -> Duration {
+        self.bucket.lock().burst_limit.delay(now)
     }
 
     /// Returns tokens that were charged in advance and then not needed.

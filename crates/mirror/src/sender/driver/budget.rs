@@ -153,6 +153,9 @@ impl<'a> Budget<'a> {
 
     /// Pays for a frame of `bytes` that was sent, of which `charged` were paid for in advance.
     pub(super) fn charge_frame(&self, bytes: u64, charged: u64) {
+        for link in &self.mirror.mirror_config.borrow().links {
+            link.note_sending(bytes, self.route.overhead(), Instant::now());
+        }
         if bytes >= charged {
             self.charge(self.write_class(), bytes - charged, Instant::now());
         } else {
@@ -187,6 +190,23 @@ impl<'a> Budget<'a> {
                 );
             }
             tokio::time::sleep(delay.min(SLEEP_MAX)).await;
+        }
+    }
+
+    /// Waits until a copy batch would leave no queue in front of forwarded requests. It waits only
+    /// once and briefly, so that other traffic cannot keep the batch waiting.
+    pub(super) async fn wait_for_short_queue(&self) {
+        let delay = |link: &Arc<PriorityTokenBucket>| link.burst_delay(Instant::now());
+        let delay = self
+            .mirror
+            .mirror_config
+            .borrow()
+            .links
+            .iter()
+            .map(delay)
+            .max();
+        if let Some(delay) = delay.filter(|delay| !delay.is_zero()) {
+            tokio::time::sleep(delay.min(FRAME_TIME)).await;
         }
     }
 

@@ -170,6 +170,7 @@ impl Stream<'_> {
                     if charged.is_none() {
                         self.budget.wait_to_send().await;
                     }
+                    self.budget.wait_for_short_queue().await;
                     (frame, charged.unwrap_or(0))
                 }
             };
