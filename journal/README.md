@@ -21,6 +21,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [verification](verification.md) | `disk verify` holds no lock, and repairs only on request; a guest's wait for a sync standby is bounded |
 | [data-path](data-path.md) | direct or cached I/O, huge pages, io_uring, compression; the rivals are in f142a75 and 9c090a1 |
 | [lanes](lanes.md) | one ordered stream over several connections; aws-lc-rs; checkpoints that scale with the link |
+| [direct-io](direct-io.md) | images bypass the page cache, through an io_uring on each thread; a commit log for guests that flush often |
 | [device](device.md) | a fixed rule shares a drive, in place of a feedback loop; the first-ranked copy goes first; direct I/O for guests is c8852cc |
 | [standby](standby.md) | cutting and staging points; one that was rolled back |
 | [rebuilding](rebuilding.md) | an owner's lost copy, from its sync standby |

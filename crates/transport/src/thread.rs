@@ -1,6 +1,6 @@
 //! Gives each long-lived connection a thread of its own.
 //!
-//! Most requests are served from the page cache, which costs less than waking another thread. So
+//! Waking another thread would add half as much again to a request on a fast drive. So
 //! one thread reads a connection's requests, runs them and replies. See `journal/nbd.md`.
 
 use std::io;

@@ -10,8 +10,8 @@
 //!
 //! In this crate a *write* is any [`WriteOp`], so it includes trims and zeroing.
 //!
-//! The guest's requests and the waits at the [`Gate`] are asynchronous. Everything else blocks, and
-//! reaches the device only through the traits in [`storage`], so that a simulation can run it step
+//! The guest's requests and the waits at the [`Gate`] are asynchronous. Everything else blocks,
+//! with its I/O at depth inside [`block_on`]. All of it reaches the device only through the traits in [`storage`], so that a simulation can run it step
 //! by step and cut the power anywhere.
 
 mod attachments;
