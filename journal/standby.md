@@ -20,7 +20,7 @@ claim is open, and the stream has reached the last batch that any read may have 
 ## Staging
 
 A journal alone grows with every rewrite during a catch-up. A sparse overlay alone costs allocations and an index sync for each small
-point. So there are both, and the sender says which applies.
+point. So there are both. At first every catch-up went to the overlay; [catch-up.md](catch-up.md) says why few do now.
 
 ## Measured
 

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidewater_device::Buffer;
 
@@ -23,6 +23,8 @@ use crate::write_op::{WriteOp, net_effect};
 /// How many of one group's writes the device is given at once. A drive needs about this many small
 /// writes to reach its rate.
 const WRITE_DEPTH: usize = 32;
+/// How many of one group's reads the device is given at once, for the same reason.
+const READ_DEPTH: usize = 32;
 /// The most data that is in flight for one group of writes, which is what a read may queue behind.
 const WRITE_DEPTH_BYTES: u64 = 4 << 20;
 /// Adjacent writes are joined until they have this much data, or [`JOINED_PARTS_MAX`] parts.
@@ -135,6 +137,17 @@ impl Image {
     /// Like [`Image::read`], but without a copy of the data.
     pub fn read_shared(&self, bytes: ByteRange) -> io::Result<Bytes> {
         block_on(self.submit_read(bytes)).map(Buffer::freeze)
+    }
+
+    /// Reads each of `pieces`, many at once. It blocks.
+    pub(crate) fn read_all(&self, pieces: &[ByteRange]) -> io::Result<Vec<Bytes>> {
+        let read = |piece: &ByteRange| self.submit_read(piece.clone()).map_ok(Buffer::freeze);
+        block_on(
+            stream::iter(pieces)
+                .map(read)
+                .buffered(READ_DEPTH)
+                .try_collect(),
+        )
     }
 
     pub(crate) fn read_as_write(&self, bytes: ByteRange) -> io::Result<WriteOp> {

@@ -105,8 +105,13 @@ pub(crate) enum Staging {
     /// Everything is in the image.
     #[default]
     Nothing,
-    /// Recovery points, in the journal's segments from `first` on.
-    Journal { salt: u64, first: u64 },
+    /// Recovery points, in the journal's segments from `first` on. Writes that follow the last point
+    /// are part of a catch-up if they end by `saved`, and are otherwise dropped.
+    Journal {
+        salt: u64,
+        first: u64,
+        saved: Option<JournalOffset>,
+    },
     /// Part of a catch-up, which is durable up to `index_bytes` of the spill's index. Once it
     /// `is_sealed`, it is complete and must be applied to the image.
     Spill {
@@ -114,6 +119,13 @@ pub(crate) enum Staging {
         index_bytes: u64,
         is_sealed: bool,
     },
+}
+
+/// A place in a standby's journal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct JournalOffset {
+    pub segment: u64,
+    pub bytes: u64,
 }
 
 impl State {

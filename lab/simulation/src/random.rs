@@ -40,7 +40,7 @@ enum Action {
     ReadCopyBatch,
     CompleteCheckpoint,
     Exchange,
-    Retire,
+    Fold,
     Verify,
     OpenSnapshot,
     StartMove,
@@ -78,7 +78,7 @@ const WEIGHTS: [(Action, usize); 33] = [
     (Action::ReadCopyBatch, 24),
     (Action::CompleteCheckpoint, 12),
     (Action::Exchange, 24),
-    (Action::Retire, 4),
+    (Action::Fold, 12),
     (Action::Verify, 4),
     (Action::OpenSnapshot, 6),
     (Action::StartMove, 2),
@@ -166,8 +166,11 @@ pub(crate) fn random_limits() -> Limits {
         log_step_bytes: 16 << 10,
         log_slack_bytes: any(&[0, 1 << 10, 8 << 20]),
         slice_blocks: any(&[1, 8, 1 << 17]),
-        unapplied_bytes: any(&[8 << 10, 32 << 20]),
+        unsynced_bytes: any(&[8 << 10, 32 << 20]),
         segment_bytes: any(&[1 << 10, 32 << 10, 32 << 20]),
+        fold_bytes: any(&[1, 16 << 10, 4 << 20]),
+        unfolded_bytes: any(&[4 << 10, 64 << 10, 256 << 20]),
+        catch_up_slack_bytes: any(&[0, 0, 1 << 30]),
     }
 }
 
@@ -312,7 +315,10 @@ impl World {
                 self.on_stream(peer, Stream::complete_checkpoint);
             }
             Action::Exchange => self.exchange(peer),
-            Action::Retire => tolerate(self.volume(Some(Peer::Standby)).replica().retire_segment()),
+            Action::Fold => {
+                let replica = self.volume(Some(Peer::Standby)).replica();
+                (0..any(&[1, 1, 8])).for_each(|_| tolerate(replica.fold_some().map(drop)));
+            }
             Action::Verify => {
                 self.always(peer, |stream| stream.is_verifying = true);
                 self.verify(peer);

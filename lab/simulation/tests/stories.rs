@@ -17,9 +17,11 @@ const SECTORS: u64 = 515;
 
 /// Runs `story` on an empty disk with several seeds, because each power cut keeps something else.
 fn run_story(story: impl Fn(&mut World) + Sync) {
-    seeds(0..20, || {
-        story(&mut World::new(SECTORS, 0..0, Limits::default()))
-    });
+    run_story_with(Limits::default(), story);
+}
+
+fn run_story_with(limits: Limits, story: impl Fn(&mut World) + Sync) {
+    seeds(0..20, || story(&mut World::new(SECTORS, 0..0, limits)));
 }
 
 fn fill(world: &mut World) {
@@ -277,7 +279,12 @@ fn a_hot_block_is_sent_once_a_point() {
 
 #[test]
 fn a_long_catch_up_stages_each_block_once() {
-    run_story(|world| {
+    // With no slack, a catch-up counts as long once it has written its blocks twice over.
+    let limits = Limits {
+        catch_up_slack_bytes: 0,
+        ..Limits::default()
+    };
+    run_story_with(limits, |world| {
         world.converge(Standby);
         world.disconnect(Standby);
         fill(world);
@@ -294,6 +301,8 @@ fn a_long_catch_up_stages_each_block_once() {
             .unwrap();
         assert!(copied_bytes(world, Standby) > 100 * BLOCK_BYTES);
         assert!(spill.allocated_bytes().unwrap() <= (8 + 10 * 4) * BLOCK_BYTES);
+        let journal = world.disk(Some(Standby)).open("journal.0".as_ref());
+        assert!(journal.unwrap().is_none());
     });
 }
 

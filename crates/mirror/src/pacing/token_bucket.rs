@@ -65,6 +65,8 @@ pub struct PriorityTokenBucket {
     pub(crate) waiting_guests: MemberCount,
     /// The moves that cross this link. They share the memory for writes that are in flight.
     pub(crate) moves: MemberCount,
+    /// The busy standbys whose streams cross this link. They share the memory for queued writes.
+    pub(crate) busy_standbys: MemberCount,
 }
 
 /// Counts the values that [`MemberCount::join`] has returned and that have not been dropped.

@@ -129,6 +129,7 @@ pub struct CutoverMessage {
     pub move_stats: MoveStats,
     /// The blocks that each of the disk's standbys lacks, so that the new owner can resume their
     /// streams.
+    #[serde(with = "super::packed_runs")]
     pub standbys: Vec<(ResumeState, Runs)>,
 }
 

@@ -7,4 +7,5 @@ pub(crate) mod compression;
 pub(crate) mod error;
 pub(crate) mod lane;
 pub(crate) mod message;
+pub(crate) mod packed_runs;
 pub mod wire;

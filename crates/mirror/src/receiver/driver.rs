@@ -256,7 +256,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             // that ends a catch-up can take long, and is not.
             let is_quick = match message {
                 Message::Point { .. } => !std::mem::take(&mut is_catching_up),
-                Message::Ping | Message::Checkpoint(_) | Message::Prepare(_) => true,
+                Message::Ping | Message::Checkpoint(_) => true,
                 // The sync at the cutover may be slow, and the sender must not take that for
                 // silence.
                 Message::Start { .. }
@@ -264,6 +264,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 | Message::BlocksOnLane { .. }
                 | Message::CatchUp
                 | Message::Reached(_)
+                | Message::Prepare(_)
                 | Message::Cutover(_) => false,
             };
             is_catching_up |= matches!(message, Message::CatchUp);
@@ -281,12 +282,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 Step::Save(checkpoint) => {
                     unsaved.send_replace(Some(checkpoint));
                 }
-                Step::Prepare(epoch) => {
-                    if inbound.saves_before_next_frame() {
-                        retire.send_replace(());
-                    }
-                    target.prepare(epoch).await?;
-                }
+                Step::Prepare(epoch) => target.prepare(epoch).await?,
                 Step::Cutover(mut cutover) => {
                     let micros = u64::try_from(arrived.elapsed().as_micros()).unwrap_or(0);
                     let pause_micros = &mut cutover.move_stats.pause_micros;
@@ -299,7 +295,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 durable: self.volume.durable_position(),
             })
             .await?;
-            if self.volume.replica().needs_retiring() {
+            if self.volume.replica().needs_folding() {
                 retire.send_replace(());
             }
             // Yielding lets `stop` and the other loops run, however fast the frames arrive.
@@ -374,18 +370,11 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         Ok(())
     }
 
-    /// Syncs a standby's image in the background, either to free a segment of its journal or to
-    /// shorten the sync of a coming handoff.
+    /// Folds a standby's journal into its image in the background.
     async fn keep_retiring(&self, mut due: watch::Receiver<()>) -> io::Result<()> {
         while due.changed().await.is_ok() {
-            let sync = |volume: &Volume| {
-                if volume.replica().needs_retiring() {
-                    volume.replica().retire_segment()
-                } else {
-                    volume.image().sync()
-                }
-            };
-            self.run_holding(&self.background_work, sync).await?;
+            let fold = |volume: &Volume| volume.replica().fold_some();
+            while self.run_holding(&self.background_work, fold).await? {}
         }
         Ok(())
     }

@@ -106,7 +106,7 @@ impl Inbound {
     /// stream left unfinished. No other stream may be writing to `volume`.
     pub fn open(volume: &Arc<Volume>, bytes_received: u64) -> io::Result<(Self, ReceiverHello)> {
         let replica = volume.replica();
-        replica.reset_to_last_point()?;
+        replica.begin_stream()?;
         let hello = ReceiverHello {
             checkpoint: replica.checkpoint(),
             point: replica.point(),
@@ -281,7 +281,7 @@ impl Inbound {
             Message::Checkpoint(_) => return Err(ProtocolError::ForeignCheckpoint.into()),
             Message::Ping => {}
             Message::Reached(position) => replica.note_reached(position)?,
-            Message::Prepare(epoch) => return Ok(Step::Prepare(epoch)),
+            Message::Prepare(epoch) => return replica.fold_all().map(|()| Step::Prepare(epoch)),
             Message::Cutover(cutover)
                 if cutover.frames == frames_before && cutover.checkpoint.lineage == lineage =>
             {

@@ -5,9 +5,12 @@ use tidewater_volume::{
     BlockRange, Checkpoint, RecoveryPoint, ResumeState, Runs, Volume, block_count,
 };
 
-/// The most runs of blocks that the cutover message carries for one standby, which keeps it within
-/// a frame. A standby that lacks more is compared by hash after the move.
-const EXPORTED_RUNS_MAX: usize = 1 << 18;
+use crate::protocol::packed_runs;
+use crate::protocol::wire::FRAME_BYTES_MAX;
+
+/// How much of the cutover message's frame the standbys' backlogs may take. That is over 2.7 million
+/// scattered blocks of a 2 TiB disk. A standby that lacks more is compared by hash after the move.
+const EXPORTED_BYTES_MAX: usize = FRAME_BYTES_MAX - (64 << 10);
 
 /// What the source may take its own image for, if it becomes the standby after the handoff.
 #[derive(Clone, Copy, Debug)]
@@ -51,18 +54,38 @@ pub fn export_standby_state(
     let tracker = volume.tracker()?;
     let blocks = block_count(volume.size_bytes());
     let mut standbys = Vec::new();
+    let mut bytes_left = EXPORTED_BYTES_MAX;
     for peer_tracker in tracker
         .peer_trackers()
         .iter()
         .filter(|peer_tracker| peer_tracker.peer() != destination)
     {
         let backlog = peer_tracker.backlog();
-        let unreplicated: Runs = backlog
+        // No run takes less than two bytes.
+        let runs_max = bytes_left / 2;
+        let mut unreplicated: Runs = backlog
             .unreplicated_in(BlockRange::new(0, blocks))
-            .take(EXPORTED_RUNS_MAX + 1)
+            .take(runs_max + 1)
             .collect();
-        if unreplicated.len() <= EXPORTED_RUNS_MAX {
+        let is_whole = unreplicated.len() <= runs_max;
+        // The list consists of a few sorted parts, which this sort only has to merge.
+        unreplicated.sort_by_key(|run| run.start);
+        unreplicated.dedup_by(|next, run| {
+            let touches = next.start <= run.end;
+            if touches {
+                run.end = run.end.max(next.end);
+            }
+            touches
+        });
+        let bytes = packed_runs::encoded_bytes(&unreplicated);
+        if is_whole && bytes <= bytes_left {
+            bytes_left -= bytes;
             standbys.push((backlog.resume_state(), unreplicated));
+        } else {
+            tracing::warn!(
+                standby = %peer_tracker.peer(),
+                "a standby lacks too many blocks to list, so it will be compared by hash after the move"
+            );
         }
     }
     let standby_seed = successor.map(|copy| {

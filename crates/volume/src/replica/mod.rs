@@ -5,9 +5,10 @@
 //! it receives. It *seals* a whole recovery point atomically, and only then applies the staged
 //! writes to the image.
 //!
-//! A standby that is keeping up stages its writes in the [`journal`], which is sequential. A
-//! standby that has fallen behind gets a *catch-up* of any length, and stages that in the
-//! [`spill`], which is indexed by block.
+//! A standby stages its writes in the [`journal`], which is sequential, and folds them into the
+//! image in the background. A standby that has fallen behind gets a *catch-up*, which is a recovery
+//! point of any length. A catch-up that keeps rewriting the same blocks, or that must be read, moves
+//! to the [`spill`], which is slower but is indexed by block.
 //!
 //! The image, with every sealed write applied to it, always equals the newest recovery point.
 

@@ -1,18 +1,25 @@
 //! Snapshot readers, which go on seeing one recovery point while the standby moves past it.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use tidewater_device::{Error, Extent};
 
 use crate::extents::extents;
 use crate::image::Image;
 use crate::state::RecoveryPoint;
-use crate::storage::{Directory, File};
-use crate::units::{BlockBitmap, BlockRange, ByteRange, block_count, overlap, pieces, within};
+use crate::storage::{Directory, File, Operation, block_on};
+use crate::units::{
+    BlockBitmap, BlockRange, BlockSet, ByteRange, block_count, overlap, pieces, within,
+};
 use crate::write_op::WriteOp;
+
+/// About this much old data is read at a time, to be saved for a reader.
+const SAVE_BYTES: u64 = 4 << 20;
 
 /// A read-only view of a standby at one recovery point, for example for a backup.
 ///
@@ -25,13 +32,24 @@ pub struct SnapshotReader {
     image: Arc<Image>,
     /// The disk's size at the recovery point. The image may grow past this.
     size_bytes: u64,
-    /// What the `saved` blocks held at the recovery point, at the same offsets as in the image. The
-    /// file has no name, so its space is freed with the reader.
+    /// The data that the `saved` blocks held at the recovery point, in the order in which it was
+    /// saved. Appending is several times as fast as filling the holes of a sparse file. The file has
+    /// no name, so its space is freed with the reader.
     file: Arc<dyn File>,
     saved: BlockBitmap,
-    /// How much more data may be saved.
-    room_bytes: AtomicU64,
+    /// The pieces in `file`, by their offset in the disk. A saved block that is in none was a hole.
+    pieces: Mutex<BTreeMap<u64, SavedPiece>>,
+    /// How much of `file` is in use.
+    pinned_bytes: AtomicU64,
+    pinned_bytes_max: u64,
     is_disconnected: AtomicBool,
+}
+
+/// Where a piece of old data ends in the disk, and where it starts in a reader's file.
+#[derive(Clone, Copy, Debug)]
+struct SavedPiece {
+    end: u64,
+    file_offset: u64,
 }
 
 /// The image, and the readers for which old blocks must be saved before it changes.
@@ -65,7 +83,9 @@ impl CopyOnWriteImage {
             size_bytes: self.image.size_bytes(),
             file,
             saved: BlockBitmap::new(block_count(self.image.size_bytes())),
-            room_bytes: pinned_bytes_max.into(),
+            pieces: Mutex::default(),
+            pinned_bytes: 0.into(),
+            pinned_bytes_max,
             is_disconnected: false.into(),
         });
         self.readers.retain(|reader| reader.strong_count() > 0);
@@ -73,22 +93,22 @@ impl CopyOnWriteImage {
         Ok(reader)
     }
 
-    /// Applies `write` to the image. A reader whose old blocks cannot be saved is disconnected, so
+    /// Applies `writes` to the image. A reader whose old blocks cannot be saved is disconnected, so
     /// that the standby never fails because of a reader.
-    pub(super) fn apply(&mut self, write: &WriteOp) -> io::Result<()> {
+    pub(super) fn apply_all(&mut self, writes: &[WriteOp]) -> io::Result<()> {
         self.readers.retain(|reader| {
             let Some(reader) = reader.upgrade() else {
                 return false;
             };
             reader
-                .save(write.blocks())
+                .save(writes)
                 .inspect_err(|error| {
                     tracing::warn!(%error, "cannot keep a snapshot, so its reader is disconnected");
                     reader.disconnect();
                 })
                 .is_ok()
         });
-        self.image.apply(write)
+        self.image.apply_all(writes)
     }
 
     pub(super) fn disconnect_all(&mut self) {
@@ -116,8 +136,14 @@ impl SnapshotReader {
         // the time of this read is found below.
         let mut buffer = self.image.read(bytes.clone())?;
         for saved in self.saved_in(&bytes) {
-            self.file
-                .read_at(&mut buffer[within(&saved, bytes.start)], saved.start)?;
+            buffer[within(&saved, bytes.start)].fill(0);
+            let mut rest = saved;
+            while let Some((piece, file_offset)) = self.first_piece_in(&rest) {
+                let read = Operation::Read(file_offset..file_offset + (piece.end - piece.start));
+                let data = block_on(Arc::clone(&self.file).submit(read))?;
+                buffer[within(&piece, bytes.start)].copy_from_slice(&data);
+                rest.start = piece.end;
+            }
         }
         self.check().map(|()| buffer)
     }
@@ -130,22 +156,15 @@ impl SnapshotReader {
         for (index, extent) in extents.iter_mut().enumerate() {
             let range = offset..offset + extent.length;
             offset = range.end;
-            let saved = self
-                .file
-                .seek_data(range.start)?
-                .filter(|data| *data < range.end);
-            if let Some(data) = saved.filter(|_| extent.hole) {
+            if let Some((data, _)) = self.first_piece_in(&range).filter(|_| extent.hole) {
                 // The image has a hole where the snapshot has data, because of a later trim. The
                 // reply ends with the hole before that data, or with the data itself if there is no
                 // such hole.
-                let end = if data > range.start {
-                    data
-                } else {
-                    self.file.seek_hole(data)?
-                };
+                let hole = data.start > range.start;
+                let end = if hole { data.start } else { data.end };
                 *extent = Extent {
-                    length: end.min(range.end) - range.start,
-                    hole: data > range.start,
+                    length: end - range.start,
+                    hole,
                 };
                 extents.truncate(index + 1);
                 break;
@@ -154,47 +173,71 @@ impl SnapshotReader {
         self.check().map(|()| extents)
     }
 
+    /// Returns the first part of `bytes` for which old data is saved, and its offset in the file.
+    fn first_piece_in(&self, bytes: &ByteRange) -> Option<(ByteRange, u64)> {
+        let pieces = self.pieces.lock();
+        let straddling = pieces.range(..bytes.start).next_back();
+        let mut candidates = straddling.into_iter().chain(pieces.range(bytes.clone()));
+        candidates.find_map(|(start, piece)| {
+            let part = overlap(&(*start..piece.end), bytes)?;
+            Some((part.clone(), piece.file_offset + (part.start - start)))
+        })
+    }
+
     fn saved_in(&self, bytes: &ByteRange) -> impl Iterator<Item = ByteRange> {
         let runs = self.saved.runs(BlockRange::covering(bytes.clone()));
         runs.filter_map(|run| overlap(&run.to_bytes(self.size_bytes()), bytes))
     }
 
-    /// Saves those of `blocks` that have not been saved yet.
-    fn save(&self, blocks: BlockRange) -> io::Result<()> {
-        let Some(blocks) = blocks.overlap(self.saved.whole_disk()) else {
-            return Ok(());
-        };
-        let mut from = blocks.start;
-        for saved in self
-            .saved
-            .runs(blocks)
-            .chain(std::iter::once(BlockRange::new(blocks.end, blocks.end)))
-        {
-            for data in self
-                .image
-                .data_in(BlockRange::new(from, saved.start).to_bytes(self.size_bytes()))
-            {
-                pieces(data?, 1 << 20).try_for_each(|piece| self.save_data(piece))?;
-            }
-            from = saved.end;
+    /// Saves the blocks that `writes` touch, unless they have been saved already.
+    fn save(&self, writes: &[WriteOp]) -> io::Result<()> {
+        let mut unsaved = BlockSet::default();
+        let in_disk = |write: &WriteOp| write.blocks().overlap(self.saved.whole_disk());
+        for blocks in writes.iter().filter_map(in_disk) {
+            unsaved.insert(blocks);
+            self.saved.runs(blocks).for_each(|run| unsaved.remove(run));
         }
-        self.saved.set(blocks);
+        let mut unread = Vec::new();
+        let mut unread_bytes = 0;
+        for run in unsaved.iter() {
+            for data in self.image.data_in(run.to_bytes(self.size_bytes)) {
+                for piece in pieces(data?, 1 << 20) {
+                    unread_bytes += piece.end - piece.start;
+                    unread.push(piece);
+                    if unread_bytes >= SAVE_BYTES {
+                        self.save_data(&std::mem::take(&mut unread))?;
+                        unread_bytes = 0;
+                    }
+                }
+            }
+        }
+        self.save_data(&unread)?;
+        unsaved.iter().for_each(|run| self.saved.set(run));
         Ok(())
     }
 
-    fn save_data(&self, bytes: ByteRange) -> io::Result<()> {
-        let room = self
-            .room_bytes
-            .load(Ordering::Relaxed)
-            .checked_sub(bytes.end - bytes.start);
-        self.room_bytes
-            .store(room.ok_or(io::ErrorKind::QuotaExceeded)?, Ordering::Relaxed);
-        self.file
-            .write_at(&[&self.image.read(bytes.clone())?], bytes.start)
+    fn save_data(&self, pieces: &[ByteRange]) -> io::Result<()> {
+        let bytes = pieces.iter().map(|piece| piece.end - piece.start).sum();
+        let mut file_offset = self.pinned_bytes.fetch_add(bytes, Ordering::Relaxed);
+        if file_offset + bytes > self.pinned_bytes_max {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
+        if pieces.is_empty() {
+            return Ok(());
+        }
+        let data = self.image.read_all(pieces)?.concat();
+        block_on(Arc::clone(&self.file).submit(Operation::write(file_offset, data.into())))?;
+        let mut saved = self.pieces.lock();
+        for &ByteRange { start, end } in pieces {
+            saved.insert(start, SavedPiece { end, file_offset });
+            file_offset += end - start;
+        }
+        Ok(())
     }
 
     fn disconnect(&self) {
         self.is_disconnected.store(true, Ordering::SeqCst);
+        self.pieces.lock().clear();
         if let Err(error) = self.file.set_length(0) {
             tracing::debug!(%error, "a snapshot's space stays in use until its reader has gone");
         }

@@ -1,5 +1,5 @@
-//! The spill, in which a standby stages a catch-up. It is a sparse file with the image's own
-//! offsets.
+//! The spill, in which a standby stages a catch-up that does not suit the journal. It is a sparse
+//! file with the image's own offsets.
 //!
 //! However long the catch-up is, and however often a block is rewritten, each block takes its space
 //! only once.
@@ -12,6 +12,7 @@ use super::snapshot::CopyOnWriteImage;
 use crate::crash;
 use crate::error::Corruption;
 use crate::image::Image;
+use crate::state::Staging;
 use crate::storage::{Directory, Reader, Writer, sync_and_evict};
 use crate::units::{
     BlockBitmap, BlockRange, BlockSet, ByteRange, Runs, block_count, overlap, pieces, within,
@@ -36,6 +37,7 @@ impl Spill {
     pub(super) fn create(directory: &dyn Directory, size_bytes: u64) -> io::Result<Self> {
         let [data, index] = SPILL_FILES.map(|name| directory.create(Path::new(name)));
         let data = data?;
+        data.claim()?;
         let salt = directory.salt()?;
         data.set_length(size_bytes)?;
         directory.sync()?;
@@ -66,6 +68,7 @@ impl Spill {
         });
         let data = data?;
         let index = index?;
+        data.claim()?;
         if index_bytes > 0 && data.length()? < size_bytes {
             return Err(Corruption::SpillCutShort.into());
         }
@@ -98,34 +101,33 @@ impl Spill {
         self.data.lengthen(size_bytes)
     }
 
-    pub(super) fn salt(&self) -> u64 {
-        self.salt
-    }
-
-    /// Stages `write`. A block that it covers only in part is first filled from `image`.
-    pub(super) fn push(&mut self, write: &WriteOp, image: &Image) -> io::Result<()> {
-        let blocks = write.blocks();
-        for edge in [blocks.start, blocks.end - 1] {
-            let bytes = self.bytes(BlockRange::single(edge));
-            let is_covered = overlap(&bytes, &write.bytes()).as_ref() == Some(&bytes);
-            if !is_covered && !self.present.contains(edge) && !image.is_hole(&bytes)? {
-                self.data.apply(&image.read_as_write(bytes)?)?;
-                self.add(BlockRange::single(edge));
-            } else if !is_covered && !self.present.contains(edge) {
-                self.data.apply(&WriteOp::zero(bytes))?;
+    /// Stages `writes`, in order. A block that one covers only in part is first filled from `image`.
+    pub(super) fn push_all(&mut self, writes: &[WriteOp], image: &Image) -> io::Result<()> {
+        let mut staged = Vec::with_capacity(writes.len());
+        for write in writes {
+            let blocks = write.blocks();
+            for edge in [blocks.start, blocks.end - 1] {
+                let bytes = self.bytes(BlockRange::single(edge));
+                let is_covered = overlap(&bytes, &write.bytes()).as_ref() == Some(&bytes);
+                if !is_covered && !self.present.contains(edge) && !image.is_hole(&bytes)? {
+                    staged.push(image.read_as_write(bytes)?);
+                    self.add(BlockRange::single(edge));
+                } else if !is_covered && !self.present.contains(edge) {
+                    staged.push(WriteOp::zero(bytes));
+                }
             }
-        }
-        self.data.apply(write)?;
-        match write {
-            WriteOp::Data { .. } => self.add(blocks),
-            // Where the image has a hole too, there is nothing to remember.
-            WriteOp::Zero { .. } => {
-                for data in image.data_in(write.bytes()) {
-                    self.add(BlockRange::covering(data?));
+            staged.push(write.clone());
+            match write {
+                WriteOp::Data { .. } => self.add(blocks),
+                // Where the image has a hole too, there is nothing to remember.
+                WriteOp::Zero { .. } => {
+                    for data in image.data_in(write.bytes()) {
+                        self.add(BlockRange::covering(data?));
+                    }
                 }
             }
         }
-        Ok(())
+        self.data.apply_all(&staged)
     }
 
     /// Puts the staged blocks over `buffer`, which holds the image from `offset` on.
@@ -135,15 +137,14 @@ impl Spill {
             let Some(shared) = overlap(&self.bytes(run), &bytes) else {
                 continue;
             };
-            self.data
-                .file()
-                .read_at(&mut buffer[within(&shared, offset)], shared.start)?;
+            let staged = self.data.read_shared(shared.clone())?;
+            buffer[within(&shared, offset)].copy_from_slice(&staged);
         }
         Ok(())
     }
 
-    /// Makes all that is staged durable, and returns the length of the index.
-    pub(super) fn sync(&mut self) -> io::Result<u64> {
+    /// Makes all that is staged durable, and returns what the state file must then say.
+    pub(super) fn sync(&mut self, is_sealed: bool) -> io::Result<Staging> {
         self.data.sync()?;
         let runs: Runs = std::mem::take(&mut self.unlisted).iter().collect();
         runs.chunks(1 << 16)
@@ -152,7 +153,12 @@ impl Spill {
         // record.
         self.index.append(&Runs::new(), &[])?;
         let index_bytes = self.index.length();
-        self.index.sync().map(|()| index_bytes)
+        self.index.sync()?;
+        Ok(Staging::Spill {
+            salt: self.salt,
+            index_bytes,
+            is_sealed,
+        })
     }
 
     /// Returns the most space that applying the spill can take in the image.
@@ -162,18 +168,33 @@ impl Spill {
             .min(image.size_bytes() - image.allocated_bytes())
     }
 
-    pub(super) fn apply_to_image(&self, image: &mut CopyOnWriteImage) -> io::Result<()> {
-        for run in self.present.runs(self.present.whole_disk()) {
-            for piece in pieces(self.bytes(run), 1 << 20) {
+    /// Writes the staged blocks to the image, about `step_bytes` at a time.
+    pub(super) fn apply_to_image(
+        &self,
+        image: &mut CopyOnWriteImage,
+        step_bytes: u64,
+    ) -> io::Result<()> {
+        let runs = self.present.runs(self.present.whole_disk());
+        let mut pieces = runs
+            .flat_map(|run| pieces(self.bytes(run), 1 << 20))
+            .peekable();
+        while pieces.peek().is_some() {
+            let mut writes = Vec::new();
+            let mut unread = Vec::new();
+            let mut bytes = 0;
+            while let Some(piece) = pieces.next_if(|_| bytes < step_bytes) {
+                bytes += piece.end - piece.start;
                 if self.data.is_hole(&piece)? {
-                    image.apply(&WriteOp::zero(piece))?;
+                    writes.push(WriteOp::zero(piece));
                 } else {
-                    let data = self.data.read(piece.clone())?.into();
-                    WriteOp::sparse(piece.start, &data)
-                        .try_for_each(|write| image.apply(&write))?;
+                    unread.push(piece);
                 }
-                crash::point("spill-while-folding");
             }
+            for (piece, data) in unread.iter().zip(self.data.read_all(&unread)?) {
+                writes.extend(WriteOp::sparse(piece.start, &data));
+            }
+            image.apply_all(&writes)?;
+            crash::point("spill-while-folding");
         }
         Ok(())
     }

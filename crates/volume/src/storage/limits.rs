@@ -23,12 +23,18 @@ pub struct Limits {
     /// Snapshots and checkpoints go into the intent log in slices of this many blocks. A record ends
     /// once it has an eighth as many runs.
     pub slice_blocks: u64,
-    /// A standby's unsynced recovery points are made durable and applied to its image once their
-    /// writes cost this much.
-    pub unapplied_bytes: u64,
-    /// A journal segment is retired in the background from this size on. At sixteen times this
-    /// size, the stream waits for that.
+    /// A standby's journal is synced once this much of it is unsynced.
+    pub unsynced_bytes: u64,
+    /// A standby's journal starts a new segment from this size on. Up to six times as much stays in
+    /// the page cache.
     pub segment_bytes: u64,
+    /// A standby reads back this much of what it has staged at a time, to write it to its image.
+    pub fold_bytes: u64,
+    /// A standby's stream waits once it has got this much further ahead of the image.
+    pub unfolded_bytes: u64,
+    /// A catch-up moves from the journal to the spill once it takes this much more than twice the
+    /// size of the blocks that it has written.
+    pub catch_up_slack_bytes: u64,
 }
 
 impl Default for Limits {
@@ -41,8 +47,11 @@ impl Default for Limits {
             mirror_queue_bytes: 64 << 20,
             log_slack_bytes: 8 << 20,
             slice_blocks: 1 << 17,
-            unapplied_bytes: 32 << 20,
-            segment_bytes: 32 << 20,
+            unsynced_bytes: 8 << 20,
+            segment_bytes: 4 << 20,
+            fold_bytes: 4 << 20,
+            unfolded_bytes: 256 << 20,
+            catch_up_slack_bytes: 1 << 30,
         }
     }
 }

@@ -28,7 +28,7 @@ use tidewater_device::Buffer;
 use tidewater_ownership::CopyId;
 
 use crate::error::VolumeError;
-use crate::units::ByteRange;
+use crate::units::{BLOCK_BYTES, ByteRange};
 
 pub use limits::Limits;
 pub use local::{ImportedFile, LocalDirectory, OtherUsers};
@@ -41,6 +41,10 @@ pub use slot::Slot;
 
 /// Files that this version wrote carry this number, and no others are read.
 pub const FORMAT_VERSION: u32 = 2;
+
+/// Without a map of a file's extents, a range up to this long is searched for holes block by block.
+/// It covers any data that a standby is sent in one write, and takes 256 quick system calls at most.
+const PROBED_BYTES_MAX: u64 = 1 << 20;
 
 /// A read or a write of a disk's data, which does not go through the page cache.
 #[derive(Debug)]
@@ -122,8 +126,15 @@ pub trait File: Debug + Send + Sync {
     /// The first byte from `offset` on that is not in a hole.
     fn seek_data(&self, offset: u64) -> io::Result<Option<u64>>;
 
-    /// The first byte from `offset` on that is in a hole, or the file's end.
+    /// The first byte from `offset` on that is in a hole, or the file's end. This may walk the whole
+    /// file, so use [`data_in`] instead.
     fn seek_hole(&self, offset: u64) -> io::Result<u64>;
+
+    /// Returns an offset up to which the start of `bytes` is not a hole, if that can be told with a
+    /// bounded amount of work.
+    fn mapped_data_end(&self, _bytes: &ByteRange) -> Option<u64> {
+        None
+    }
 
     /// Keeps QEMU, and every copy but `copy`, from writing to an imported image for as long as this
     /// file is open. Fails with `ResourceBusy` if one of them is using the image already.
@@ -252,7 +263,7 @@ pub fn is_out_of_space(error: &io::Error) -> bool {
     )
 }
 
-/// The parts of `bytes` that are not holes, in order.
+/// The parts of `bytes` that are not holes, in order. One part may directly follow another.
 pub fn data_in(file: &dyn File, bytes: ByteRange) -> impl Iterator<Item = io::Result<ByteRange>> {
     let Range {
         start: mut offset,
@@ -269,8 +280,27 @@ pub fn data_in(file: &dyn File, bytes: ByteRange) -> impl Iterator<Item = io::Re
             return Ok(None);
         };
         // A trim may come between the two seeks. Calling a hole data is harmless.
-        offset = file.seek_hole(start)?.max(start + 512).min(end);
+        offset = data_end(file, start..end)?.max(start + 512).min(end);
         Ok(Some(start..offset))
     };
     std::iter::from_fn(move || next().transpose())
+}
+
+/// Returns where the data at the start of `bytes` ends, or some earlier offset. It avoids a search
+/// for the next hole, which does not stop at the end of `bytes`.
+fn data_end(file: &dyn File, bytes: ByteRange) -> io::Result<u64> {
+    let mut offset = (bytes.start + 1).next_multiple_of(BLOCK_BYTES);
+    if offset >= bytes.end {
+        return Ok(bytes.end);
+    }
+    if let Some(end) = file.mapped_data_end(&bytes) {
+        return Ok(end);
+    }
+    if bytes.end - bytes.start > PROBED_BYTES_MAX {
+        return file.seek_hole(bytes.start);
+    }
+    while offset < bytes.end && file.seek_data(offset)? == Some(offset) {
+        offset += BLOCK_BYTES;
+    }
+    Ok(offset)
 }

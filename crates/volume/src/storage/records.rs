@@ -164,6 +164,11 @@ impl Reader {
         }
     }
 
+    /// Goes on from `offset`, which must be where a record starts or where the records end.
+    pub(crate) fn skip_to(self, offset: u64) -> Self {
+        Self { offset, ..self }
+    }
+
     /// Returns the offset of the next record.
     pub fn offset(&self) -> u64 {
         self.offset

@@ -112,6 +112,8 @@ pub struct Backlog {
     /// Present while writes are mirrored instead of being marked as dirty.
     mirror_queue: Option<MirrorQueue>,
     mirror_queue_bytes_max: u64,
+    /// The mirror queue's share of the host's memory, which may be below its own limit.
+    mirror_queue_share_bytes: u64,
     /// See [`Limits::slice_blocks`].
     slice_blocks: u64,
     /// The number of copy batches that have been taken, and not yet read or compared by the peer.
@@ -146,6 +148,7 @@ impl Backlog {
             has_new_position: false,
             mirror_queue: None,
             mirror_queue_bytes_max: limits.mirror_queue_bytes,
+            mirror_queue_share_bytes: u64::MAX,
             slice_blocks: limits.slice_blocks,
             open_copy_batches: 0,
             applied,
@@ -258,6 +261,11 @@ impl Backlog {
     /// Puts new writes into the mirror queue from now on, until the queue outgrows its limit.
     pub fn start_mirroring(&mut self) {
         self.mirror_queue.get_or_insert_default();
+    }
+
+    /// Lowers the mirror queue's limit to `share_bytes`, until this is called again.
+    pub fn set_mirror_queue_share(&mut self, share_bytes: u64) {
+        self.mirror_queue_share_bytes = share_bytes;
     }
 
     /// Goes back to marking writes as dirty. The blocks of the writes that are still queued become
@@ -421,7 +429,11 @@ impl Backlog {
             }
             self.sent.insert(blocks);
         }
-        if self.queued_write_bytes() > self.mirror_queue_bytes_max {
+        if self.queued_write_bytes()
+            > self
+                .mirror_queue_bytes_max
+                .min(self.mirror_queue_share_bytes)
+        {
             self.stop_mirroring();
         }
     }

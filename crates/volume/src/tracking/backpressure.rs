@@ -54,6 +54,11 @@ impl Backpressure {
         }
     }
 
+    /// Whether the stream to `replica` may set a limit.
+    pub fn is_granted_to(&self, replica: CopyId) -> bool {
+        *self.holder.lock() == Some(replica)
+    }
+
     /// Lets writes in only while [`Backpressure::written`] is below `limit`, if there is one. This
     /// does nothing unless `replica` has the grant.
     pub fn set_limit(&self, replica: CopyId, limit: Option<u64>) {

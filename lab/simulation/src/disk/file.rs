@@ -207,6 +207,7 @@ impl File for Handle {
     }
 
     fn seek_hole(&self, offset: u64) -> io::Result<u64> {
+        self.disk.0.lock().hole_searches += 1;
         self.operate(|inode| inode.seek_hole(offset))
     }
 

@@ -66,6 +66,7 @@ struct State {
     unreadable_sectors: Vec<u64>,
     /// Whether the disk is still full when its host starts again.
     stays_full: bool,
+    hole_searches: u64,
 }
 
 /// One atomic change to a directory. It makes each name refer to an inode, or removes that name.
@@ -232,6 +233,11 @@ impl Disk {
     /// Returns whether a sync of the image has failed since the last restart.
     pub fn has_dropped_writes(&self) -> bool {
         self.0.lock().has_dropped_writes
+    }
+
+    /// Returns how often a file was searched for its next hole, which walks all data up to that hole.
+    pub fn hole_searches(&self) -> u64 {
+        self.0.lock().hole_searches
     }
 
     /// Returns whether a power cut or an injected storage fault has struck since

@@ -48,6 +48,8 @@ pub(super) struct Budget<'a> {
     waited_at: Cell<Option<Instant>>,
     /// Counts this stream among the moves that leave the host, if it is one.
     move_membership: RefCell<Option<Arc<()>>>,
+    /// Counts this stream among the host's busy standbys, while it is one.
+    standby_membership: RefCell<Option<Arc<()>>>,
 }
 
 impl<'a> Budget<'a> {
@@ -60,6 +62,7 @@ impl<'a> Budget<'a> {
             queued_on: RefCell::default(),
             waited_at: Cell::default(),
             move_membership: RefCell::default(),
+            standby_membership: RefCell::default(),
         }
     }
 
@@ -110,6 +113,17 @@ impl<'a> Budget<'a> {
             bytes_per_second: links().filter_map(PriorityTokenBucket::guest_share).min(),
             other_moves: moves.map_or(0, |moves| moves.count() - 1),
         }
+    }
+
+    /// Notes whether this stream is to a busy standby, and returns how many others on the host are.
+    pub(super) fn other_busy_standbys(&self, is_busy_standby: bool) -> u64 {
+        let mirror_config = self.mirror.mirror_config.borrow();
+        let Some(standbys) = mirror_config.links.first().map(|link| &link.busy_standbys) else {
+            return 0;
+        };
+        self.standby_membership
+            .replace(is_busy_standby.then(|| standbys.join()));
+        standbys.count() - u64::from(is_busy_standby)
     }
 
     /// Returns whether copying has lately waited for a shared link, so that compression would help.

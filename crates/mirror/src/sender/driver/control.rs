@@ -144,6 +144,7 @@ impl<'a> ControlLoop<'a> {
             self.stream.mirror.drive.note_waiting_guest(now);
         }
         let allowance = budget.allowance(now);
+        outbound.share_memory_with(budget.other_busy_standbys(outbound.is_busy_standby()));
         outbound
             .reader()
             .compressor

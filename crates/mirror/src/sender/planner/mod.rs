@@ -1,7 +1,7 @@
 //! Decides what goes on one stream, and what the peer's replies mean.
 //!
 //! [`Outbound`] is the central type. Its methods are spread by subject over [`round`], [`handoff`],
-//! [`idle`] and [`verify`]. The other modules are small state machines that it owns, and that do no
+//! [`idle`], [`memory_share`] and [`verify`]. The other modules are small state machines that it owns, and that do no
 //! I/O.
 //!
 //! Amounts of the guest's writes are measured in *cost bytes*, on the scale of
@@ -15,6 +15,7 @@ mod first_pass;
 mod handoff;
 mod idle;
 mod in_flight;
+mod memory_share;
 pub(crate) mod pre_sync;
 mod round;
 mod sync_wait;
@@ -60,10 +61,6 @@ const WINDOW_BYTES_MAX: u64 = 32 << 20;
 /// Writes that the peer lacks are held in memory, so the windows of one host's moves share this
 /// much. `journal/data-path.md` has the memory use that led to this limit.
 const WINDOWS_BYTES_MAX: u64 = 128 << 20;
-/// A standby's queued writes are sent before the next heartbeat once they cost this much. The value
-/// is a judgement, well below the size at which the mirror queue overflows.
-const POINT_BYTES: u64 = 24 << 20;
-
 /// One planned frame of the stream.
 #[derive(Debug)]
 pub enum Item {
@@ -159,6 +156,8 @@ struct StandbyState {
     /// The standby durably has every write that was acknowledged to the guest before this time.
     as_of: Option<Instant>,
     sync_wait: SyncWait,
+    /// The mirror queue's share of the host's memory, if the queue must keep to one.
+    queue_share_bytes: Option<u64>,
 }
 
 impl Outbound {

@@ -17,9 +17,7 @@ use crate::pacing::token_bucket::BULK_GUARANTEE;
 use crate::protocol::message::{Blocks, Message};
 
 use super::first_pass::Measurement;
-use super::{
-    HEARTBEAT_INTERVAL, Item, Outbound, POINT_BYTES, Preparation, STALL_TIMEOUT, SendAllowance,
-};
+use super::{HEARTBEAT_INTERVAL, Item, Outbound, Preparation, STALL_TIMEOUT, SendAllowance};
 
 /// The most that copying saves up of its share. It is about the share of a full mirror queue of 64
 /// MiB.
@@ -150,7 +148,7 @@ impl Outbound {
                 can_satisfy || backlog.sequence() > standby.sent.received
             });
         let can_end_catch_up = standby.is_catching_up && backlog.is_consistent();
-        is_awaited || can_end_catch_up || backlog.queued_write_bytes() >= POINT_BYTES
+        is_awaited || can_end_catch_up || backlog.queued_write_bytes() >= standby.point_bytes()
     }
 
     /// Plans one round. `copy_bytes` is how much the rate limits allow it to copy. If it

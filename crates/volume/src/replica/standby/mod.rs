@@ -1,24 +1,24 @@
 //! Routes a stream's writes to the image, the journal or the spill, and seals recovery points.
 
+mod fold;
 mod reload;
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ownership::{Epoch, Position};
 
-use super::journal::Journal;
-use super::snapshot::{CopyOnWriteImage, SnapshotReader};
+use super::journal::{JOURNAL_FILES, Journal, Segment};
+use super::snapshot::CopyOnWriteImage;
 use super::spill::{SPILL_FILES, Spill};
 use crate::crash;
 use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 use crate::storage::Directory;
-use crate::units::ByteRange;
+use crate::units::{BlockRange, ByteRange};
 use crate::write_op::WriteOp;
 
 /// A replica stops at least this far short of a full file system, so that it can finish applying a
@@ -32,7 +32,8 @@ const ROOM_CHECK_BYTES: u64 = 1 << 20;
 /// One stream at a time drives it. The stream passes writes to [`Replica::apply`] or
 /// [`Replica::fill`], and makes its progress durable with [`Replica::save`]. A standby's stream
 /// also calls [`Replica::seal_point`] whenever its writes so far add up to an instant of the disk.
-/// [`Replica::reset_to_last_point`] must be called between streams, and after any error.
+/// Another thread should call [`Replica::fold_some`] meanwhile, or the stream has to do that work.
+/// Every stream starts with [`Replica::begin_stream`], and ends at its first error.
 ///
 /// Once a copy has a durable recovery point, a crash or a power cut at any moment leaves it equal
 /// to that point or to a later one. Only damage to its files can take the point away.
@@ -43,6 +44,8 @@ pub struct Replica {
     directory: Arc<dyn Directory>,
     state: Arc<StateFile>,
     image: Arc<Image>,
+    /// Held by whoever changes a standby's image. It is taken before `inner`.
+    folder: Mutex<Folder>,
     inner: Mutex<Inner>,
     /// Separate from `inner`, so that a report never waits while writes are applied to the image.
     points: Mutex<Points>,
@@ -60,14 +63,18 @@ struct Points {
 }
 
 #[derive(Debug)]
-struct Inner {
+struct Folder {
     image: CopyOnWriteImage,
-    area: StagingArea,
-    /// The recovery point at which the journal's previous segment ended, until that segment is
-    /// retired.
-    retiring: Option<RecoveryPoint>,
+    /// The journal's segment that was last being folded. Having it here saves waiting for `inner`,
+    /// which a busy stream holds nearly all the time.
+    segment: Option<Arc<Segment>>,
     /// Set once a guest or another copy may write to the image, so that no snapshot can be opened.
     is_given_up: bool,
+}
+
+#[derive(Debug)]
+struct Inner {
+    area: StagingArea,
     /// How much more data may be written before the free space is looked up again.
     unchecked_bytes_left: u64,
 }
@@ -92,11 +99,13 @@ impl Replica {
             directory: Arc::clone(directory),
             state: Arc::clone(state),
             image: Arc::clone(image),
-            inner: Mutex::new(Inner {
+            folder: Mutex::new(Folder {
                 image: CopyOnWriteImage::new(image),
-                area: StagingArea::Unknown,
-                retiring: None,
+                segment: None,
                 is_given_up: false,
+            }),
+            inner: Mutex::new(Inner {
+                area: StagingArea::Unknown,
                 unchecked_bytes_left: 0,
             }),
             points: Mutex::default(),
@@ -126,15 +135,31 @@ impl Replica {
     }
 
     /// Drops the writes that belong to no recovery point, and makes the image durable and equal to
-    /// the newest point, if there is one. An unfinished catch-up stays staged. Call this between
-    /// streams.
+    /// the newest point, if there is one. An unfinished catch-up stays staged. Call this only
+    /// between streams.
     pub fn reset_to_last_point(&self) -> io::Result<()> {
+        let folder = &mut *self.folder.lock();
         let inner = &mut *self.inner.lock();
         self.image.check()?;
         if matches!(inner.area, StagingArea::Journal(_) | StagingArea::Unknown) {
-            self.reload(inner)?;
+            self.reload(folder, inner)?;
         }
         Ok(())
+    }
+
+    /// Drops the writes that the previous stream left unfinished. It is like
+    /// [`Replica::reset_to_last_point`], but leaves a long fold to be done beside the new stream.
+    pub fn begin_stream(&self) -> io::Result<()> {
+        let is_far_ahead = |inner: &Inner| matches!(&inner.area, StagingArea::Journal(journal) if journal.is_far_ahead());
+        if !is_far_ahead(&self.inner.lock()) {
+            return self.reset_to_last_point();
+        }
+        self.run_step(|inner| {
+            let journal = self.journal(inner)?;
+            journal.sync_points()?;
+            self.note_durable(journal);
+            journal.rewind()
+        })
     }
 
     /// Runs `enlarge`, which grows the image, and keeps the recovery point and any staged catch-up.
@@ -145,13 +170,16 @@ impl Replica {
         enlarge: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
         self.reset_to_last_point()?;
-        self.run_step(|inner| {
-            let StagingArea::Spill(spill) = &inner.area else {
-                return enlarge();
-            };
-            spill.lengthen(size_bytes)?;
+        self.run_image_step(|folder, inner| {
+            match &inner.area {
+                StagingArea::Spill(spill) => spill.lengthen(size_bytes)?,
+                StagingArea::Journal(_) => {}
+                _ => return enlarge(),
+            }
             enlarge()?;
-            self.reload(inner)
+            // The catch-up is opened again with the new size.
+            inner.area = StagingArea::Unknown;
+            self.reload(folder, inner)
         })
     }
 
@@ -185,47 +213,47 @@ impl Replica {
         }
     }
 
-    /// Stages the following writes in the spill, because there may be any amount of them before the
-    /// next recovery point.
+    /// Allows for any amount of writes, and for checkpoints, before the next recovery point.
     pub fn begin_catch_up(&self) -> io::Result<()> {
         self.run_step(|inner| {
-            if self.point().is_none() || matches!(inner.area, StagingArea::Spill(_)) {
-                return Ok(());
+            if self.point().is_some() && !matches!(inner.area, StagingArea::Spill(_)) {
+                let journal = self.journal(inner)?;
+                journal.sync_points()?;
+                self.note_durable(journal);
+                journal.begin_catch_up();
             }
-            self.reload(inner)?;
-            let spill = Spill::create(&*self.directory, self.image.size_bytes())?;
-            let staging = Staging::Spill {
-                salt: spill.salt(),
-                index_bytes: 0,
-                is_sealed: false,
-            };
-            self.state.update(|state| state.staging = staging)?;
-            inner.area = StagingArea::Spill(spill);
             Ok(())
         })
     }
 
     /// Writes to the image if the copy has no recovery point, and otherwise stages the write.
     pub fn apply(&self, write: WriteOp) -> io::Result<()> {
-        self.run_step(|inner| {
-            self.admit_write(inner, write.cost_bytes())?;
-            match &mut inner.area {
-                StagingArea::Spill(spill) => spill.push(&write, &self.image),
-                _ if self.point().is_none() => self.image.apply(&write),
-                _ => self.journal(inner)?.push(write),
-            }
-        })
+        self.apply_all(vec![write])
     }
 
-    /// Like [`Replica::apply`] for each of `writes` in order, but with many in flight at once.
+    /// Has the effect of [`Replica::apply`] for each of `writes` in order, but is faster.
     pub fn apply_all(&self, writes: Vec<WriteOp>) -> io::Result<()> {
-        if self.point().is_some() {
-            return writes.into_iter().try_for_each(|write| self.apply(write));
-        }
-        self.run_step(|inner| {
+        self.wait_for_folding()?;
+        let must_spill = self.run_step(|inner| {
             self.admit_write(inner, writes.iter().map(WriteOp::cost_bytes).sum())?;
-            self.image.apply_all(&writes)
-        })
+            match &mut inner.area {
+                StagingArea::Spill(spill) => spill.push_all(&writes, &self.image)?,
+                _ if self.point().is_none() => self.image.apply_all(&writes)?,
+                _ => {
+                    let journal = self.journal(inner)?;
+                    journal.push(&writes)?;
+                    if journal.is_catching_up() && journal.is_sync_due() {
+                        journal.sync()?;
+                    }
+                    return Ok(journal.is_catch_up_wasteful());
+                }
+            }
+            Ok(false)
+        })?;
+        if must_spill {
+            self.run_image_step(|folder, inner| self.spill_catch_up(folder, inner))?;
+        }
+        Ok(())
     }
 
     /// Like [`Replica::apply`], for consecutive `parts` of copied data from `offset` on.
@@ -236,15 +264,16 @@ impl Replica {
                 self.image.fill(offset, parts)
             });
         }
-        parts.into_iter().try_for_each(|data| {
+        let writes = parts.into_iter().map(|data| {
             let write = WriteOp::Data { offset, data };
             offset = write.bytes().end;
-            self.apply(write)
-        })
+            write
+        });
+        self.apply_all(writes.collect())
     }
 
-    /// Reads the disk as the stream has made it so far, including a staged catch-up. Writes in the
-    /// journal are seen only once they have been sealed.
+    /// Reads the disk as the stream has made it so far, including a staged catch-up. Other
+    /// staged writes are seen only once they have been sealed.
     ///
     /// A failure to read the image changes nothing, so the stream may go on and rewrite the blocks.
     pub fn read(&self, bytes: ByteRange) -> io::Result<Bytes> {
@@ -255,8 +284,14 @@ impl Replica {
                 .check()
                 .and_then(|()| self.image.read_shared(bytes));
         }
-        self.run_step(|inner| {
-            self.apply_to_image(inner)?;
+        self.run_image_step(|folder, inner| {
+            let blocks = BlockRange::covering(bytes.clone());
+            match &inner.area {
+                StagingArea::Journal(journal) if journal.catch_up_touches(blocks) => {
+                    self.spill_catch_up(folder, inner)?
+                }
+                _ => self.fold_to_newest(folder, inner)?,
+            }
             // This error is the step's result. As the step's own error, it would fail every later
             // step of the stream.
             let mut buffer = match self.image.read(bytes.clone()) {
@@ -297,30 +332,29 @@ impl Replica {
 
     /// Records that the stream so far equals the disk at `point`. Unless `durably` is set, a power
     /// cut may take the standby back to an earlier recovery point.
-    pub fn seal_point(&self, point: RecoveryPoint, durably: bool) -> io::Result<()> {
-        self.run_step(|inner| {
+    pub fn seal_point(&self, point: RecoveryPoint, mut durably: bool) -> io::Result<()> {
+        self.wait_for_folding()?;
+        let has_sealed_spill = self.run_step(|inner| {
             let newest = self.point();
             let is_new_point = newest.is_none_or(|newest| newest.position != point.position);
             match &mut inner.area {
                 StagingArea::Spill(spill) => {
                     self.expect_room(spill.apply_bytes_max(&self.image))?;
-                    let salt = spill.salt();
-                    let index_bytes = spill.sync()?;
-                    self.store_point(
-                        point,
-                        Staging::Spill {
-                            salt,
-                            index_bytes,
-                            is_sealed: true,
-                        },
-                    )?;
-                    self.reload(inner)?;
+                    self.store_point(point, spill.sync(true)?)?;
+                    // Whoever comes next must first apply the spill to the image.
+                    inner.area = StagingArea::Unknown;
+                    return Ok(true);
                 }
                 _ if newest.is_none() => {
                     self.image.sync()?;
                     self.store_point(point, Staging::Nothing)?;
                 }
-                StagingArea::Journal(journal) if is_new_point || journal.has_unsealed_writes() => {
+                StagingArea::Journal(journal)
+                    if is_new_point
+                        || journal.has_unsealed_writes()
+                        || journal.is_catching_up() =>
+                {
+                    durably |= journal.is_catching_up();
                     self.seal_point_in(journal, point)?;
                 }
                 StagingArea::Empty if is_new_point => {
@@ -329,17 +363,18 @@ impl Replica {
                 _ => {}
             }
             self.points.lock().newest = Some(point);
-            let bytes_max = self.directory.limits().unapplied_bytes;
-            let is_over_limit = match &inner.area {
-                StagingArea::Journal(journal) => journal.unapplied_bytes() > bytes_max,
-                _ => false,
-            };
-            if durably || is_over_limit {
-                self.apply_to_image(inner)
-            } else {
-                Ok(())
+            if let StagingArea::Journal(journal) = &mut inner.area
+                && (durably || journal.is_sync_due())
+            {
+                journal.sync_points()?;
+                self.note_durable(journal);
             }
-        })
+            Ok(false)
+        })?;
+        if has_sealed_spill {
+            self.reset_to_last_point()?;
+        }
+        Ok(())
     }
 
     /// Makes everything that was received before this call durable, and stores `checkpoint`. A copy
@@ -352,94 +387,58 @@ impl Replica {
             crash::point("checkpoint-after-sync");
             return self.state.update(store);
         }
-        self.run_step(|inner| match &mut inner.area {
-            StagingArea::Spill(spill) => {
-                let salt = spill.salt();
-                let index_bytes = spill.sync()?;
-                crash::point("checkpoint-after-sync");
-                self.state.update(|state| {
-                    state.staging = Staging::Spill {
-                        salt,
-                        index_bytes,
-                        is_sealed: false,
-                    };
-                    store(state);
-                })
-            }
-            StagingArea::Journal(journal) if journal.has_unsealed_writes() => {
-                Err(VolumeError::CheckpointInsidePoint.into())
-            }
-            _ => self
-                .apply_to_image(inner)
-                .and_then(|()| self.state.update(store)),
-        })
-    }
-
-    /// Whether [`Replica::retire_segment`] has work to do.
-    pub fn needs_retiring(&self) -> bool {
-        self.inner.lock().retiring.is_some()
-    }
-
-    /// Frees the journal's older segment by syncing the image. The stream can go on meanwhile.
-    pub fn retire_segment(&self) -> io::Result<()> {
-        let before = self.state.get().staging;
-        let Some(point) = self.inner.lock().retiring else {
-            return Ok(());
-        };
-        self.image.sync()?;
         self.run_step(|inner| {
-            let is_same = self.state.get().staging == before && inner.retiring == Some(point);
-            if is_same {
-                self.finish_retiring(inner)
-            } else {
-                Ok(())
-            }
+            let staging = match &mut inner.area {
+                StagingArea::Spill(spill) => spill.sync(false)?,
+                StagingArea::Journal(journal) if journal.is_catching_up() => {
+                    journal.save_catch_up()?;
+                    journal.staging()
+                }
+                StagingArea::Journal(journal) if journal.has_unsealed_writes() => {
+                    return Err(VolumeError::CheckpointInsidePoint.into());
+                }
+                StagingArea::Journal(journal) => {
+                    journal.sync_points()?;
+                    self.note_durable(journal);
+                    return self.state.update(store);
+                }
+                _ => return self.state.update(store),
+            };
+            crash::point("checkpoint-after-sync");
+            self.state.update(|state| {
+                state.staging = staging;
+                store(state);
+            })
         })
-    }
-
-    /// Opens a reader of the newest recovery point, if there is one. The reader is disconnected
-    /// once more than `pinned_bytes_max` of old data would have to be kept for it.
-    pub fn open_snapshot(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<SnapshotReader>>> {
-        let inner = &mut *self.inner.lock();
-        self.image.check()?;
-        if matches!(inner.area, StagingArea::Unknown) {
-            self.reload(inner)?;
-            // A stream that was under way has lost its place.
-            inner.area = StagingArea::Unknown;
-        }
-        self.apply_to_image(inner)
-            .inspect_err(|_| inner.area = StagingArea::Unknown)?;
-        let Some(point) = self.point().filter(|_| !inner.is_given_up) else {
-            return Ok(None);
-        };
-        inner
-            .image
-            .open_snapshot(&*self.directory, point, pinned_bytes_max)
-            .map(Some)
     }
 
     /// Disconnects every snapshot reader, refuses new ones, and lets go of the seed image.
     pub(crate) fn disconnect_readers(&self) {
         *self.seed.lock() = None;
-        let inner = &mut *self.inner.lock();
-        inner.image.disconnect_all();
-        inner.is_given_up = true;
+        let folder = &mut *self.folder.lock();
+        folder.image.disconnect_all();
+        folder.is_given_up = true;
     }
 
     /// Prepares the image to be written by a guest. This waits for a write that was admitted before
     /// the copy won its epoch, disconnects the snapshot readers, and drops an unfinished catch-up.
     pub fn become_owner(&self) -> io::Result<()> {
         self.disconnect_readers();
+        let folder = &mut *self.folder.lock();
         let inner = &mut *self.inner.lock();
-        if matches!(inner.area, StagingArea::Spill(_)) {
+        if matches!(inner.area, StagingArea::Journal(_)) {
+            // No recovery point may be folded over a guest's write.
+            self.reload(folder, inner)?;
+        }
+        if matches!(inner.area, StagingArea::Spill(_) | StagingArea::Journal(_)) {
             self.state.update(|state| {
                 state.checkpoint = None;
+                state.point = self.points.lock().durable;
                 state.staging = Staging::Nothing;
             })?;
             inner.area = StagingArea::Empty;
-            SPILL_FILES
-                .iter()
-                .try_for_each(|name| self.directory.remove(Path::new(name)))?;
+            self.remove_files(JOURNAL_FILES)?;
+            self.remove_files(SPILL_FILES)?;
         }
         Ok(())
     }
@@ -463,67 +462,39 @@ impl Replica {
         step(inner).inspect_err(|_| inner.area = StagingArea::Unknown)
     }
 
+    /// Like [`Replica::run_step`], for a step that may change a standby's image.
+    fn run_image_step<T>(
+        &self,
+        step: impl FnOnce(&mut Folder, &mut Inner) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let folder = &mut *self.folder.lock();
+        self.run_step(|inner| step(folder, inner))
+    }
+
     /// Returns the journal, and creates it if nothing is staged.
     fn journal<'a>(&self, inner: &'a mut Inner) -> io::Result<&'a mut Journal> {
         if matches!(inner.area, StagingArea::Empty) {
-            let journal = Journal::create(&*self.directory, self.directory.salt()?)?;
-            let staging = Staging::Journal {
-                salt: journal.salt(),
-                first: 0,
-            };
-            self.state.update(|state| state.staging = staging)?;
+            let journal = Journal::create(&*self.directory, self.image.size_bytes())?;
+            self.state
+                .update(|state| state.staging = journal.staging())?;
             inner.area = StagingArea::Journal(journal);
         }
         let StagingArea::Journal(journal) = &mut inner.area else {
-            unreachable!("a catch-up has no journal")
+            unreachable!("a spill has no journal")
         };
         Ok(journal)
     }
 
     fn seal_point_in(&self, journal: &mut Journal, point: RecoveryPoint) -> io::Result<()> {
-        self.expect_room(journal.unapplied_bytes())?;
+        self.expect_room_to_fold(0, journal.unfolded_bytes())?;
         journal.seal_point(point)
     }
 
-    /// Makes the journal's sealed writes durable, applies them to the image, and starts a new
-    /// segment if one is due.
-    fn apply_to_image(&self, inner: &mut Inner) -> io::Result<()> {
-        let StagingArea::Journal(journal) = &mut inner.area else {
-            return Ok(());
-        };
-        let Some(point) = journal.apply_to_image(&mut inner.image)? else {
-            return Ok(());
-        };
-        self.points.lock().durable = Some(point);
-        let bytes = journal.segment_bytes();
-        let is_at_point = !journal.has_unsealed_writes();
-        let segment_bytes = self.directory.limits().segment_bytes;
-        if bytes >= 16 * segment_bytes {
-            self.image.sync()?;
-            self.finish_retiring(inner)?;
+    /// Takes note of the journal's newest durable recovery point, after a sync.
+    fn note_durable(&self, journal: &Journal) {
+        if let Some(point) = journal.durable_point() {
+            self.points.lock().durable = Some(point);
         }
-        if bytes >= segment_bytes && is_at_point && inner.retiring.is_none() {
-            self.journal(inner)?.rotate();
-            inner.retiring = Some(point);
-        }
-        Ok(())
-    }
-
-    /// Stores that the journal's previous segment is no longer needed. The image must have been
-    /// synced.
-    fn finish_retiring(&self, inner: &mut Inner) -> io::Result<()> {
-        let (Some(point), StagingArea::Journal(journal)) = (inner.retiring.take(), &inner.area)
-        else {
-            return Ok(());
-        };
-        let staging = Staging::Journal {
-            salt: journal.salt(),
-            first: journal.segment(),
-        };
-        self.state.update(|state| {
-            state.point = Some(point);
-            state.staging = staging;
-        })
     }
 
     fn store_point(&self, point: RecoveryPoint, staging: Staging) -> io::Result<()> {
@@ -546,11 +517,23 @@ impl Replica {
             return Err(VolumeError::NotReplica.into());
         }
         if inner.unchecked_bytes_left < bytes {
-            self.expect_room(bytes)?;
+            let foldable_bytes = match &inner.area {
+                StagingArea::Journal(journal) => journal.foldable_bytes(),
+                _ => 0,
+            };
+            self.expect_room_to_fold(bytes, foldable_bytes)?;
             inner.unchecked_bytes_left = bytes.max(ROOM_CHECK_BYTES);
         }
         inner.unchecked_bytes_left -= bytes;
         Ok(())
+    }
+
+    /// Like [`Replica::expect_room`], with room as well for `unfolded_bytes` to fill the image's holes.
+    fn expect_room_to_fold(&self, bytes: u64, unfolded_bytes: u64) -> io::Result<()> {
+        self.expect_room(bytes + unfolded_bytes).or_else(|_| {
+            let hole_bytes = self.image.size_bytes() - self.image.allocated_bytes();
+            self.expect_room(bytes + unfolded_bytes.min(hole_bytes))
+        })
     }
 
     /// A replica can wait for space, but the guests of the disks that its host owns cannot. So it

@@ -1,28 +1,25 @@
-//! Empties a standby's staging area into its image, between streams or after a crash.
+//! Empties a standby's staging area into its image, between streams or after a crash, and moves a
+//! catch-up from the journal to the spill.
 
 use std::io;
 use std::path::Path;
 
-use super::{Inner, Points, Replica, StagingArea};
+use super::{Folder, Inner, Points, Replica, StagingArea};
 use crate::replica::journal::{JOURNAL_FILES, Journal};
-use crate::replica::snapshot::CopyOnWriteImage;
 use crate::replica::spill::{SPILL_FILES, Spill};
 use crate::state::{Cache, RecoveryPoint, Staging, State};
 use crate::storage::is_corrupt;
 
 impl Replica {
     /// Applies every sealed write, syncs the image, and drops everything else that is staged, apart
-    /// from an unfinished catch-up. A journal that has had no error is applied from memory.
-    /// Anything else is read from its files, as after a crash.
-    pub(super) fn reload(&self, inner: &mut Inner) -> io::Result<()> {
-        inner.retiring = None;
+    /// from what checkpoints have saved of an unfinished catch-up. Only a journal that has had no
+    /// error goes on from where it was. Anything else is opened anew, as after a crash.
+    pub(super) fn reload(&self, folder: &mut Folder, inner: &mut Inner) -> io::Result<()> {
+        folder.segment = None;
         let State { staging, point, .. } = self.state.get();
         let applied = match std::mem::replace(&mut inner.area, StagingArea::Unknown) {
-            StagingArea::Journal(mut journal) => {
-                let applied = journal.apply_to_image(&mut inner.image)?;
-                Ok((applied.or(self.points.lock().durable), StagingArea::Empty))
-            }
-            _ => self.apply_files_to_image(staging, &mut inner.image),
+            StagingArea::Journal(journal) => self.empty_journal(folder, journal),
+            _ => self.apply_files_to_image(folder, staging),
         };
         let (point, area) = match applied {
             Ok((applied, area)) => (applied.or(point), area),
@@ -37,7 +34,7 @@ impl Replica {
                 );
                 let point = point.filter(|_| is_untouched);
                 if point.is_none() {
-                    inner.image.disconnect_all();
+                    folder.image.disconnect_all();
                 }
                 self.state.update(|state| {
                     state.checkpoint = None;
@@ -54,9 +51,8 @@ impl Replica {
                 state.point = point;
                 state.staging = Staging::Nothing;
             })?;
-            for name in JOURNAL_FILES.iter().chain(&SPILL_FILES) {
-                self.directory.remove(Path::new(name))?;
-            }
+            self.remove_files(JOURNAL_FILES)?;
+            self.remove_files(SPILL_FILES)?;
         }
         if self.point().map(|point| point.position) > point.map(|point| point.position) {
             // A failed sync took points that had been acknowledged.
@@ -76,33 +72,82 @@ impl Replica {
         Ok(())
     }
 
+    /// Moves an unfinished catch-up out of the journal and into the spill, where each block takes
+    /// its space only once and can be read. This takes as long as the catch-up is large.
+    pub(super) fn spill_catch_up(&self, folder: &mut Folder, inner: &mut Inner) -> io::Result<()> {
+        self.fold_to_newest(folder, inner)?;
+        let StagingArea::Journal(journal) = &inner.area else {
+            return Ok(());
+        };
+        self.expect_room(journal.catch_up_distinct_bytes())?;
+        self.image.sync()?;
+        let size_bytes = self.image.size_bytes();
+        let mut spill = Spill::create(&*self.directory, size_bytes)?;
+        let (segment, mut records) = journal.unsealed();
+        while !records.is_empty() {
+            let bytes_max = self.directory.limits().fold_bytes;
+            let writes = segment.read(&mut records, bytes_max, size_bytes)?;
+            spill.push_all(&writes, &self.image)?;
+        }
+        let staging = spill.sync(false)?;
+        self.state.update(|state| {
+            state.point = journal.durable_point().or(state.point);
+            state.staging = staging;
+        })?;
+        folder.segment = None;
+        inner.area = StagingArea::Spill(spill);
+        self.remove_files(JOURNAL_FILES)
+    }
+
+    pub(super) fn remove_files(&self, names: [&str; 2]) -> io::Result<()> {
+        (names.iter()).try_for_each(|name| self.directory.remove(Path::new(name)))
+    }
+
     /// Applies what the files of `staging` hold sealed. Returns the last recovery point that was
     /// found in a journal, and what is still staged.
     fn apply_files_to_image(
         &self,
+        folder: &mut Folder,
         staging: Staging,
-        image: &mut CopyOnWriteImage,
     ) -> io::Result<(Option<RecoveryPoint>, StagingArea)> {
+        let directory = &*self.directory;
+        let size_bytes = self.image.size_bytes();
         match staging {
             Staging::Nothing => Ok((None, StagingArea::Empty)),
-            Staging::Journal { salt, first } => Ok((
-                Journal::replay(&*self.directory, salt, first, image)?,
-                StagingArea::Empty,
-            )),
+            Staging::Journal { salt, first, saved } => {
+                let journal = Journal::open(directory, size_bytes, salt, first, saved)?;
+                self.empty_journal(folder, journal)
+            }
             Staging::Spill {
                 salt,
                 index_bytes,
                 is_sealed,
             } => {
-                let spill =
-                    Spill::open(&*self.directory, self.image.size_bytes(), salt, index_bytes)?;
+                let spill = Spill::open(directory, size_bytes, salt, index_bytes)?;
                 if !is_sealed {
                     return Ok((None, StagingArea::Spill(spill)));
                 }
-                spill
-                    .apply_to_image(image)
-                    .map(|()| (None, StagingArea::Empty))
+                spill.apply_to_image(&mut folder.image, directory.limits().fold_bytes)?;
+                Ok((None, StagingArea::Empty))
             }
         }
+    }
+
+    /// Folds all of the journal's recovery points, and returns the last. The journal is still needed
+    /// only if a checkpoint has saved part of a catch-up in it.
+    fn empty_journal(
+        &self,
+        folder: &mut Folder,
+        mut journal: Journal,
+    ) -> io::Result<(Option<RecoveryPoint>, StagingArea)> {
+        journal.sync_points()?;
+        self.fold_up_to(folder, journal.durable_ends())?;
+        let point = journal.durable_point();
+        if !journal.rewind_to_checkpoint()? {
+            return Ok((point, StagingArea::Empty));
+        }
+        self.image.sync()?;
+        self.retire(&mut journal)?;
+        Ok((point, StagingArea::Journal(journal)))
     }
 }

@@ -13,7 +13,7 @@ use tidewater_device::Buffer;
 use tidewater_ownership::CopyId;
 
 use super::direct::Direct;
-use super::imported;
+use super::{extent_map, imported};
 use crate::storage::queue::{self, block_on, read_all, unblock, write_all};
 use crate::storage::range_lock::Access;
 use crate::storage::{Completion, File, Operation, data_in};
@@ -212,6 +212,10 @@ impl File for LocalFile {
             Err(Errno::NXIO) => Ok(None),
             result => Ok(Some(result?)),
         }
+    }
+
+    fn mapped_data_end(&self, bytes: &ByteRange) -> Option<u64> {
+        extent_map::data_end(&self.plain, bytes)
     }
 
     fn seek_hole(&self, offset: u64) -> io::Result<u64> {

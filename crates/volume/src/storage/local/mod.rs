@@ -1,6 +1,7 @@
 //! Storage on this host's file system.
 
 mod direct;
+mod extent_map;
 mod file;
 mod imported;
 

@@ -1,0 +1,149 @@
+//! One segment of a standby's journal: its records, and how far they have been folded into the
+//! image.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::error::Corruption;
+use crate::state::RecoveryPoint;
+use crate::storage::{File, Reader, Writer, sync_and_evict};
+use crate::units::ByteRange;
+use crate::write_op::WriteOp;
+
+/// One record of the journal.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Entry {
+    /// A write to these bytes. The record's payload is its data, or is empty for zeroes.
+    Write(ByteRange),
+    /// Seals the writes since the previous recovery point.
+    Point(RecoveryPoint),
+    /// Several writes, each with whether it has data. The payload is all of their data, in order.
+    Writes(Vec<(ByteRange, bool)>),
+}
+
+/// A part of the journal that has a file to itself. The stream appends to it while another thread
+/// folds it into the image.
+#[derive(Debug)]
+pub(in crate::replica) struct Segment {
+    pub(super) number: u64,
+    pub(super) file: Arc<dyn File>,
+    pub(super) salt: u64,
+    /// Only this much of the file's start may stay in the page cache.
+    pub(super) cached_bytes: u64,
+    pub(super) progress: Mutex<Progress>,
+}
+
+/// How much of a segment may be folded, and how much has been.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Progress {
+    /// The segment's newest durable recovery point.
+    pub point: Option<RecoveryPoint>,
+    /// Where that point's record ends.
+    pub durable_bytes: u64,
+    /// The writes before this offset are in the image, though perhaps not durably.
+    pub folded_bytes: u64,
+}
+
+/// Appends `writes` as one record.
+pub(super) fn append(writer: &mut Writer, writes: &[WriteOp]) -> io::Result<()> {
+    if let [only] = writes {
+        return writer.append(&Entry::Write(only.bytes()), only.payload());
+    }
+    let span = |write: &WriteOp| (write.bytes(), matches!(write, WriteOp::Data { .. }));
+    let payloads: Vec<_> = writes.iter().map(WriteOp::payload).collect();
+    let entry = Entry::Writes(writes.iter().map(span).collect());
+    writer.append(&entry, &payloads.concat())
+}
+
+/// Returns the writes of a record, or `None` if they are impossible on a disk of `size_bytes`.
+fn decode(entry: Entry, mut payload: Bytes, size_bytes: u64) -> Option<Vec<WriteOp>> {
+    let spans = match entry {
+        Entry::Write(bytes) => vec![(bytes, !payload.is_empty())],
+        Entry::Writes(spans) => spans,
+        Entry::Point(_) => Vec::new(),
+    };
+    let mut writes = Vec::with_capacity(spans.len());
+    for (bytes, has_data) in spans {
+        let length = usize::try_from(bytes.end.checked_sub(bytes.start)?).ok()?;
+        let data_bytes = if has_data { length } else { 0 };
+        if data_bytes > payload.len() || bytes.end > size_bytes {
+            return None;
+        }
+        writes.push(WriteOp::from_record(bytes, payload.split_to(data_bytes))?);
+    }
+    payload.is_empty().then_some(writes)
+}
+
+impl Segment {
+    /// Finds the last recovery point that an earlier writer left in the file, makes it durable, and
+    /// returns where the valid records end.
+    pub(super) fn recover(&self) -> io::Result<u64> {
+        // Nothing is folded unless it could be folded again after a power cut.
+        sync_and_evict(&*self.file)?;
+        let mut reader = self.reader_at(0);
+        let mut progress = Progress::default();
+        let mut last_record = 0..0;
+        while let Some((entry, _)) = reader.read()? {
+            last_record = last_record.end..reader.offset();
+            if let Entry::Point(point) = entry {
+                progress.point = Some(point);
+                progress.durable_bytes = reader.offset();
+            }
+            self.evict(last_record.clone());
+        }
+        self.reader_at(last_record.start).seal::<Entry>()?;
+        *self.progress.lock() = progress;
+        Ok(reader.offset())
+    }
+
+    /// Returns the part of the file that holds durable recovery points and has yet to be folded.
+    pub(in crate::replica) fn unfolded(&self) -> ByteRange {
+        let progress = self.progress.lock();
+        progress.folded_bytes..progress.durable_bytes
+    }
+
+    /// Records that the writes before `offset` are in the image.
+    pub(in crate::replica) fn note_folded(&self, offset: u64) {
+        self.progress.lock().folded_bytes = offset;
+    }
+
+    /// Reads about `bytes_max` from the start of `records`, which must consist of whole records,
+    /// and returns their writes. The range is advanced past what was read.
+    pub(in crate::replica) fn read(
+        &self,
+        records: &mut ByteRange,
+        bytes_max: u64,
+        size_bytes: u64,
+    ) -> io::Result<Vec<WriteOp>> {
+        let mut reader = self.reader_at(records.start);
+        let mut writes = Vec::new();
+        while reader.offset() < records.end.min(records.start + bytes_max) {
+            let offset = reader.offset();
+            let (entry, payload) = reader.read()?.ok_or(Corruption::DamagedLog { offset })?;
+            let decoded = decode(entry, payload, size_bytes);
+            writes.extend(decoded.ok_or(Corruption::ImpossibleJournalWrite)?);
+        }
+        self.evict(records.start..reader.offset());
+        records.start = reader.offset();
+        Ok(writes)
+    }
+
+    /// Drops `bytes` from the page cache, unless they are near the start of the file. A standby that
+    /// keeps up never gets past that part, and so never reads its journal from the device.
+    pub(super) fn evict(&self, bytes: ByteRange) {
+        // The kernel keeps a huge page of which only a part is named.
+        const HUGE_PAGE_BYTES: u64 = 2 << 20;
+        let start = (bytes.start - bytes.start % HUGE_PAGE_BYTES).max(self.cached_bytes);
+        if start < bytes.end {
+            self.file.evict(start..bytes.end);
+        }
+    }
+
+    pub(super) fn reader_at(&self, offset: u64) -> Reader {
+        Reader::new(Arc::clone(&self.file), self.salt).skip_to(offset)
+    }
+}

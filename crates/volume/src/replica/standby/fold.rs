@@ -1,0 +1,162 @@
+//! Folds the journal's durable recovery points into a standby's image, while its stream goes on.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::MutexGuard;
+
+use super::{Folder, Inner, Replica, StagingArea};
+use crate::crash;
+use crate::replica::journal::{Journal, Segment};
+use crate::replica::snapshot::SnapshotReader;
+
+impl Replica {
+    /// Whether [`Replica::fold_some`] has work to do.
+    pub fn needs_folding(&self) -> bool {
+        matches!(&self.inner.lock().area, StagingArea::Journal(journal) if journal.needs_folding())
+    }
+
+    /// Folds a bounded part of the journal into the image, or retires a segment that has been
+    /// folded. Returns false if there was nothing to do. The stream can go on meanwhile.
+    pub fn fold_some(&self) -> io::Result<bool> {
+        let mut folder = self.folder.lock();
+        let result = self.fold_or_retire(&mut folder);
+        if result.is_err() {
+            folder.segment = None;
+            self.inner.lock().area = StagingArea::Unknown;
+        }
+        MutexGuard::unlock_fair(folder);
+        result
+    }
+
+    /// Brings the image up to the newest durable recovery point and syncs it, so that little is
+    /// left to do at a cutover. A copy with no recovery point does nothing.
+    pub fn fold_all(&self) -> io::Result<()> {
+        while self.fold_some()? {}
+        self.point().map_or(Ok(()), |_| self.image.sync())
+    }
+
+    /// Opens a reader of the newest recovery point, if there is one. The reader is disconnected
+    /// once more than `pinned_bytes_max` of old data would have to be kept for it.
+    pub fn open_snapshot(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<SnapshotReader>>> {
+        let folder = &mut *self.folder.lock();
+        let mut inner = self.inner.lock();
+        self.image.check()?;
+        if matches!(inner.area, StagingArea::Unknown) {
+            self.reload(folder, &mut inner)?;
+            // A stream that was under way has lost its place.
+            inner.area = StagingArea::Unknown;
+        }
+        let unfolded = self
+            .sync_points(&mut inner)
+            .inspect_err(|_| inner.area = StagingArea::Unknown)?;
+        let point = self.point();
+        // The stream goes on while the image is brought to exactly that point.
+        drop(inner);
+        self.fold_up_to(folder, unfolded)
+            .inspect_err(|_| self.inner.lock().area = StagingArea::Unknown)?;
+        let Some(point) = point.filter(|_| !folder.is_given_up) else {
+            return Ok(None);
+        };
+        (folder.image)
+            .open_snapshot(&*self.directory, point, pinned_bytes_max)
+            .map(Some)
+    }
+
+    /// Folds for as long as the stream is too far ahead of the image. No lock may be held.
+    pub(super) fn wait_for_folding(&self) -> io::Result<()> {
+        let is_overdue = || match &mut self.inner.lock().area {
+            StagingArea::Journal(journal) => journal.is_fold_overdue(),
+            _ => false,
+        };
+        while is_overdue() && self.fold_some()? {}
+        Ok(())
+    }
+
+    /// Makes the image equal to the newest recovery point.
+    pub(super) fn fold_to_newest(&self, folder: &mut Folder, inner: &mut Inner) -> io::Result<()> {
+        let unfolded = self.sync_points(inner)?;
+        self.fold_up_to(folder, unfolded)
+    }
+
+    /// Makes every recovery point durable. Returns the [`Journal::durable_ends`].
+    fn sync_points(&self, inner: &mut Inner) -> io::Result<Vec<(Arc<Segment>, u64)>> {
+        let StagingArea::Journal(journal) = &mut inner.area else {
+            return Ok(Vec::new());
+        };
+        journal.sync_points()?;
+        self.note_durable(journal);
+        Ok(journal.durable_ends())
+    }
+
+    /// Folds each segment up to the offset that is given with it.
+    pub(super) fn fold_up_to(
+        &self,
+        folder: &mut Folder,
+        ends: Vec<(Arc<Segment>, u64)>,
+    ) -> io::Result<()> {
+        for (segment, end) in ends {
+            while segment.unfolded().start < end {
+                self.fold_part(folder, &segment, end)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn fold_or_retire(&self, folder: &mut Folder) -> io::Result<bool> {
+        let has_work = |segment: &Arc<Segment>| !segment.unfolded().is_empty();
+        let segment = match folder.segment.take().filter(has_work) {
+            Some(segment) => segment,
+            None => {
+                let inner = self.inner.lock();
+                let StagingArea::Journal(journal) = &inner.area else {
+                    return Ok(false);
+                };
+                if journal.can_retire() {
+                    drop(inner);
+                    return self.sync_and_retire().map(|()| true);
+                }
+                Arc::clone(journal.oldest_segment())
+            }
+        };
+        if !has_work(&segment) {
+            return Ok(false);
+        }
+        self.fold_part(folder, &segment, segment.unfolded().end)?;
+        folder.segment = Some(segment);
+        Ok(true)
+    }
+
+    /// Folds the next records of `segment`, but none past `end`.
+    fn fold_part(&self, folder: &mut Folder, segment: &Segment, end: u64) -> io::Result<()> {
+        let mut records = segment.unfolded().start..end;
+        let bytes_max = self.directory.limits().fold_bytes;
+        let writes = segment.read(&mut records, bytes_max, self.image.size_bytes())?;
+        if !writes.is_empty() {
+            folder.image.apply_all(&writes)?;
+            crash::point("point-while-folding");
+        }
+        segment.note_folded(records.start);
+        Ok(())
+    }
+
+    /// Retires the older segment, which must have been folded. The caller's lock on the folder keeps
+    /// the journal from being replaced during the sync.
+    fn sync_and_retire(&self) -> io::Result<()> {
+        self.image.sync()?;
+        match &mut self.inner.lock().area {
+            StagingArea::Journal(journal) => self.retire(journal),
+            _ => Ok(()),
+        }
+    }
+
+    /// Stores that the older segment is no longer needed. It must be durable in the image.
+    pub(super) fn retire(&self, journal: &mut Journal) -> io::Result<()> {
+        journal.retire(|point, staging| {
+            self.state.update(|state| {
+                state.point = point.or(state.point);
+                state.staging = staging;
+            })
+        })
+    }
+}

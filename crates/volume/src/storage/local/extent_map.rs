@@ -1,0 +1,66 @@
+//! Finds where a file's data ends, at a cost that does not depend on the size of the file.
+//!
+//! `SEEK_HOLE` has no upper bound, so in a file with no holes it walks every extent up to the end.
+//! `FIEMAP` takes both a range and a number of extents.
+
+use std::fs;
+use std::os::fd::AsRawFd;
+
+use crate::units::ByteRange;
+
+/// `FS_IOC_FIEMAP`.
+const FIEMAP: u32 = 0xc020_660b;
+/// `FIEMAP_EXTENT_UNWRITTEN`: the extent has its blocks, but may read as a hole.
+const UNWRITTEN: u32 = 0x800;
+/// How many extents one call looks at. The value is a judgement.
+const EXTENTS_MAX: u32 = 128;
+
+/// The kernel's `struct fiemap`, followed by the room for its answer.
+#[repr(C)]
+struct Request {
+    start: u64,
+    length: u64,
+    flags: u32,
+    mapped_extents: u32,
+    extent_count: u32,
+    reserved: u32,
+    extents: [Extent; EXTENTS_MAX as usize],
+}
+
+/// The kernel's `struct fiemap_extent`.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+struct Extent {
+    logical: u64,
+    physical: u64,
+    length: u64,
+    reserved_words: [u64; 2],
+    flags: u32,
+    reserved: [u32; 3],
+}
+
+/// Returns an offset up to which the start of `bytes` is certainly not a hole. More data may follow
+/// it. Returns `None` if the file system has no map, or if the map shows no data there.
+pub(super) fn data_end(file: &fs::File, bytes: &ByteRange) -> Option<u64> {
+    let mut request = Request {
+        start: bytes.start,
+        length: bytes.end - bytes.start,
+        flags: 0,
+        mapped_extents: 0,
+        extent_count: EXTENTS_MAX,
+        reserved: 0,
+        extents: [Extent::default(); EXTENTS_MAX as usize],
+    };
+    // SAFETY: the call writes only to `request`, which has room for `extent_count` extents.
+    if unsafe { libc::ioctl(file.as_raw_fd(), FIEMAP as _, &raw mut request) } != 0 {
+        return None;
+    }
+    let mut end = bytes.start;
+    for extent in request.extents.iter().take(request.mapped_extents as usize) {
+        if extent.logical > end || extent.flags & UNWRITTEN != 0 {
+            break;
+        }
+        end = end.max(extent.logical.saturating_add(extent.length));
+    }
+    (end > bytes.start).then_some(end)
+}

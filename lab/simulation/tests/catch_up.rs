@@ -1,0 +1,204 @@
+//! What a standby's stream costs and waits for, counted in operations and bytes instead of time.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tidewater_mirror::{Inbound, Outbound, SendAllowance};
+use tidewater_ownership::{CopyId, Epoch, Position, Sequence};
+use tidewater_simulation::{Disk, Fault, new_identity, seeds};
+use tidewater_volume::storage::{Directory, Limits};
+use tidewater_volume::{BLOCK_BYTES, Checkpoint, RecoveryPoint, Volume, WriteOp};
+
+const BLOCKS: u64 = 256;
+const SIZE_BYTES: u64 = BLOCKS * BLOCK_BYTES;
+const UNFOLDED_BLOCKS: u64 = 8;
+
+fn point(sequence: u64) -> RecoveryPoint {
+    let position = Position {
+        epoch: Epoch(1),
+        sequence: Sequence(sequence),
+    };
+    RecoveryPoint {
+        position,
+        taken_at: 0,
+    }
+}
+
+fn write(block: u64, mark: u8) -> WriteOp {
+    WriteOp::Data {
+        offset: block * BLOCK_BYTES,
+        data: vec![mark; 4096].into(),
+    }
+}
+
+fn count_blocks(image: &[u8], mark: u8) -> u64 {
+    image.chunks(4096).filter(|block| block[0] == mark).count() as u64
+}
+
+fn blocks_in_image(volume: &Volume, mark: u8) -> u64 {
+    count_blocks(&volume.image().read(0..SIZE_BYTES).unwrap(), mark)
+}
+
+fn blocks_at_point(volume: &Volume, mark: u8) -> u64 {
+    let reader = volume.replica().open_snapshot(0).unwrap().unwrap();
+    count_blocks(&reader.read(0..SIZE_BYTES).unwrap(), mark)
+}
+
+/// Returns a standby at point 0, in a catch-up that has filled every block with ones.
+fn catching_up() -> (Disk, Volume) {
+    let disk = Disk::new(Limits {
+        segment_bytes: 32 * BLOCK_BYTES,
+        fold_bytes: BLOCK_BYTES,
+        unfolded_bytes: UNFOLDED_BLOCKS * BLOCK_BYTES,
+        ..Limits::default()
+    });
+    let identity = new_identity(CopyId(2));
+    let volume = Volume::create(Arc::new(disk.clone()), &identity, SIZE_BYTES).unwrap();
+    volume.replica().seal_point(point(0), true).unwrap();
+    volume.replica().begin_catch_up().unwrap();
+    (0..BLOCKS).for_each(|block| volume.replica().apply(write(block, 1)).unwrap());
+    (disk, volume)
+}
+
+#[test]
+fn streams_go_on_before_a_catch_up_has_reached_the_image() {
+    let (_, volume) = catching_up();
+    let replica = volume.replica();
+    replica.seal_point(point(1), true).unwrap();
+    replica.apply(write(0, 2)).unwrap();
+    replica.seal_point(point(2), true).unwrap();
+    replica.apply(write(1, 9)).unwrap();
+    replica.begin_stream().unwrap();
+    replica.seal_point(point(3), true).unwrap();
+    assert_eq!(blocks_in_image(&volume, 0), BLOCKS);
+    assert_eq!(volume.durable_position(), point(3).position);
+
+    while replica.fold_some().unwrap() {}
+    let marks = [1, 2].map(|mark| blocks_in_image(&volume, mark));
+    assert_eq!(marks, [BLOCKS - 1, 1]);
+}
+
+#[test]
+fn a_stream_that_outruns_folding_waits_for_one_block_for_each_that_it_brings() {
+    let (_, volume) = catching_up();
+    let replica = volume.replica();
+    replica.seal_point(point(1), true).unwrap();
+    for brought in 1..100 {
+        replica.apply(write(0, 2)).unwrap();
+        replica.seal_point(point(1 + brought), true).unwrap();
+        let folded = blocks_in_image(&volume, 1);
+        assert!(folded <= brought && brought <= folded + UNFOLDED_BLOCKS);
+    }
+}
+
+#[test]
+fn a_catch_up_resumes_from_its_checkpoint_without_writing_into_holes() {
+    seeds(0..20, || {
+        let (disk, volume) = catching_up();
+        let checkpoint = Checkpoint {
+            lineage: 1,
+            number: 1,
+            position: point(1).position,
+        };
+        volume.replica().save(checkpoint).unwrap();
+        volume.replica().apply(write(0, 2)).unwrap();
+        disk.crash(fastrand::choice([Fault::Kill, Fault::PowerCut]).unwrap());
+        drop(volume);
+        disk.restart();
+
+        let volume = Volume::open(Arc::new(disk.clone())).unwrap().unwrap();
+        assert_eq!(volume.replica().checkpoint(), Some(checkpoint));
+        assert_eq!(blocks_at_point(&volume, 0), BLOCKS);
+        assert!(disk.open("spill".as_ref()).unwrap().is_none());
+        volume.replica().seal_point(point(1), true).unwrap();
+        assert_eq!(blocks_at_point(&volume, 1), BLOCKS);
+    });
+}
+
+#[test]
+fn a_reader_sees_exactly_one_point_while_the_stream_and_folding_run_on_other_threads() {
+    const POINTS: u8 = 100;
+    seeds(0..8, || {
+        let (_, volume) = catching_up();
+        let replica = volume.replica();
+        replica.seal_point(point(1), true).unwrap();
+        std::thread::scope(|scope| {
+            let stream = scope.spawn(|| {
+                for mark in 2..=POINTS {
+                    if mark % 7 == 0 {
+                        replica.begin_catch_up().unwrap();
+                    }
+                    (0..16).for_each(|block| replica.apply(write(block, mark)).unwrap());
+                    replica
+                        .seal_point(point(mark.into()), mark % 3 == 0)
+                        .unwrap();
+                }
+            });
+            let reading = scope.spawn(move || {
+                while !stream.is_finished() {
+                    let reader = replica.open_snapshot(u64::MAX).unwrap().unwrap();
+                    std::thread::yield_now();
+                    let mark = u8::try_from(reader.point().position.sequence.0).unwrap();
+                    assert_eq!(
+                        count_blocks(&reader.read(0..16 * BLOCK_BYTES).unwrap(), mark),
+                        16
+                    );
+                }
+            });
+            while !reading.is_finished() {
+                replica.fold_some().unwrap();
+            }
+        });
+        assert_eq!(blocks_at_point(&volume, POINTS), 16);
+    });
+}
+
+#[test]
+fn saving_old_blocks_for_a_reader_never_walks_the_image() {
+    let (disk, volume) = catching_up();
+    let replica = volume.replica();
+    replica.seal_point(point(1), true).unwrap();
+    let reader = replica.open_snapshot(u64::MAX).unwrap().unwrap();
+    let trim = WriteOp::zero(8 * BLOCK_BYTES..40 * BLOCK_BYTES);
+    replica.apply_all(vec![write(3, 2), trim]).unwrap();
+    replica.seal_point(point(2), true).unwrap();
+    replica.fold_all().unwrap();
+    assert_eq!(disk.hole_searches(), 0);
+    assert_eq!(
+        count_blocks(&reader.read(0..SIZE_BYTES).unwrap(), 1),
+        BLOCKS
+    );
+}
+
+#[test]
+fn twenty_standbys_that_answer_nothing_queue_no_more_than_one_would() {
+    const MIB: u64 = 1 << 20;
+    let copy = |id| {
+        let identity = new_identity(CopyId(id));
+        Arc::new(Volume::create(Arc::new(Disk::default()), &identity, 8 * MIB).unwrap())
+    };
+    let owner = copy(1);
+    let now = Instant::now();
+    let (_, hello) = Inbound::open(&copy(2), 0).unwrap();
+    let mut outbound = Outbound::open(&owner, CopyId(2), true, &hello, now).unwrap();
+    let allowance = SendAllowance {
+        frame_bytes: MIB,
+        may_copy: true,
+        bytes_per_second: None,
+        other_moves: 0,
+    };
+    outbound.share_memory_with(19);
+    outbound.plan_frames(now, 0, &allowance).unwrap();
+    for mebibyte in 0..8 {
+        let write = WriteOp::Data {
+            offset: mebibyte * MIB,
+            data: vec![1; 1 << 20].into(),
+        };
+        owner.write_blocking(&write).unwrap();
+        owner.apply_staged().unwrap();
+        assert!(outbound.is_busy_standby());
+        let queued_bytes = outbound.peer_tracker().backlog().queued_write_bytes();
+        assert!(20 * queued_bytes <= Limits::default().mirror_queue_bytes);
+    }
+    assert_eq!(outbound.bytes_remaining(), 8 * MIB);
+}
