@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_ownership::Epoch;
 use tidewater_volume::{
-    BLOCK_BYTES, ByteRange, COUNT_MAX, Checkpoint, Replica, ResumeState, Runs, Volume, WriteOp,
-    block_count, crash,
+    BLOCK_BYTES, COUNT_MAX, Checkpoint, Replica, ResumeState, Runs, Volume, WriteOp, block_count,
+    crash,
 };
 
 use crate::protocol::compression::decompress;
@@ -26,10 +26,9 @@ const COMPARING_THREADS_MAX: usize = 8;
 /// has three at most: for a standby, for its replacement and for the source's successor.
 const INHERITED_BACKLOGS_MAX: usize = 8;
 
-/// Bounds the number of buffers in one coalesced write. The value is a judgement.
-const COALESCED_PARTS_MAX: usize = 256;
-/// Bounds the memory of one coalesced write, which decompression can make larger than its frames.
-const COALESCED_BYTES_MAX: u64 = 16 << 20;
+/// Bounds the memory of the writes that are made together, which decompression can make larger than
+/// their frames. The value is a judgement.
+const PENDING_BYTES_MAX: u64 = 16 << 20;
 
 /// What the caller of [`Inbound::apply`] must still do about a frame.
 #[derive(Debug)]
@@ -67,37 +66,29 @@ pub struct Inbound {
     has_sealed_point: bool,
 }
 
-/// Adjacent data from one or more frames, which will be written together. The lengths of `parts`
-/// add up to the length of `bytes`.
+/// Writes from one or more frames, which will be given to the drive together.
 #[derive(Debug, Default)]
-struct CoalescedWrite {
-    bytes: ByteRange,
-    parts: Vec<Bytes>,
+struct PendingWrites {
+    writes: Vec<WriteOp>,
+    cost_bytes: u64,
 }
 
-impl CoalescedWrite {
-    fn is_full(&self) -> bool {
-        self.parts.len() >= COALESCED_PARTS_MAX
-            || self.bytes.end - self.bytes.start >= COALESCED_BYTES_MAX
-    }
-
-    fn push(&mut self, data: Bytes) {
-        self.bytes.end += data.len() as u64;
-        self.parts.push(data);
+impl PendingWrites {
+    fn push(&mut self, write: WriteOp, replica: &Replica) -> io::Result<()> {
+        self.cost_bytes += write.cost_bytes();
+        self.writes.push(write);
+        if self.cost_bytes < PENDING_BYTES_MAX {
+            return Ok(());
+        }
+        self.write(replica)
     }
 
     fn write(&mut self, replica: &Replica) -> io::Result<()> {
-        if self.parts.is_empty() {
+        let Self { writes, .. } = std::mem::take(self);
+        if writes.is_empty() {
             return Ok(());
         }
-        let length: u64 = self.parts.iter().map(|part| part.len() as u64).sum();
-        assert_eq!(
-            length,
-            self.bytes.end - self.bytes.start,
-            "the parts fill the range"
-        );
-        let start = std::mem::replace(&mut self.bytes.start, self.bytes.end);
-        replica.fill(start, std::mem::take(&mut self.parts))
+        replica.apply_all(writes)
     }
 }
 
@@ -178,25 +169,25 @@ impl Inbound {
     }
 
     /// Applies consecutive frames of [`Message::Blocks`], with the same effect as applying them one
-    /// by one, but with one write for adjacent data. Returns the differing blocks for each frame.
+    /// by one, but with many writes in flight. Returns the differing blocks for each frame.
     pub fn apply_blocks(&mut self, frames: Vec<(Vec<Span>, Bytes)>) -> io::Result<Vec<Runs>> {
         let (_, key) = self.start.ok_or(ProtocolError::NotStarted)?;
         self.frames += frames.len() as u64;
         let only_compares = |(spans, _): &(Vec<Span>, Bytes)| {
             !spans.is_empty() && spans.iter().all(|span| span.content == Content::Hashes)
         };
-        let mut coalesced = CoalescedWrite::default();
+        let mut pending = PendingWrites::default();
         let mut differing = Vec::new();
         let groups = frames.chunk_by(|one, next| only_compares(one) && only_compares(next));
         for group in groups.flat_map(|group| group.chunks(COMPARING_THREADS_MAX)) {
             if let [(spans, payload)] = group {
-                differing.push(self.apply_spans(spans, payload.clone(), &key, &mut coalesced)?);
+                differing.push(self.apply_spans(spans, payload.clone(), &key, &mut pending)?);
             } else {
-                coalesced.write(self.volume.replica())?;
+                pending.write(self.volume.replica())?;
                 differing.extend(self.compare_together(group, &key)?);
             }
         }
-        coalesced.write(self.volume.replica())?;
+        pending.write(self.volume.replica())?;
         Ok(differing)
     }
 
@@ -205,9 +196,8 @@ impl Inbound {
     fn compare_together(&self, frames: &[(Vec<Span>, Bytes)], key: &Key) -> io::Result<Vec<Runs>> {
         std::thread::scope(|scope| {
             let threads = frames.iter().map(|(spans, payload)| {
-                let compare = || {
-                    self.apply_spans(spans, payload.clone(), key, &mut CoalescedWrite::default())
-                };
+                let compare =
+                    || self.apply_spans(spans, payload.clone(), key, &mut PendingWrites::default());
                 std::thread::Builder::new()
                     .name("compare".into())
                     .spawn_scoped(scope, compare)
@@ -337,14 +327,14 @@ impl Inbound {
         )
     }
 
-    /// Applies one frame, and returns the blocks that differ. Its last data may stay in
-    /// `coalesced`.
+    /// Applies one frame, and returns the blocks that differ. Its last writes may stay in
+    /// `pending`.
     fn apply_spans(
         &self,
         spans: &[Span],
         mut payload: Bytes,
         key: &Key,
-        coalesced: &mut CoalescedWrite,
+        pending: &mut PendingWrites,
     ) -> io::Result<Runs> {
         let mut take = |length: u64| match usize::try_from(length) {
             Ok(length) if length <= payload.len() => Ok(payload.split_to(length)),
@@ -359,19 +349,19 @@ impl Inbound {
             }
             let offset = bytes.start;
             let length = bytes.end - bytes.start;
-            if !matches!(content, Content::Data | Content::Compressed(_))
-                || offset != coalesced.bytes.end
-                || coalesced.is_full()
-            {
-                coalesced.write(replica)?;
-                coalesced.bytes = offset..offset;
+            if matches!(content, Content::Hashes | Content::ExpectZeroes) {
+                pending.write(replica)?;
             }
             match content {
-                Content::Data => coalesced.push(take(length)?),
-                Content::Compressed(compressed_bytes) => {
-                    coalesced.push(decompress(&take(*compressed_bytes)?, length)?)
+                Content::Data => {
+                    let data = take(length)?;
+                    pending.push(WriteOp::Data { offset, data }, replica)?;
                 }
-                Content::Zeroes => replica.apply(WriteOp::Zero { offset, length })?,
+                Content::Compressed(compressed_bytes) => {
+                    let data = decompress(&take(*compressed_bytes)?, length)?;
+                    pending.push(WriteOp::Data { offset, data }, replica)?;
+                }
+                Content::Zeroes => pending.push(WriteOp::Zero { offset, length }, replica)?,
                 Content::Hashes => {
                     compared_bytes += length;
                     if compared_bytes > COMPARED_BYTES_MAX || !offset.is_multiple_of(BLOCK_BYTES) {
