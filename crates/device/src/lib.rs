@@ -5,9 +5,11 @@
 //! retried.
 
 mod buffer;
+mod polling;
 
 pub use buffer::Buffer;
 use bytes::Bytes;
+pub use polling::Polling;
 
 /// The size of a sector. Every request's offset and length is a multiple of it.
 pub const SECTOR_BYTES: u64 = 512;

@@ -17,6 +17,7 @@ use std::task::{Context, Poll};
 use tokio::io::unix::AsyncFd;
 use virtio_bindings::virtio_ring::{
     VRING_AVAIL_F_NO_INTERRUPT, VRING_DESC_F_INDIRECT, VRING_DESC_F_NEXT, VRING_DESC_F_WRITE,
+    VRING_USED_F_NO_NOTIFY,
 };
 
 use crate::error::GuestError;
@@ -75,6 +76,8 @@ pub(crate) struct Ring {
     replay: Vec<u16>,
     /// Whether a request has been completed since the last [`Self::call_if_due`].
     is_call_due: bool,
+    /// Whether the used ring's flags tell the guest not to kick.
+    are_kicks_suppressed: bool,
     /// The code that the ring arrived with from another host, until it has been checked.
     pub inherited: Option<WriteSessionCode>,
 }
@@ -119,7 +122,9 @@ impl Ring {
                 Some(WriteSessionCode::UNUSABLE)
             }
         };
+        // The last server may have died with kicks suppressed.
         memory.store_index(used, 0)?;
+        self.are_kicks_suppressed = false;
         self.replay = self.outstanding.heads().collect();
         self.kick = Some(kick);
         Ok(())
@@ -166,6 +171,30 @@ impl Ring {
         }
     }
 
+    /// Tells the guest that it need not kick, because the server will look at the ring again.
+    fn suppress_kicks(&mut self, memory: &MappedMemory) -> Result<(), GuestError> {
+        const NO_NOTIFY: u16 = VRING_USED_F_NO_NOTIFY.to_le_bytes()[0] as u16;
+        if !std::mem::replace(&mut self.are_kicks_suppressed, true) {
+            memory.store_index(self.layout.used, NO_NOTIFY)?;
+        }
+        Ok(())
+    }
+
+    /// Tells the guest to kick again. Returns true if it has offered a request for which it may not
+    /// have kicked, so that the server must not sleep yet.
+    pub(crate) fn resume_kicks(&mut self, memory: &MappedMemory) -> bool {
+        if !std::mem::take(&mut self.are_kicks_suppressed) || !self.is_started() {
+            return false;
+        }
+        if let Err(error) = memory.store_index(self.layout.used, 0) {
+            tracing::debug!(%error, "cannot ask a guest to kick");
+        }
+        // The guest offers a request and then reads the flags. The fence makes at least one side
+        // see the other's store.
+        fence(Ordering::SeqCst);
+        self.has_requests(memory)
+    }
+
     /// Whether the ring is running and the guest has offered a request that was not yet taken. A
     /// ring whose index lies outside the guest's memory offers none.
     pub(crate) fn has_requests(&self, memory: &MappedMemory) -> bool {
@@ -181,7 +210,8 @@ impl Ring {
     }
 
     /// Returns the head of the next request to run, if there is one. Requests that an earlier
-    /// server left come before new ones.
+    /// server left come before new ones. Taking a new one suppresses kicks, so the caller must call
+    /// [`Self::resume_kicks`] before it sleeps.
     pub(crate) fn take(
         &mut self,
         memory: &MappedMemory,
@@ -196,6 +226,7 @@ impl Ring {
         let head = memory.load_index(self.layout.available.wrapping_add(entry))?;
         self.outstanding.mark_in_use(code, memory)?;
         self.outstanding.take(head, memory)?;
+        self.suppress_kicks(memory)?;
         Ok(Some(head))
     }
 

@@ -9,14 +9,14 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::Poll;
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use rustix::net::{RecvFlags, recv};
-use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tidewater_device::{BlockDevice, Error, Polling, Reply, Request};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::time::sleep_until;
@@ -39,6 +39,10 @@ const HELD_BYTES_MAX: usize = 16 << 20;
 /// The guest is interrupted after this many completions, even if more are ready, which limits how
 /// long a finished request waits. The NBD server uses the same number; it was not measured here.
 const COMPLETIONS_PER_INTERRUPT_MAX: usize = 16;
+/// The device is given the requests that have been taken once there are this many, or once they hold
+/// this many bytes, so that the drive works while more are copied (see `journal/serving.md`).
+const BATCH_REQUESTS: usize = 16;
+const BATCH_BYTES: usize = 128 << 10;
 
 /// Serves one hypervisor until it disconnects, and then waits for its running requests to finish.
 ///
@@ -54,6 +58,7 @@ pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
         running: FuturesUnordered::new(),
         held_bytes: 0,
         last_ring: 0,
+        polling: Polling::default(),
         guest_state: GuestState::Stopped,
     };
     tokio::runtime::Builder::new_current_thread()
@@ -82,6 +87,7 @@ struct Session<'a, D: Disk> {
     held_bytes: usize,
     /// The ring that was looked at last. Rings are served round-robin, so that none is starved.
     last_ring: usize,
+    polling: Polling,
     /// The state that the disk was last told of.
     guest_state: GuestState,
 }
@@ -108,23 +114,21 @@ impl<'a, D: Disk> Session<'a, D> {
             // Yield to the runtime now and then, so that it polls the socket. Otherwise a guest
             // that always has requests would keep the hypervisor's messages from being noticed.
             tokio::task::coop::consume_budget().await;
-            let needs_write_session = self.take_requests();
+            let needs_write_session = self.needs_write_session();
+            let has_taken = self.take_requests();
+            let stays_awake = has_taken || self.should_stay_awake();
             self.check_memory()?;
             let setup = self.setup;
             self.set_guest_state(lock(setup).guest_state());
             let unmap_at = lock(setup).memory.unmap_at;
-            let kicked = poll_fn(|context| {
-                let rings = &lock(setup).rings;
-                let kicks = rings
-                    .iter()
-                    .filter(|ring| ring.poll_kick(context).is_ready())
-                    .count();
-                if kicks > 0 {
-                    Poll::Ready(())
+            let kicked = async {
+                if stays_awake {
+                    // This lets the runtime run the device's tasks and poll its descriptors.
+                    tokio::task::yield_now().await;
                 } else {
-                    Poll::Pending
+                    poll_fn(|context| lock(setup).poll_kicks(context)).await;
                 }
-            });
+            };
             tokio::select! {
                 biased;
                 message = peek(&watched) => {
@@ -175,23 +179,40 @@ impl<'a, D: Disk> Session<'a, D> {
         }
     }
 
-    /// Takes and starts requests from each ring in turn, until the rings are empty or a limit is
-    /// reached. Returns true if nothing can be taken until the guest is bound to a write session.
+    /// Whether nothing can be taken until the guest is bound to a write session.
+    fn needs_write_session(&self) -> bool {
+        let setup = &*self.setup();
+        let has_requests = || {
+            setup
+                .rings
+                .iter()
+                .any(|ring| ring.has_requests(&setup.memory))
+        };
+        setup.session_state() == SessionState::New && (has_requests() || setup.has_inherited())
+    }
+
+    /// Decides whether a thread that has taken no request looks at the rings again without waiting
+    /// for a kick. If it does not, the guest has been told to kick.
+    fn should_stay_awake(&mut self) -> bool {
+        let has_running = !self.running.is_empty();
+        self.polling.should_poll(Instant::now(), has_running) || self.setup().resume_kicks()
+    }
+
+    /// Takes and starts a batch of requests from each ring in turn. Returns whether there were any.
     fn take_requests(&mut self) -> bool {
         let setup = &mut *self.setup();
         if setup.session_state() == SessionState::New {
-            let has_requests = setup
-                .rings
-                .iter()
-                .any(|ring| ring.has_requests(&setup.memory));
-            return has_requests || setup.has_inherited();
+            return false;
         }
         setup.check_inherited(setup.session_state());
         let code = WriteSessionCode::of(setup.session_state());
+        let running_before = self.running.len();
+        let running_max = RUNNING_MAX.min(running_before + BATCH_REQUESTS);
+        let held_bytes_max = HELD_BYTES_MAX.min(self.held_bytes + BATCH_BYTES);
         let mut empty_rings = 0;
         while empty_rings < setup.rings.len()
-            && self.running.len() < RUNNING_MAX
-            && self.held_bytes < HELD_BYTES_MAX
+            && self.running.len() < running_max
+            && self.held_bytes < held_bytes_max
         {
             self.last_ring = (self.last_ring + 1) % setup.rings.len();
             let ring = &mut setup.rings[self.last_ring];
@@ -199,6 +220,7 @@ impl<'a, D: Disk> Session<'a, D> {
             empty_rings += 1;
             match ring.take(memory, code) {
                 Ok(Some(head)) => {
+                    self.polling.found_work(Instant::now);
                     self.start(setup, self.last_ring, head);
                     empty_rings = 0;
                 }
@@ -206,7 +228,7 @@ impl<'a, D: Disk> Session<'a, D> {
                 Err(error) => disable_broken_ring(setup, self.last_ring, &error),
             }
         }
-        false
+        self.running.len() > running_before
     }
 
     /// Decodes one request and adds it to the running ones. A request that does not need the
@@ -262,6 +284,7 @@ impl<'a, D: Disk> Session<'a, D> {
     /// Completes `first` and other requests that have already finished, then interrupts the guest.
     fn complete_finished(&mut self, first: (Job, Result<Outcome, WritesLost>)) {
         let setup = &mut *self.setup();
+        self.polling.found_work(Instant::now);
         let others = std::iter::from_fn(|| self.running.next().now_or_never().flatten());
         for (job, outcome) in std::iter::once(first)
             .chain(others)

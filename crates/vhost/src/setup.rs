@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::task::{Context, Poll};
 
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -87,6 +88,27 @@ impl Setup {
                     "it has migrated with unflushed writes that may have been lost",
                 );
             }
+        }
+    }
+
+    /// Asks for kicks on every ring. Returns true if a request may have come without one.
+    pub(crate) fn resume_kicks(&mut self) -> bool {
+        let rings = self.rings.iter_mut();
+        rings.fold(false, |has_missed, ring| {
+            ring.resume_kicks(&self.memory) | has_missed
+        })
+    }
+
+    /// Is ready if any ring has been kicked since the last poll.
+    pub(crate) fn poll_kicks(&self, context: &mut Context<'_>) -> Poll<()> {
+        let kicked = self
+            .rings
+            .iter()
+            .filter(|ring| ring.poll_kick(context).is_ready());
+        if kicked.count() > 0 {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
         }
     }
 
@@ -308,6 +330,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
         self.expect_idle()?;
         let ring_index = self.ring_index(index)?;
         let ring = &mut self.rings[ring_index];
+        ring.resume_kicks(&self.memory);
         if self.is_quiesced {
             ring.mark_quiesced(&self.memory).map_err(failed)?;
         }

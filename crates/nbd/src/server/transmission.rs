@@ -1,18 +1,19 @@
 //! The transmission phase, in which one task reads requests, runs them and writes their replies.
 //!
-//! Each request is polled as soon as it has been read. Most are served from the page cache and
-//! finish in that first poll, so their replies can be sent together in one system call.
+//! Each request is polled as soon as it has been read. The replies of requests that finish together
+//! are sent in one system call. A busy connection's task keeps its thread awake, as [`Polling`] says.
 
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
 use bytes::{BufMut, Bytes};
 use futures_util::future::FusedFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tidewater_device::{BlockDevice, Error, Polling, Reply, Request};
 use tokio::io::BufReader;
 
 use super::hang_up::{ClientStream, HangUpWatch};
@@ -21,9 +22,9 @@ use super::request_reader::{Arrival, Load, Piece, RequestReader};
 use crate::outbox::{Frame, Outbox};
 use crate::protocol::{Command, RECEIVE_BUFFER_BYTES, command};
 
-/// Replies are sent after this many requests or bytes, even if more requests are waiting, so that a
-/// finished request does not wait for a whole queue of others that each block on the disk. Batches
-/// of 1 to 256 requests gave the same throughput, within the noise (see `journal/nbd.md`).
+/// Reading stops after this many requests or bytes, even if more are waiting, so that the drive can
+/// start on them and finished requests are answered. Batches of 1 to 256 requests gave the same
+/// throughput from the page cache, within the noise (see `journal/nbd.md`).
 const BATCH_REQUESTS: usize = 16;
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -72,6 +73,7 @@ pub(super) async fn run(
         running_bytes: 0,
         outbox: Outbox::default(),
         sent_early: 0,
+        polling: Polling::default(),
     };
     poll_fn(|context| session.poll(context, stop.as_mut(), start)).await;
     session.stream.map(drop)
@@ -95,6 +97,7 @@ struct Session<'a, Stream, Device, Running> {
     outbox: Outbox,
     /// How many bytes of the next reply [`Session::probe`] has sent already.
     sent_early: usize,
+    polling: Polling,
 }
 
 impl<Stream, Device, Running> Session<'_, Stream, Device, Running>
@@ -103,7 +106,7 @@ where
     Device: BlockDevice,
     Running: Future<Output = (Piece, Result<Reply, Error>)>,
 {
-    /// Repeatedly collects results, starts a batch of requests and sends replies. Is ready once the
+    /// Collects results, starts a batch of requests and sends replies. Is ready once the
     /// connection is over and no request is running.
     fn poll(
         &mut self,
@@ -111,40 +114,49 @@ where
         mut stop: Pin<&mut impl FusedFuture>,
         start: impl Fn(Piece, Request) -> Running,
     ) -> Poll<()> {
-        loop {
-            let mut progressed = self.collect(context);
-            let mut stopped = false;
-            for _ in 0..BATCH_REQUESTS {
-                stopped = stop.is_terminated() || stop.as_mut().poll(context).is_ready();
-                if stopped || !self.start_next_request(context, &start) {
-                    break;
-                }
-                progressed = true;
-                if self.outbox.held_bytes() >= BATCH_BYTES {
-                    break;
-                }
+        let mut progressed = self.collect(context);
+        let bytes_before = self.load().bytes;
+        let mut stopped = false;
+        for _ in 0..BATCH_REQUESTS {
+            stopped = stop.is_terminated() || stop.as_mut().poll(context).is_ready();
+            if stopped || !self.start_next_request(context, &start) {
+                break;
             }
-            self.device.probe_client(|| self.probe_for_write(context));
-            if let Poll::Ready(error) = self.poll_gone_after_goodbye(context) {
-                self.fail(error);
-            }
-            let unsent = self.outbox.len();
-            let all_sent = self.send(context);
-            self.reader.release_unused_buffers(self.load());
-
-            let is_cut_off = stopped || self.stream.is_err();
-            let over = is_cut_off || (self.client_finished && all_sent);
-            if over && self.running.is_empty() {
-                return Poll::Ready(());
-            } else if is_cut_off {
-                self.device.hang_up();
-            }
-            // If a request finished or a reply was sent, the reader may have room again. Nothing
-            // would wake this task for that, so it goes round once more.
-            if !progressed && self.outbox.len() == unsent {
-                return Poll::Pending;
+            progressed = true;
+            if self.load().bytes >= bytes_before + BATCH_BYTES {
+                break;
             }
         }
+        self.device.probe_client(|| self.probe_for_write(context));
+        if let Poll::Ready(error) = self.poll_gone_after_goodbye(context) {
+            self.fail(error);
+        }
+        let unsent = self.outbox.len();
+        let all_sent = self.send(context);
+        self.reader.release_unused_buffers(self.load());
+
+        let is_cut_off = stopped || self.stream.is_err();
+        let over = is_cut_off || (self.client_finished && all_sent);
+        if over && self.running.is_empty() {
+            return Poll::Ready(());
+        } else if is_cut_off {
+            self.device.hang_up();
+        }
+        // If a request finished or a reply was sent, the reader may have room again. Nothing
+        // would wake this task for that, so it goes round once more.
+        if progressed || self.outbox.len() != unsent {
+            self.polling.found_work(Instant::now);
+        } else if !self
+            .polling
+            .should_poll(Instant::now(), !self.running.is_empty())
+        {
+            return Poll::Pending;
+        }
+        // Yielding lets the runtime run the device's tasks, and poll its descriptors.
+        if pin!(tokio::task::yield_now()).poll(context).is_ready() {
+            context.waker().wake_by_ref();
+        }
+        Poll::Pending
     }
 
     fn load(&self) -> Load {

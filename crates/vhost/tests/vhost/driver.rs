@@ -5,6 +5,7 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::{Ordering, fence};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -262,7 +263,14 @@ impl Driver {
         self.memory
             .write_all_at(&index.wrapping_add(1).to_le_bytes(), available + 2)
             .unwrap();
-        self.kicks[usize::from(self.ring)].write(1).unwrap();
+        fence(Ordering::SeqCst);
+        if self.is_told_to_kick() {
+            self.kicks[usize::from(self.ring)].write(1).unwrap();
+        }
+    }
+
+    pub(crate) fn is_told_to_kick(&self) -> bool {
+        self.read(start_of(self.ring) + USED, 2) == [0, 0]
     }
 
     /// `flags` are those of the data's descriptor.

@@ -255,3 +255,17 @@ fn requests_succeed_while_the_hypervisor_replaces_a_region_of_memory() {
     driver.frontend().add_mem_region(&region).unwrap();
     assert_eq!(driver.write_and_wait(0, 2), OK);
 }
+
+#[test]
+fn a_server_that_dies_with_kicks_suppressed_leaves_no_guest_waiting() {
+    let disk = Ram::new();
+    let mut driver = Driver::on(&disk);
+    assert_eq!(driver.write_and_wait(0, 1), OK);
+    driver.hang_up().join().unwrap().unwrap();
+    driver.memory.write_all_at(&[1, 0], USED).unwrap();
+    driver.connect(&disk);
+    assert!(driver.is_told_to_kick());
+    assert_eq!(driver.write_and_wait(0, 2), OK);
+    driver.stop();
+    assert!(driver.is_told_to_kick());
+}
