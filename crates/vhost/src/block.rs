@@ -131,11 +131,11 @@ pub(crate) fn command(
             length: out_bytes,
         },
         VIRTIO_BLK_T_OUT => {
-            let mut data = vec![0; in_bytes as usize];
+            let mut data = tidewater_device::Buffer::new(in_bytes as usize);
             read(HEADER_BYTES, &mut data)?;
             Request::Write {
                 offset: offset_of(sector)?,
-                data: data.into(),
+                data: data.freeze(),
                 fua,
             }
         }

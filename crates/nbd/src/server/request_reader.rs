@@ -4,12 +4,12 @@
 //! memory for it cannot be borrowed (see `budget.rs`), it is run as a series of smaller *pieces*.
 
 use std::io;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, BufMut, Bytes};
-use tidewater_device::{BlockDevice, Error, PAYLOAD_BYTES_MAX, Request};
-use tokio::io::{AsyncBufRead, AsyncReadExt};
+use bytes::{Buf, Bytes};
+use tidewater_device::{BlockDevice, Buffer, Error, PAYLOAD_BYTES_MAX, Request};
+use tokio::io::{AsyncBufRead, ReadBuf};
 
 use super::budget::{ALLOWANCE_BYTES, Budget};
 use super::reply::{Dialect, EXTENTS_BYTES_MAX};
@@ -54,8 +54,9 @@ pub(super) struct RequestReader<'a, Device> {
     device: &'a Device,
     dialect: Dialect,
     budget: Budget,
-    /// The bytes of the next command's header that have arrived so far.
-    header: Vec<u8>,
+    header: [u8; Command::BYTES],
+    /// How many bytes have arrived of the header or the payload that is awaited.
+    arrived_bytes: usize,
     awaiting: Awaiting,
 }
 
@@ -66,7 +67,7 @@ enum Awaiting {
     /// Memory for this piece.
     Room(Piece),
     /// The rest of this piece's write data.
-    Payload(Piece, Vec<u8>),
+    Payload(Piece, Buffer),
     /// The device's result for a piece of a divided command. Such a piece runs alone, because the
     /// pieces of a read's reply must follow each other on the wire.
     Device,
@@ -132,12 +133,12 @@ impl Piece {
 
 impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
     pub(super) fn new(device: &'a Device, dialect: Dialect) -> Self {
-        let header = Vec::with_capacity(Command::BYTES);
         Self {
             device,
             dialect,
             budget: Budget::default(),
-            header,
+            header: [0; Command::BYTES],
+            arrived_bytes: 0,
             awaiting: Awaiting::Header,
         }
     }
@@ -176,15 +177,15 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
                         }
                         self.awaiting = Awaiting::Room(Piece::small(piece.command, piece.start));
                     } else if piece.command.kind == command::WRITE {
-                        let payload = Vec::with_capacity(piece.buffer_bytes());
+                        let payload = Buffer::new(piece.buffer_bytes());
                         self.awaiting = Awaiting::Payload(piece, payload);
                     } else {
                         return Poll::Ready(Ok(self.deliver(piece, None)));
                     }
                 }
                 &mut Awaiting::Payload(piece, ref mut payload) => {
-                    ready!(poll_fill(context, stream, payload, piece.buffer_bytes()))?;
-                    let data = std::mem::take(payload).into();
+                    ready!(poll_fill(context, stream, payload, &mut self.arrived_bytes))?;
+                    let data = std::mem::replace(payload, Buffer::new(0)).freeze();
                     return Poll::Ready(Ok(self.deliver(piece, Some(data))));
                 }
                 Awaiting::Discard {
@@ -248,9 +249,14 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
         context: &mut Context<'_>,
         stream: &mut (impl AsyncBufRead + Unpin),
     ) -> Poll<io::Result<Option<Command>>> {
-        match ready!(poll_fill(context, stream, &mut self.header, Command::BYTES)) {
+        match ready!(poll_fill(
+            context,
+            stream,
+            &mut self.header,
+            &mut self.arrived_bytes
+        )) {
             Err(error)
-                if error.kind() == io::ErrorKind::UnexpectedEof && self.header.is_empty() =>
+                if error.kind() == io::ErrorKind::UnexpectedEof && self.arrived_bytes == 0 =>
             {
                 self.device.hang_up();
                 return Poll::Ready(Ok(None));
@@ -258,7 +264,6 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
             filled => filled?,
         }
         let command = decode_command(&self.header)?;
-        self.header.clear();
         Poll::Ready(Ok((command.kind != command::DISCONNECT).then_some(command)))
     }
 
@@ -309,18 +314,23 @@ fn refuse(command: Command, unread: u32, error: Error) -> Awaiting {
     }
 }
 
-/// Reads until `buffer` holds `length` bytes, straight into its unused capacity.
+/// Reads until `buffer` is full. `arrived_bytes` keeps the progress between calls, and is zero again
+/// after a success.
 fn poll_fill(
     context: &mut Context<'_>,
     stream: &mut (impl AsyncBufRead + Unpin),
-    buffer: &mut Vec<u8>,
-    length: usize,
+    buffer: &mut [u8],
+    arrived_bytes: &mut usize,
 ) -> Poll<io::Result<()>> {
-    while let missing @ 1.. = length - buffer.len() {
-        if ready!(pin!(stream.read_buf(&mut (&mut *buffer).limit(missing))).poll(context))? == 0 {
+    while *arrived_bytes < buffer.len() {
+        let mut rest = ReadBuf::new(&mut buffer[*arrived_bytes..]);
+        ready!(Pin::new(&mut *stream).poll_read(context, &mut rest))?;
+        if rest.filled().is_empty() {
             return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
         }
+        *arrived_bytes += rest.filled().len();
     }
+    *arrived_bytes = 0;
     Poll::Ready(Ok(()))
 }
 
