@@ -5,6 +5,7 @@
 //! pages that is 256 segments, each of which must be pinned, and often more than fit in one
 //! request.
 
+use std::cell::RefCell;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
@@ -23,6 +24,20 @@ const SPARE_BYTES_MAX: usize = 64 << 20;
 
 static SPARE: Mutex<Vec<Piece>> = Mutex::new(Vec::new());
 
+/// The size of a page, which is also that of most of a guest's small requests.
+const PAGE_BYTES: usize = 4096;
+/// The most single pages that a thread keeps for reuse. It is enough for a guest's usual depth.
+const SPARE_PAGES_MAX: usize = 64;
+
+thread_local! {
+    static SPARE_PAGES: RefCell<Vec<Box<Page>>> = const { RefCell::new(Vec::new()) };
+}
+
+/// One whole page, which the kernel pins, and a device takes, as one segment.
+#[derive(Debug)]
+#[repr(align(4096))]
+struct Page([u8; PAGE_BYTES]);
+
 /// A buffer of fixed length, which goes back to a pool when it is dropped.
 ///
 /// It may start out with another disk's bytes, so whoever takes one must fill all of it.
@@ -36,6 +51,7 @@ pub struct Buffer {
 enum Allocation {
     /// The buffer starts at this index, which is the first aligned one.
     Small(Vec<u8>, usize),
+    Page(Box<Page>),
     Pooled(Piece),
 }
 
@@ -83,7 +99,14 @@ impl Buffer {
     /// Like [`Buffer::new`], at an address that is a multiple of `alignment`. That must be a power
     /// of two, and at most 64 KiB.
     pub fn aligned(length: usize, alignment: usize) -> Self {
-        if length < POOLED_BYTES_MIN {
+        if length == PAGE_BYTES && alignment <= PAGE_BYTES {
+            let spare = SPARE_PAGES.try_with(|pages| pages.borrow_mut().pop());
+            let page = (spare.ok().flatten()).unwrap_or_else(|| Box::new(Page([0; PAGE_BYTES])));
+            return Self {
+                memory: Allocation::Page(page),
+                length,
+            };
+        } else if length < POOLED_BYTES_MIN {
             let alignment = if length == 0 { 1 } else { alignment };
             let bytes = vec![0; length + alignment - 1];
             let start = bytes.as_ptr().addr().wrapping_neg() % alignment;
@@ -121,7 +144,16 @@ impl Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         let memory = std::mem::replace(&mut self.memory, Allocation::Small(Vec::new(), 0));
-        if let Allocation::Pooled(piece) = memory {
+        if let Allocation::Page(page) = memory {
+            let keep = |pages: &RefCell<Vec<_>>| {
+                let mut pages = pages.borrow_mut();
+                if pages.len() < SPARE_PAGES_MAX {
+                    pages.push(page);
+                }
+            };
+            // A thread that is ending has no list any more, and frees the page.
+            SPARE_PAGES.try_with(keep).ok();
+        } else if let Allocation::Pooled(piece) = memory {
             let mut spare = SPARE.lock();
             spare.push(piece);
             while spare.iter().map(|piece| piece.size).sum::<usize>() > SPARE_BYTES_MAX {
@@ -137,6 +169,7 @@ impl Deref for Buffer {
     fn deref(&self) -> &[u8] {
         match &self.memory {
             Allocation::Small(bytes, start) => &bytes[*start..][..self.length],
+            Allocation::Page(page) => &page.0,
             // SAFETY: the piece keeps its bytes mapped, and only this buffer reaches them.
             Allocation::Pooled(piece) => &(unsafe { &*piece.bytes() })[..self.length],
         }
@@ -147,6 +180,7 @@ impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         match &mut self.memory {
             Allocation::Small(bytes, start) => &mut bytes[*start..][..self.length],
+            Allocation::Page(page) => &mut page.0,
             // SAFETY: as in `deref`, and the buffer is borrowed exclusively.
             Allocation::Pooled(piece) => &mut (unsafe { &mut *piece.bytes() })[..self.length],
         }

@@ -44,6 +44,7 @@ impl Default for FaultGuard {
 
 impl FaultGuard {
     /// Fails if any access has faulted.
+    #[inline]
     pub(crate) fn check(&self) -> Result<(), MemoryFault> {
         if self.0.load(Ordering::Relaxed) {
             return Err(MemoryFault);
@@ -53,6 +54,7 @@ impl FaultGuard {
 
     /// Runs `work`, which may touch the addresses for which `is_shared` is true. The signal handler
     /// calls `is_shared`, so that function must neither lock nor allocate.
+    #[inline]
     pub(crate) fn run<T>(
         &self,
         is_shared: impl Fn(usize) -> bool,

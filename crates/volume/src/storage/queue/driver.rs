@@ -1,21 +1,19 @@
 //! The task that drives the ring of a thread which runs other tasks too.
+//!
+//! The task never polls. A server that does keeps the whole thread awake, and the runtime then sees
+//! the ring's completions at once (see [`tidewater_device::Polling`]).
 
 use std::future::poll_fn;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::ring::Ring;
-
-/// For how long the task polls for a completion before it sleeps. A fast drive answers within this
-/// time, and waking a thread would add half as much again.
-const POLL_TIME: Duration = Duration::from_micros(200);
 
 /// Makes sure that a task of this thread's runtime will submit what has been pushed to `ring`.
 pub(super) fn start_or_wake(ring: &Arc<Mutex<Ring>>) {
@@ -43,27 +41,16 @@ impl Driver {
         let readiness = descriptor
             .and_then(watch)
             .inspect_err(|error| tracing::warn!(%error, "cannot watch an io_uring"));
-        let mut waiting_since = Instant::now();
-        // Polling is wasted on a device that took longer than `POLL_TIME` the last time.
-        let mut is_fast = true;
         loop {
-            let (has_completed, is_idle) = {
+            let is_idle = {
                 let mut ring = self.0.lock();
-                (ring.turn(), ring.is_idle())
+                ring.turn();
+                ring.is_idle()
             };
-            if has_completed {
-                is_fast = waiting_since.elapsed() < POLL_TIME;
-                waiting_since = Instant::now();
-            }
-            if is_idle {
-                self.sleep(None).await;
-                waiting_since = Instant::now();
-            } else if let Ok(readiness) = &readiness
-                && (!is_fast || waiting_since.elapsed() >= POLL_TIME)
-            {
-                self.sleep(Some(readiness)).await;
-            } else {
-                tokio::task::yield_now().await;
+            match &readiness {
+                _ if is_idle => self.sleep(None).await,
+                Ok(readiness) => self.sleep(Some(readiness)).await,
+                Err(_) => tokio::task::yield_now().await,
             }
         }
     }

@@ -114,14 +114,13 @@ impl Ring {
         completed
     }
 
-    /// Submits what is queued, and takes the completions. Returns whether there were any.
-    pub(super) fn turn(&mut self) -> bool {
-        let mut has_completed = self.take_completions();
+    /// Submits what is queued, and takes the completions.
+    pub(super) fn turn(&mut self) {
+        self.take_completions();
         while self.has_unsubmitted() {
             self.enter(0);
-            has_completed |= self.take_completions();
+            self.take_completions();
         }
-        has_completed
     }
 
     /// Blocks until a transfer has ended. Returns `false` at once if there is none.
