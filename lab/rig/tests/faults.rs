@@ -231,14 +231,14 @@ fn a_power_cut_brings_back_a_file_system_whose_flushes_failed() {
     });
 }
 
-/// Overwrites the file's first `BLOCKS` blocks with direct writes, and does not sync them.
-fn overwrite_directly(path: &std::path::Path, byte: u8) -> File {
+/// Overwrites the file's first `BLOCKS` blocks with direct writes, opening it with `flags` too.
+fn overwrite_directly(path: &std::path::Path, byte: u8, flags: i32) -> File {
     #[repr(align(4096))]
     struct Block([u8; 4096]);
     let mut options = File::options();
     let file = options
         .write(true)
-        .custom_flags(libc::O_DIRECT)
+        .custom_flags(libc::O_DIRECT | flags)
         .open(path)
         .unwrap();
     for block in 0..BLOCKS as u64 {
@@ -255,8 +255,8 @@ fn a_power_cut_loses_direct_writes_that_were_not_flushed() {
     on_faulty_devices(|ash, path, file| {
         drop(file);
         let survivors = |loss| {
-            overwrite_directly(path, 1).sync_all().unwrap();
-            overwrite_directly(path, 2);
+            overwrite_directly(path, 1, 0).sync_all().unwrap();
+            overwrite_directly(path, 2, 0);
             ash.cut_power(loss).unwrap();
             ash.restore_power().unwrap();
             let bytes = fs::read(path).unwrap();
@@ -267,6 +267,30 @@ fn a_power_cut_loses_direct_writes_that_were_not_flushed() {
         assert_eq!(survivors(PowerLoss::Total), 0);
         let some = survivors(PowerLoss::PartOfDeviceCache { seed: 1 });
         assert!((1..BLOCKS).contains(&some), "{some} blocks survived");
+    });
+}
+
+#[test]
+fn a_power_cut_keeps_direct_writes_that_were_flushed_or_written_through() {
+    on_faulty_devices(|ash, path, file| {
+        drop(file);
+        overwrite_directly(path, 1, 0).sync_all().unwrap();
+        let assert_survives = |loss, byte| {
+            ash.cut_power(loss).unwrap();
+            ash.restore_power().unwrap();
+            let is_intact = fs::read(path).unwrap() == vec![byte; BLOCKS * 4096];
+            assert!(is_intact, "{loss:?} lost some writes of {byte}");
+        };
+        for loss in [
+            PowerLoss::Total,
+            PowerLoss::Partial { seed: 1 },
+            PowerLoss::PartOfDeviceCache { seed: 1 },
+        ] {
+            overwrite_directly(path, 2, 0).sync_data().unwrap();
+            assert_survives(loss, 2);
+            overwrite_directly(path, 3, libc::O_DSYNC);
+            assert_survives(loss, 3);
+        }
     });
 }
 
