@@ -17,7 +17,18 @@ behind what the copies have given the drive. So `pacing/drive_share.rs` bounds t
 The prototype had a third state, with one read of 512 KiB while staged writes waited. That is as many bytes as two of 256 KiB, so the two states
 are one here. The rule's price is that it cannot spare a guest on a device that serves one request at a time, as the loop could by copying less.
 
-**A wrong guess: that copies could share a drive in order of arrival.** The controller admits several moves because the link goes to them
+**A wrong guess: that the same limit suits the destination.** A receiver waits for all of a turn's writes before it starts the next, and a write
+into a hole passes through a kernel worker. These runs moved an idle disk of 3 GiB at 25 Gb/s to a host with the two guests of `life-host`, on a
+machine that was overloaded:
+
+| written in one turn | time over the wire limit, each run | the worst guest's share |
+| --- | --- | --- |
+| 512 KiB | 2.49, 1.89, 1.86 | 0.91, 1.00, 1.00 |
+| 1 MiB | 1.21, 2.36, 1.14 | 1.00 |
+| **2 MiB** | 1.64, 1.21, 1.19 | 1.00 |
+| no limit | 1.17 | 1.00 |
+
+**Another wrong guess: that copies could share a drive in order of arrival.** The controller admits several moves because the link goes to them
 strictly by rank. When a drive was the bottleneck, all twelve moves of `life-host` advanced together instead, and every guest was mirrored
 until the end. Now a copy that keeps a drive full holds later ones off it (`pacing/precedence.rs`). At an eighth of that workload's size, with the
 image still in the page cache, the bytes sent fell from 1.58 to 1.11 times the data, and the time from 4.8 to 3.1 times the wire limit, in one run each.

@@ -22,6 +22,9 @@ const BESIDE_GUESTS: Depth = Depth {
     requests: 2,
     request_bytes: 256 << 10,
 };
+/// How much a receiver writes in one turn while guests wait. It is more than is read at once, because
+/// the drive runs empty after each turn. With 512 KiB, a move filled only half of a fast link.
+pub(crate) const WRITE_TURN_BYTES: u64 = 2 << 20;
 /// Guests count as waiting for this long after the last sign of it. The value is a judgement.
 const GUESTS_WAIT_FOR: Duration = Duration::from_millis(20);
 /// A request waits no longer than this for its turn. An imported image may be on another device, and
@@ -36,7 +39,7 @@ pub(crate) struct Depth {
 }
 
 impl Depth {
-    pub(crate) fn bytes(self) -> u64 {
+    fn bytes(self) -> u64 {
         self.requests as u64 * self.request_bytes
     }
 }

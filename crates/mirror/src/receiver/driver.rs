@@ -17,7 +17,7 @@ use tidewater_volume::{Buffer, Checkpoint, Runs, Volume, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, WriteHalf};
 use tokio::sync::{Mutex, mpsc, watch};
 
-use crate::pacing::drive_share::DriveShare;
+use crate::pacing::drive_share::{DriveShare, WRITE_TURN_BYTES};
 use crate::protocol::lane::StreamId;
 use crate::protocol::message::{Content, CutoverMessage, Message, Reply};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
@@ -186,15 +186,14 @@ fn apply_beside_guests(
 ) -> io::Result<Vec<Runs>> {
     let mut differing = Vec::new();
     while !batch.is_empty() && drive.has_waiting_guests(Instant::now()) {
-        let bytes_max = drive.depth(Instant::now()).bytes();
         let mut bytes = 0;
         let fitting = batch.iter().take_while(|(_, payload)| {
             bytes += payload.len() as u64;
-            bytes <= bytes_max
+            bytes <= WRITE_TURN_BYTES
         });
         let count = fitting.count().max(1);
         let part = batch.drain(..count).collect();
-        differing.extend(drive.in_turn(bytes.min(bytes_max), || inbound.apply_batch(part))?);
+        differing.extend(drive.in_turn(bytes.min(WRITE_TURN_BYTES), || inbound.apply_batch(part))?);
     }
     differing.extend(inbound.apply_batch(batch)?);
     Ok(differing)
