@@ -1,7 +1,7 @@
 //! A device that rejects writes for a while, under a file system that stays mounted.
 
 use std::fs::File;
-use std::io::Read;
+use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
@@ -25,8 +25,13 @@ fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record()
         guest.write(0, &[1; 4096])?;
         guest.execute(Request::Flush)?;
 
-        ash.break_device(DeviceFault::FailingIn(Operation::Write, ash.data_files()?))?;
         guest.write(0, &[2; 4096])?;
+        let image = File::options()
+            .write(true)
+            .open(cluster.image("db", "ash")?)?;
+        ash.break_device(DeviceFault::FailingIn(Operation::Write, ash.data_files()?))?;
+        // The agent leaves nothing in the page cache, so its sync needs this page to fail on.
+        image.write_all_at(&[2; 4096], 0)?;
         ensure!(
             guest.execute(Request::Flush).is_err(),
             "the device took the write"
@@ -48,9 +53,9 @@ fn a_guest_is_dropped_after_a_failed_sync_that_the_state_file_could_not_record()
     })
 }
 
-/// The destination has the write from the owner's memory, so a flush would succeed there.
 #[test]
-fn a_guest_that_reads_old_data_after_a_failed_write_back_is_told_before_a_handoff() -> Result<()> {
+fn a_write_that_the_image_refuses_for_a_while_is_still_read_and_moves_with_the_disk() -> Result<()>
+{
     if !have_root() {
         return Ok(());
     }
@@ -65,32 +70,25 @@ fn a_guest_that_reads_old_data_after_a_failed_write_back_is_told_before_a_handof
         guest.execute(Request::Flush)?;
         let job = cluster.hold("db", "cedar")?;
         let image = cluster.image("db", "ash")?;
-        let first_byte = || {
-            let mut byte = [0];
-            File::open(&image)?.read_exact(&mut byte)?;
-            anyhow::Ok(byte[0])
-        };
 
-        ash.break_device(DeviceFault::FailingIn(
-            Operation::Write,
-            vec![image.clone()],
-        ))?;
+        ash.break_device(DeviceFault::FailingIn(Operation::Write, vec![image]))?;
         guest.write(0, &[2; 4096])?;
-        wait_until("the write to reach the image", TIMEOUT, || {
-            Ok(first_byte()? == 2 || ash.log()?.contains("a sync failed"))
+        wait_until("the image to refuse the write", TIMEOUT, || {
+            Ok(ash
+                .log()?
+                .contains("cannot apply the guest's staged writes"))
         })?;
-        wait_until("the kernel to drop the write", TIMEOUT, || {
-            ash.drop_caches()?;
-            Ok(first_byte()? == 1)
-        })?;
+        ash.drop_caches()?;
+        ensure!(guest.read(0, 4096)?[0] == 2, "the guest read old data");
+        ensure!(
+            guest.execute(Request::Flush).is_err(),
+            "the device took the write"
+        );
         ash.repair_device()?;
 
-        let is_misled = guest.read(0, 4096).is_ok_and(|data| data[0] == 1);
         cluster.operate(&format!("move complete {} --wait", job.id))?;
-        ensure!(
-            !is_misled || guest.execute(Request::Flush).is_err(),
-            "a flush succeeded after the guest had read old data"
-        );
+        guest.execute(Request::Flush)?;
+        ensure!(guest.read(0, 4096)?[0] == 2, "the write was lost");
         Ok(())
     })
 }
