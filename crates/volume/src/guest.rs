@@ -13,10 +13,19 @@ use tokio::sync::MutexGuard;
 use crate::extents::extents;
 use crate::gate::GatePermit;
 use crate::storage::{is_out_of_space, unblock};
-use crate::tracking::{PIECE_BYTES_MAX, Staged, Tracker};
+use crate::tracking::{PIECE_BYTES_MAX, Patience, Staged, Tracker};
 use crate::units::{ByteRange, pieces, within};
 use crate::volume::Volume;
 use crate::write_op::WriteOp;
+
+/// How far a guest's write has got without waiting.
+enum Started<Written> {
+    Staged,
+    /// The write is queued on the image.
+    Queued(Written),
+    /// Some staged writes must reach the image first.
+    NoRoom,
+}
 
 impl Volume {
     /// Serves one request, whose bounds the caller has checked. A request takes these steps:
@@ -226,7 +235,7 @@ impl Volume {
     pub fn try_write(&self, write: &WriteOp) -> io::Result<Staged> {
         let _write_barrier = self.write_barrier.read();
         let staged = match self.tracker() {
-            Some(tracker) => tracker.stage(write)?,
+            Some(tracker) => tracker.stage(write, Patience::Any)?,
             None => self.image().apply_if_room(write).map(|()| Staged::Yes)?,
         };
         if staged == Staged::Yes {
@@ -248,71 +257,63 @@ impl Volume {
         copy.freeze()
     }
 
-    /// Makes `write`, which has data. Only a shortage of space takes it to a blocking thread.
+    /// Makes `write`, which has data, on this thread if possible and otherwise on a blocking one.
     async fn write(self: &Arc<Self>, write: WriteOp) -> io::Result<()> {
-        let attempt = loop {
-            let tracker = match self.submit_untracked(&write) {
-                Ok(written) => {
+        let outcome = loop {
+            let tracker = self.tracker();
+            let progress = tracker.as_deref().map(Tracker::progress);
+            match self.start_write(&write) {
+                Ok(Started::Staged) => return Ok(()),
+                Ok(Started::Queued(written)) => {
                     let _wait = self.io_wait.begin();
-                    let result = written.await;
-                    break result.inspect(|()| self.count_write(&write)).map(Some);
+                    break written.await.map(|()| self.count_write(&write));
                 }
-                Err(Some(tracker)) => tracker,
-                Err(None) => break Ok(None),
-            };
-            let progress = tracker.progress();
-            match self.try_stage(&tracker, &write) {
-                Ok(Some(Staged::Yes)) => break Ok(Some(())),
-                Ok(Some(Staged::Full)) if tracker.is_in_background() => {
-                    if tracker.request_apply() {
+                Ok(Started::NoRoom) => match tracker.as_deref().zip(progress) {
+                    Some((tracker, progress))
+                        if tracker.is_in_background() && tracker.request_apply() =>
+                    {
                         let _wait = self.io_wait.begin();
                         progress.await;
                     }
-                }
-                Ok(Some(Staged::Full)) => break Ok(None),
-                Ok(None) => {}
+                    _ => break Err(io::ErrorKind::WouldBlock.into()),
+                },
                 Err(error) => break Err(error),
             }
         };
-        match attempt {
-            Ok(Some(())) => Ok(()),
-            Err(error) if !is_out_of_space(&error) => Err(error),
-            Ok(None) | Err(_) => {
+        match outcome {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock || is_out_of_space(&error) => {
                 self.run_blocking(move |volume| volume.write_blocking(&write))
                     .await
             }
+            outcome => outcome,
         }
     }
 
-    /// Queues `write` on the image, unless writes are tracked or space is short. Otherwise this
-    /// returns the tracker, if there is one.
-    fn submit_untracked(
+    /// Stages `write`, or queues it on the image. Fails with `WouldBlock` where that needs a lock
+    /// which is taken, or the host's reserve.
+    ///
+    /// **This thread must never wait for a lock that is held across I/O.** Its own requests hold
+    /// ranges of the image until it has polled them, and that I/O may be waiting for such a range.
+    fn start_write(
         &self,
         write: &WriteOp,
-    ) -> Result<impl Future<Output = io::Result<()>>, Option<Arc<Tracker>>> {
-        let _write_barrier = self.write_barrier.read();
-        match (self.tracker(), write) {
-            (None, WriteOp::Data { offset, data }) if self.image().has_whole_reserve() => {
-                Ok(self.image().submit_write(*offset, vec![data.clone()]))
+    ) -> io::Result<Started<impl Future<Output = io::Result<()>>>> {
+        let would_block = io::ErrorKind::WouldBlock;
+        let _write_barrier = self.write_barrier.try_read().ok_or(would_block)?;
+        let Some(tracker) = self.tracker() else {
+            let data = write.data().filter(|_| self.image().has_whole_reserve());
+            let parts = vec![data.ok_or(would_block)?.clone()];
+            return Ok(Started::Queued(
+                self.image().submit_write(write.bytes().start, parts),
+            ));
+        };
+        Ok(match tracker.stage(write, Patience::None)? {
+            Staged::Full => Started::NoRoom,
+            Staged::Yes => {
+                self.count_write(write);
+                Started::Staged
             }
-            (tracker, _) => Err(tracker),
-        }
-    }
-
-    /// Like [`Volume::try_write`], but returns `None` if `tracker` has been stopped.
-    fn try_stage(&self, tracker: &Arc<Tracker>, write: &WriteOp) -> io::Result<Option<Staged>> {
-        let _write_barrier = self.write_barrier.read();
-        if !self
-            .tracker()
-            .is_some_and(|live| Arc::ptr_eq(&live, tracker))
-        {
-            return Ok(None);
-        }
-        let staged = tracker.stage(write)?;
-        if staged == Staged::Yes {
-            self.count_write(write);
-        }
-        Ok(Some(staged))
+        })
     }
 
     /// Reads the image, and lays the staged writes over the result. It passes no gate, so a guest's

@@ -341,7 +341,7 @@ impl Image {
 
     /// Whether every block of `bytes` holds data. This asks about each block, because a search for
     /// the next hole may walk the whole file.
-    fn has_blocks(&self, bytes: ByteRange) -> io::Result<bool> {
+    pub(crate) fn has_blocks(&self, bytes: ByteRange) -> io::Result<bool> {
         for block in BlockRange::covering(bytes.clone()).numbers() {
             let offset = bytes.start.max(block * BLOCK_BYTES);
             if self.file.seek_data(offset)? != Some(offset) {
@@ -421,7 +421,8 @@ impl Image {
         self.failure.get().map_or(Ok(()), |_| self.check())
     }
 
-    fn fail(&self, error: &io::Error) {
+    /// Records a failed sync.
+    pub(crate) fn fail(&self, error: &io::Error) {
         self.failure
             .get_or_init(|| format!("syncing the image failed: {error}"));
         // The kernel reports a failed sync only once, so the next process must read of it here.

@@ -74,7 +74,7 @@ impl CommitLog {
         }
     }
 
-    /// Makes a batch durable. Returns `false` if there is no room for it, and after any error.
+    /// Makes a batch durable. Returns `false` if there is no room for it.
     pub(super) fn append(&mut self, sequence: Sequence, writes: &[WriteOp]) -> io::Result<bool> {
         let ranges = writes.iter();
         let ranges = ranges.map(|write| (write.bytes(), !write.payload().is_empty()));

@@ -36,6 +36,6 @@ mod tracker;
 pub use backlog::{Backlog, ResumeState};
 pub use backpressure::Backpressure;
 pub use peer_tracker::{CopyBatch, PeerTracker};
-pub(crate) use staging_log::PIECE_BYTES_MAX;
 pub use staging_log::Staged;
+pub(crate) use staging_log::{PIECE_BYTES_MAX, Patience};
 pub use tracker::Tracker;

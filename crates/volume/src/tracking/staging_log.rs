@@ -44,6 +44,14 @@ pub enum Staged {
     Full,
 }
 
+/// Whether a thread that stages a write may wait for a lock that is held across I/O, such as the
+/// reserve's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Patience {
+    None,
+    Any,
+}
+
 /// A group of staged writes that share one sequence number and one sync of the intent log.
 #[derive(Debug)]
 pub(crate) struct Batch {
@@ -195,6 +203,7 @@ impl StagingFiles {
         &mut self,
         sequence: Sequence,
         write: &WriteOp,
+        patience: Patience,
     ) -> io::Result<Option<u64>> {
         if sequence != self.sequence {
             self.writer = writer(&self.files, self.salt, sequence);
@@ -209,8 +218,9 @@ impl StagingFiles {
                 return Ok(None);
             }
         }
-        let may_use_reserve =
-            is_first && (write.payload().is_empty() || !self.reserve.is_nearly_spent());
+        let may_use_reserve = is_first
+            && patience == Patience::Any
+            && (write.payload().is_empty() || !self.reserve.is_nearly_spent());
         self.writer
             .set_reserve(may_use_reserve.then(|| Arc::clone(&self.reserve)));
         match self.writer.append(&write.bytes(), write.payload()) {

@@ -4,6 +4,7 @@ use std::fs;
 use std::io;
 use std::num::NonZeroU64;
 use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -16,7 +17,7 @@ use super::direct::Direct;
 use super::{extent_map, imported};
 use crate::storage::queue::{self, block_on, read_all, unblock, write_all};
 use crate::storage::range_lock::Access;
-use crate::storage::{Completion, File, Operation, data_in};
+use crate::storage::{Completion, File, Operation, data_in, is_out_of_space};
 use crate::units::{ByteRange, in_memory, pieces, within};
 
 /// From this size on, an image on ext4 allocates the blocks of isolated writes itself.
@@ -34,6 +35,8 @@ pub(super) struct LocalFile {
     /// Opened when it is first needed.
     direct: OnceLock<Arc<Direct>>,
     is_huge_on_ext4: OnceLock<bool>,
+    /// Set once a write has failed that was synced too. The kernel tells no later sync of that.
+    has_failed_sync: AtomicBool,
 }
 
 impl LocalFile {
@@ -42,6 +45,7 @@ impl LocalFile {
             plain: Arc::new(file),
             direct: OnceLock::new(),
             is_huge_on_ext4: OnceLock::new(),
+            has_failed_sync: false.into(),
         }
     }
 
@@ -78,20 +82,31 @@ impl LocalFile {
         let direct = self.direct()?;
         direct.claim()?;
         let transfer = direct.write(&self.plain, &bytes, parts, durably);
-        if !self.needs_allocating(&bytes) {
-            return Ok(Box::pin(queue::run(transfer)));
-        }
+        let is_synced = transfer.is_synced();
         Ok(Box::pin(async move {
-            transfer.await_turn().await;
-            unblock(move || {
-                // The write that follows reports any error that matters.
-                if let Err(error) = self.allocate(bytes) {
-                    tracing::debug!(%error, "cannot allocate blocks ahead of a write");
-                }
-                transfer.run_with_plain_calls()
-            })
-            .await
+            let result = if self.needs_allocating(&bytes) {
+                transfer.await_turn().await;
+                let file = Arc::clone(&self);
+                unblock(move || {
+                    file.allocate_ahead(bytes);
+                    transfer.run_with_plain_calls()
+                })
+                .await
+            } else {
+                queue::run(transfer).await
+            };
+            if is_synced && result.as_ref().is_err_and(|error| !is_out_of_space(error)) {
+                self.has_failed_sync.store(true, Ordering::Release);
+            }
+            result
         }))
+    }
+
+    /// The write that follows reports any error that matters.
+    fn allocate_ahead(&self, bytes: ByteRange) {
+        if let Err(error) = self.allocate(bytes) {
+            tracing::debug!(%error, "cannot allocate blocks ahead of a write");
+        }
     }
 
     fn queue_drain(&self) -> io::Result<Completion> {
@@ -163,10 +178,8 @@ impl File for LocalFile {
     fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
         let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
         let bytes = offset..offset + length;
-        if self.needs_allocating(&bytes)
-            && let Err(error) = self.allocate(bytes)
-        {
-            tracing::debug!(%error, "cannot allocate blocks ahead of a write");
+        if self.needs_allocating(&bytes) {
+            self.allocate_ahead(bytes);
         }
         write_all(&self.plain, parts, offset, false)
     }
@@ -192,6 +205,9 @@ impl File for LocalFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        if self.has_failed_sync.load(Ordering::Acquire) {
+            return Err(io::Error::other("the sync of an earlier write failed"));
+        }
         self.plain.sync_data()
     }
 

@@ -69,6 +69,10 @@ pub fn block_on<T>(work: impl Future<Output = T>) -> T {
     let waker = Waker::from(Arc::clone(&unpark));
     loop {
         if let Poll::Ready(result) = work.as_mut().poll(&mut Context::from_waker(&waker)) {
+            // A transfer that `work` gave up on holds its range until its completion is taken.
+            if let Some(ring) = Ring::existing().filter(|ring| !ring.lock().has_driver) {
+                ring.lock().drain();
+            }
             return result;
         }
         while !unpark.is_woken.swap(false, Ordering::Acquire) {

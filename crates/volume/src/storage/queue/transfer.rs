@@ -36,6 +36,11 @@ impl Transfer {
         }
     }
 
+    /// Whether this is a write that is synced as it is made.
+    pub(crate) fn is_synced(&self) -> bool {
+        matches!(self.direction, Direction::Write { durably: true, .. })
+    }
+
     /// Returns how many bytes the transfer moves.
     pub(super) fn length(&self) -> usize {
         match &self.direction {

@@ -1,13 +1,18 @@
 //! Stages a guest's write, but only if the write is sure to find room in the image later.
 
 use std::io;
+use std::time::Duration;
 
 use super::Tracker;
 use crate::error::VolumeError;
-use crate::tracking::staging_log::{Staged, StagingFiles};
+use crate::tracking::staging_log::{Patience, Staged, StagingFiles};
 use crate::write_op::WriteOp;
 
 use tidewater_ownership::Sequence;
+
+/// How long a thread with no patience waits for another to stage its write. Copying the largest
+/// write takes less.
+const TURN_TIMEOUT: Duration = Duration::from_millis(1);
 
 /// The state that only the thread which is staging a write may use.
 #[derive(Debug)]
@@ -30,10 +35,18 @@ impl Admission {
 }
 
 impl Tracker {
-    /// Stages `write`. A write that needs new blocks on a full file system is refused.
-    pub(crate) fn stage(&self, write: &WriteOp) -> io::Result<Staged> {
+    /// Stages `write`. A write that needs new blocks on a full file system is refused. Without
+    /// `patience`, this fails with `WouldBlock` instead of waiting for a lock.
+    pub(crate) fn stage(&self, write: &WriteOp, patience: Patience) -> io::Result<Staged> {
         self.image.check()?;
-        let mut admission = self.admission.lock();
+        let would_block = io::ErrorKind::WouldBlock;
+        let mut admission = match patience {
+            Patience::None => self
+                .admission
+                .try_lock_for(TURN_TIMEOUT)
+                .ok_or(would_block)?,
+            Patience::Any => self.admission.lock(),
+        };
         let shared = self.shared.lock();
         if let Some((kind, message)) = &shared.fault {
             return Err(VolumeError::TrackerFault {
@@ -58,10 +71,14 @@ impl Tracker {
                 if self.shared.lock().staging_log.has_trim_in(&write.bytes()) {
                     return Ok(Staged::Full);
                 }
-                self.image.allocate(write.bytes())?;
+                if patience == Patience::Any {
+                    self.image.allocate(write.bytes())?;
+                } else if !self.image.has_blocks(write.bytes())? {
+                    return Err(would_block.into());
+                }
             }
         }
-        let appended = admission.files.append(sequence, write);
+        let appended = admission.files.append(sequence, write, patience);
         let Ok(Some(open_bytes)) = appended else {
             admission.last_refused = sequence;
             return appended.map(|_| Staged::Full);

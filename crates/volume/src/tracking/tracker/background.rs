@@ -23,11 +23,13 @@ impl Tracker {
     /// Starts the threads that apply batches and sync the image, unless they have been started. A
     /// simulation does not call this, and takes those steps itself.
     pub fn run_in_background(self: &Arc<Self>) -> io::Result<()> {
-        if self.this.set(Arc::downgrade(self)).is_ok() {
+        if !self.is_in_background() {
             let applier = Arc::clone(self);
             std::thread::Builder::new()
                 .name("apply".into())
                 .spawn(move || applier.keep_applying_staged())?;
+            // Two streams that start at once may each get here, and a second thread does no harm.
+            self.this.get_or_init(|| Arc::downgrade(self));
             self.sync_soon();
         }
         Ok(())

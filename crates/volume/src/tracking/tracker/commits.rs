@@ -17,7 +17,7 @@ const FLUSHES_BEFORE_OPENING: u32 = 4;
 pub(super) struct Commits {
     /// Present once the file has been prepared, and also while the log is closed.
     log: Option<CommitLog>,
-    is_open: bool,
+    pub is_open: bool,
     small_flushes: u32,
     /// The intents of the batches that only the commit log has. They go into the intent log ahead
     /// of its next entry, so that it has everything in order.
@@ -64,7 +64,10 @@ impl Tracker {
             self.state.update(|state| state.commits = Some(salt))?;
         }
         let log = commits.log.as_mut().expect("an open log has a file");
-        if !log.append(batch.sequence, &batch.writes)? {
+        // A durable write that fails is a failed sync, which may have cost the image earlier commits.
+        // They are put back when the copy is opened anew.
+        let appended = log.append(batch.sequence, &batch.writes);
+        if !appended.inspect_err(|error| self.image.fail(error))? {
             return Ok(false);
         }
         crash::point("batch-after-commit");

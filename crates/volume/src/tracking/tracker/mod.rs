@@ -412,7 +412,13 @@ impl Tracker {
 
     /// Makes every applied batch durable.
     pub fn sync_image(&self) -> io::Result<()> {
-        let applied = self.applied_sequence();
+        let Shared {
+            applied, synced, ..
+        } = *self.shared.lock();
+        // The first sync also stands for the untracked writes, of which some may still be in flight.
+        if synced.is_none() {
+            self.image.drain()?;
+        }
         self.image.sync()?;
         let shared = &mut *self.shared.lock();
         shared.synced = shared.synced.max(Some(applied));
@@ -424,7 +430,11 @@ impl Tracker {
     /// This also closes the commit log.
     pub fn record_sync(&self) -> io::Result<()> {
         let mut log = self.log.lock();
-        self.close_commit_log(&mut log)?;
+        if log.commits.is_open {
+            self.close_commit_log(&mut log)?;
+            // While every batch is committed, this is the only chance to shorten the intent log.
+            self.compact(&mut log, &self.peer_trackers(), self.applied_sequence())?;
+        }
         let synced = self.shared.lock().synced;
         match synced.filter(|_| synced > log.synced) {
             Some(sequence) => self.record(&mut log, Entry::Synced { sequence }),
