@@ -325,10 +325,14 @@ fn a_move_outlasts_a_cold_start_at_which_its_source_cannot_be_opened() {
 fn a_move_whose_source_is_lost_is_forgotten_only_if_it_may_have_ended() {
     let record = record_after(&[start_move(FIRST, BIRCH)]);
     let destination = [replica(BIRCH, at(1, 5))];
+    let winner = [owner(BIRCH, at(2, 5))];
     let after = |answers, others| settle(&record, COLD, answers, others).record.unwrap();
     assert_eq!(after(&destination, Answered).moving, record.moving);
     assert_eq!(after(&destination, Waived).moving, record.moving);
     assert_eq!(after(&[], Waived).moving, None);
+    // A destination that has won an epoch shows that the move has ended.
+    assert_eq!(after(&winner, Answered).moving, None);
+    assert_eq!(after(&winner, Waived).moving, None);
 }
 
 #[test]

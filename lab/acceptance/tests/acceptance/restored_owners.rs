@@ -510,12 +510,13 @@ fn an_overtaken_owner_that_is_not_kept_is_not_recovered_from() -> Result<()> {
     })
 }
 
-/// Checks that no disk is recovered from the former owner on `ash`, unless its copy is kept.
+/// Checks that no disk is recovered from the former owner on `ash`, unless its copy is kept. A
+/// kept copy must be recoverable.
 fn ensure_kept_or_refused(cluster: &Cluster) -> Result<()> {
     wait_for("the copy to be kept or refused", TIMEOUT, || {
         let recovered = cluster.operate("disk recover db --as old --from ash");
         if cluster.alert_kinds()?.contains(&"copy_kept".into()) {
-            return Ok(());
+            return recovered.map(drop);
         }
         let Err(refusal) = recovered else {
             let old = Connection::open(&cluster.node("ash").copy_uri("old"))?.read(0, 1024)?;
@@ -523,6 +524,7 @@ fn ensure_kept_or_refused(cluster: &Cluster) -> Result<()> {
         };
         let refusal = format!("{refusal:#}");
         ensure!(refusal.contains("no point of the disk"), refusal);
+        assert!(cluster.cli().disk("old").is_err(), "a refusal left a disk");
         Ok(())
     })
 }

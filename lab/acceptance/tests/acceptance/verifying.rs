@@ -171,6 +171,7 @@ fn an_evacuation_does_not_go_to_a_standby_that_differs() -> Result<()> {
                 .refusal("evacuate --host ash")?
                 .contains("1 hold a copy already")
         );
+        ensure!(cluster.cli().moves()?.is_empty(), "a refusal left a move");
         cluster.operate("host uncordon cedar")?;
         cluster.operate("evacuate --host ash --wait")?;
         cluster.ensure_owner("db", "cedar", &guest)

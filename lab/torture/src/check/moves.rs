@@ -80,15 +80,13 @@ fn check_endings(disk: &DiskHistory, restores: &Restores, findings: &mut Finding
     let mut endings: HashMap<&str, &Seen<Move>> = HashMap::new();
     for seen in &disk.moves {
         let Move { id, state, .. } = &seen.value;
-        let Some(end) = endings.get(id.as_str()) else {
+        let end = endings.get(id.as_str()).copied();
+        let Some(end) = end.filter(|end| !has_come_back(disk, end, seen, restores)) else {
             if state.is_final() {
                 endings.insert(id, seen);
             }
             continue;
         };
-        if has_come_back(disk, seen, restores) {
-            continue;
-        }
         let is_current = seen.span.start > end.span.end && !restores.overlap(seen.span);
         if *state != end.value.state && (state.is_final() || is_current) {
             let ending = end.value.state;
@@ -103,14 +101,21 @@ fn check_endings(disk: &DiskHistory, restores: &Restores, findings: &mut Finding
     }
 }
 
-/// Whether the move's disk had been deleted, and a registry that went back has brought it back. No
-/// device is then left that knows how the move ended, so the rollback has no witness.
-fn has_come_back(disk: &DiskHistory, seen: &Seen<Move>, restores: &Restores) -> bool {
+/// Whether the move's disk had been deleted, and the registry went back between `end` and `seen`. No
+/// device is then left that knows how the move ended, so the rollback has no witness. The move's
+/// next ending is final again.
+fn has_come_back(
+    disk: &DiskHistory,
+    end: &Seen<Move>,
+    seen: &Seen<Move>,
+    restores: &Restores,
+) -> bool {
     let deletion = Order::Other(format!("disk delete {}", seen.value.disk));
     disk.commands.iter().any(|command| {
+        let both_known = command.span.end.max(end.span.start);
         command.order == deletion
             && command.outcome == Outcome::Done
-            && restores.count_before(command.span.end) < restores.count_before(seen.span.start)
+            && restores.count_before(both_known) < restores.count_before(seen.span.start)
     })
 }
 

@@ -310,9 +310,14 @@ impl Operator<'_> {
         let order = Order::Other(format!("recover --as {name} {}", flags.join(" ")));
         let made = self.order(order, |cli| cli.disk_recover(&view.name, &name, &flags))?;
         let new = subject(self.harness, name, self.subject.layout)?;
-        // A kept destination of a move is no point of the disk, and the command says so.
-        let source = made.other.get("recovered_from");
-        if source.is_none_or(|source| source["is_unfinished"] != true)
+        // A kept destination of a move is no point of the disk, and the command says so. Only a
+        // stale copy that was asked for by name has that excuse.
+        let is_excused = stale.is_some()
+            && made
+                .other
+                .get("recovered_from")
+                .is_some_and(|source| source["is_unfinished"] == true && source["role"] == "stale");
+        if !is_excused
             && let Ok(mut session) =
                 Session::open(self.harness, &new, &made.owner, Export::Recovered, TIMEOUT)
         {

@@ -51,12 +51,8 @@ impl Operator<'_> {
         if !aftermath.lost_disks.contains(name) {
             let view = self.harness.view(name)?;
             if !aftermath.destroyed.contains(&view.owner) {
-                let has_lost_replica = view.copies.iter().any(|copy| {
-                    matches!(copy.role, CopyRole::Standby | CopyRole::Incoming)
-                        && aftermath.destroyed.contains(&copy.host)
-                });
                 if aftermath.may_need_operator
-                    || (aftermath.may_have_started_cold && has_lost_replica)
+                    || (aftermath.may_have_started_cold && waits_for_lost_replica(&view, aftermath))
                 {
                     waits::ensure_no_wait(self.harness, &view, None)?;
                 }
@@ -157,4 +153,17 @@ impl Operator<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether the disk had a replica on a destroyed host, and gives that as its reason for waiting.
+fn waits_for_lost_replica(view: &Disk, aftermath: &Aftermath) -> bool {
+    let Some(waiting) = &view.waiting else {
+        return false;
+    };
+    view.copies.iter().any(|copy| {
+        let reason = format!("the replica on {} is gone", copy.host);
+        matches!(copy.role, CopyRole::Standby | CopyRole::Incoming)
+            && aftermath.destroyed.contains(&copy.host)
+            && waiting.reason.contains(&reason)
+    })
 }
