@@ -414,6 +414,10 @@ pub struct CasRequest {
     pub position: Position,
 }
 
+/// The most claims that one request may carry. A claim takes up to three of the 127 writes that a
+/// transaction of the registry may have.
+pub const CLAIMS_MAX: usize = 32;
+
 /// An epoch that the registry has given to a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {

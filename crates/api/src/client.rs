@@ -61,6 +61,21 @@ impl Client {
         .await
     }
 
+    /// Claims an epoch for each of up to [`CLAIMS_MAX`](crate::agent::CLAIMS_MAX) different disks.
+    /// The results are in the same order. A claim for which [`Client::compare_and_swap`] would fail
+    /// has none.
+    pub async fn claim_each(
+        &self,
+        host: &HostName,
+        claims: &[CasRequest],
+    ) -> ClientResult<Vec<Option<CasResponse>>> {
+        let path = format!("/v1/agents/{host}/claims");
+        self.call(RetryPolicy::Brief, Method::POST, &path, |request| {
+            request.json(claims)
+        })
+        .await
+    }
+
     /// Reads a disk's current record from the registry, with the addresses of the hosts in it.
     pub async fn locate(&self, disk: &DiskName) -> ClientResult<LocatedRecord> {
         let path = format!("/v1/disks/{disk}/location");

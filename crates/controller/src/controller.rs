@@ -84,7 +84,7 @@ pub(crate) struct Controller {
     /// Held for a check of the alerts, so that an older result never overwrites a newer one.
     pub alerting: Mutex<()>,
     pub inbox: Inbox,
-    /// Limits how many owners may claim an epoch at once. An agent claims all of its disks when it
+    /// Limits how many requests may claim epochs at once. An agent claims all of its disks when it
     /// starts, and the limit leaves the registry room for handoffs and operators' requests.
     pub claim_permits: Semaphore,
 }

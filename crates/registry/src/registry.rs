@@ -26,6 +26,16 @@ pub trait Registry: fmt::Debug + Send + Sync {
     /// Returns the key's entry, or `None` if the key does not exist.
     async fn get(&self, key: &str) -> Result<Option<Entry>, Error>;
 
+    /// Returns what [`get`](Self::get) would for each of `keys`, with as few requests as the store
+    /// allows. The entries need not be of one revision.
+    async fn get_each(&self, keys: &[String]) -> Result<Vec<Option<Entry>>, Error> {
+        let mut entries = Vec::new();
+        for key in keys {
+            entries.push(self.get(key).await?);
+        }
+        Ok(entries)
+    }
+
     /// Returns every entry under `prefix` as of one revision, in key order.
     async fn list(&self, prefix: &str) -> Result<Listing, Error>;
 

@@ -74,6 +74,17 @@ impl Transaction {
         self
     }
 
+    /// Adds the conditions and the writes of `other`.
+    pub fn and(mut self, other: Self) -> Self {
+        for condition in other.conditions {
+            if !self.conditions.contains(&condition) {
+                self.conditions.push(condition);
+            }
+        }
+        self.writes.extend(other.writes);
+        self
+    }
+
     /// Refuses a transaction that etcd could not run. Both stores call this, so that whatever works
     /// on the embedded store also works on etcd.
     pub(crate) fn validate(&self) -> Result<(), Error> {

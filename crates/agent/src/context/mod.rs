@@ -1,6 +1,7 @@
 //! The state that every part of the agent shares, and the agent's client for the registry.
 
 mod backoff;
+mod cas_queue;
 mod forwarding;
 mod guests;
 mod links;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 pub(crate) use backoff::{Backoff, sleep_with_jitter};
+use cas_queue::CasQueue;
 use forwarding::Forwarding;
 pub(crate) use forwarding::{Traffic, Waiting};
 use guests::Guests;
@@ -63,9 +65,7 @@ pub(crate) struct Context {
     pub reserve: Arc<Reserve>,
     /// Slows bulk copying while guests are waiting for the device that holds the images.
     pub device: Arc<DeviceThrottle>,
-    /// Lets one compare-and-swap that is not urgent run at a time, so that a fleet which is
-    /// starting does not overload the registry.
-    cas_permit: tokio::sync::Mutex<()>,
+    cas_queue: CasQueue,
     addresses: Mutex<HashMap<HostName, String>>,
 }
 
@@ -92,7 +92,7 @@ impl Context {
             reports_to: 0.into(),
             seen: Mutex::default(),
             start_permits: Semaphore::new(STARTS_AT_ONCE),
-            cas_permit: tokio::sync::Mutex::new(()),
+            cas_queue: CasQueue::default(),
             addresses: Mutex::default(),
         }
     }

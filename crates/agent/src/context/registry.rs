@@ -80,7 +80,7 @@ impl Context {
         position: Position,
         is_urgent: bool,
     ) -> Option<CasOutcome> {
-        let mut request = CasRequest {
+        let request = CasRequest {
             disk,
             change,
             seen: RegistryMark::default(),
@@ -89,14 +89,11 @@ impl Context {
         let mut backoff = Backoff::up_to(CAS_RETRY_PAUSE_MAX);
         let mut has_warned = false;
         loop {
-            let permit = if is_urgent {
-                None
+            let response = if is_urgent {
+                self.send_cas(request.clone()).await
             } else {
-                Some(self.cas_permit.lock().await)
+                self.send_cas_in_turn(request.clone()).await
             };
-            request.seen = *self.seen.lock();
-            let response = self.client.compare_and_swap(self.name(), &request).await;
-            drop(permit);
             match response {
                 Ok(response) if self.is_superseded(response.located.mark) => {}
                 Ok(response) => {

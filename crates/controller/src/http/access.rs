@@ -25,7 +25,7 @@ fn segments(path: &str) -> Vec<&str> {
 
 pub(super) fn route_to(method: &Method, path: &str) -> RouteTo {
     match segments(path)[..] {
-        ["v1", "agents", _, "swap"]
+        ["v1", "agents", _, "swap" | "claims"]
         | ["v1", "disks", _, "location"]
         | ["v1", "registry", "backup" | "mark"] => RouteTo::Here,
         ["v1", "disks", ..] if method == Method::GET => RouteTo::LeaderIfAny,

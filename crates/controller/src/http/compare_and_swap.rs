@@ -1,13 +1,16 @@
-//! The two calls that a guest may be waiting for: a compare-and-swap on a disk's record, and a
-//! look-up of that record. They read the registry directly, so they need neither a leader nor an
-//! up-to-date catalog.
+//! The calls that a guest may be waiting for: compare-and-swaps on disks' records, and a look-up of
+//! one record. They read the registry directly, so they need neither a leader nor an up-to-date
+//! catalog.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use tidewater_api::agent::{CasRequest, CasResponse, Grant, LocatedRecord, RegistryMark};
-use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
+use tidewater_api::agent::{
+    CLAIMS_MAX, CasRequest, CasResponse, Grant, LocatedRecord, RegistryMark,
+};
+use tidewater_ownership::{Change, DiskName, DiskRecord, HostName, Refusal};
 use tidewater_registry::Revision;
 use tokio::time::timeout;
 use utoipa_axum::routes;
@@ -24,7 +27,10 @@ use crate::store::{Generation, NameEntry, RegistryUpdate, Tombstone, Versioned};
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(600);
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(swap)).routes(routes!(locate))
+    Routes::new()
+        .routes(routes!(swap))
+        .routes(routes!(claims))
+        .routes(routes!(locate))
 }
 
 /// One compare-and-swap on a disk's record, for a copy on the host that asks.
@@ -35,86 +41,169 @@ async fn swap(
     Path(host): Path<HostName>,
     Json(request): Json<CasRequest>,
 ) -> Reply<CasResponse> {
-    let not_its_own = || ApiError::forbidden(format!("{host} may ask only for its own copies"));
-    let requesting_copy = request.change.requesting_copy().ok_or_else(not_its_own)?;
+    request
+        .change
+        .requesting_copy()
+        .ok_or_else(|| not_its_own(&host))?;
+    let mut results = swap_each(&controller, &host, &[request]).await?;
+    results.remove(0).map(Json)
+}
+
+/// Several claims of one host, each for another disk. A claim that `swap` would fail has no result.
+#[utoipa::path(post, path = "/v1/agents/{host}/claims", tag = "agents", params(("host" = String, Path)),
+    request_body = Vec<Object>, responses((status = OK, body = Vec<Object>)))]
+async fn claims(
+    State(controller): Shared,
+    Path(host): Path<HostName>,
+    Json(requests): Json<Vec<CasRequest>>,
+) -> Reply<Vec<Option<CasResponse>>> {
+    // Two claims for one disk would be decided from the same record, and both would win.
+    let disks = BTreeSet::from_iter(requests.iter().map(|request| request.disk));
+    if disks.len() != requests.len() || disks.len() > CLAIMS_MAX || !requests.iter().all(is_claim) {
+        return Err(ApiError::invalid(format!(
+            "this call takes only claims, for at most {CLAIMS_MAX} different disks"
+        )));
+    }
+    let results = swap_each(&controller, &host, &requests).await?;
+    Ok(Json(results.into_iter().map(Result::ok).collect()))
+}
+
+fn is_claim(request: &CasRequest) -> bool {
+    matches!(request.change, Change::Claim { .. })
+}
+
+/// Decides each of `requests`, which must be for different disks, and returns one result for each.
+/// The changes that win are committed in one transaction, and all are decided again if it conflicts.
+async fn swap_each(
+    controller: &Controller,
+    host: &HostName,
+    requests: &[CasRequest],
+) -> ApiResult<Vec<ApiResult<CasResponse>>> {
     let busy = |_| ApiError::unavailable("it is busy with other hosts' claims");
-    let _permit = match request.change {
-        Change::Claim { .. } => Some(
+    let _permit = match requests.iter().any(is_claim) {
+        true => Some(
             timeout(PERMIT_TIMEOUT, controller.claim_permits.acquire())
                 .await
                 .map_err(busy)?,
         ),
-        _ => None,
+        false => None,
     };
     let store = &controller.store;
+    let disks = Vec::from_iter(requests.iter().map(|request| request.disk));
+    let seen = requests.iter().map(|request| request.seen).max();
     for _ in 0..CONFLICTS_MAX {
-        let ((generation, head), record) = tokio::try_join!(
-            current_generation(&controller),
-            store.get::<DiskRecord>(&request.disk)
+        let ((generation, head), records) = tokio::try_join!(
+            current_generation(controller),
+            store.get_each::<DiskRecord>(&disks)
         )?;
         controller.expect_run(&generation).await?;
-        if request.seen > mark(&generation, head) {
+        if let Some(seen) = seen.filter(|seen| *seen > mark(&generation, head)) {
             let why = format!("{host} has seen a later state of it");
-            store
-                .begin_generation(request.seen.generation, &why)
-                .await?;
+            store.begin_generation(seen.generation, &why).await?;
             continue;
         }
-        // A disk that has neither a record nor a tombstone is about to get its record back.
-        let is_settled = match &record {
-            Some(record) => record.is_settled_for(&request.change, generation.number),
-            None => {
-                store.get::<Tombstone>(&request.disk).await?.is_some()
-                    || matches!(request.change, Change::Release { .. })
-            }
+        let mut updates = Vec::new();
+        let mut decisions = Vec::new();
+        for (request, record) in requests.iter().zip(records) {
+            let record = changeable(controller, host, &generation, request, record).await;
+            decisions.push(record.map(|record| {
+                let Ok((update, after)) = apply(controller, &generation, request, &record) else {
+                    return Decision::Lost(record);
+                };
+                updates.push(update);
+                Decision::Won(after)
+            }));
+        }
+        let revision = match updates.into_iter().reduce(RegistryUpdate::and) {
+            Some(update) => store.commit(update, &format!("host {host}")).await?,
+            None => Some(head),
         };
-        if !is_settled {
-            return Err(unsettled());
-        }
-        let gone = || ApiError::not_found(format!("disk {} has been deleted", request.disk));
-        let record = record.ok_or_else(gone)?;
-        if record
-            .copies()
-            .any(|(location, _)| location.copy == requesting_copy && location.host != host)
-        {
-            return Err(not_its_own());
-        }
-        let epoch = request.change.target_epoch();
-        let mut witnessed = record.clone();
-        if epoch.is_some() {
-            // This may be lower than before, because a standby lacks unacknowledged writes.
-            witnessed.value.reached = request.position;
-        }
-        let changes = std::slice::from_ref(&request.change);
-        let applied = controller.read(|cluster| {
-            changes::apply_to_record(
-                cluster,
-                RegistryUpdate::new(Some(&generation)),
-                &witnessed,
-                changes,
-                None,
-            )
-        });
-        let (won, record, revision) = match applied {
-            Err(_) => (false, record.value, head.max(record.version)),
-            Ok((edit, after)) => match store.commit(edit, &format!("host {host}")).await? {
-                Some(revision) => (true, after, revision),
-                None => continue,
+        let Some(revision) = revision else {
+            continue;
+        };
+        let respond = |request: &CasRequest, decision| match decision {
+            Decision::Won(record) => CasResponse {
+                won: true,
+                grant: request.change.target_epoch().map(|epoch| Grant {
+                    epoch,
+                    proof: generation.proof(record.id, &record.owner, epoch),
+                }),
+                located: located(controller, record, &generation, revision),
+            },
+            Decision::Lost(Versioned { value, version }) => CasResponse {
+                won: false,
+                grant: None,
+                located: located(controller, value, &generation, head.max(version)),
             },
         };
-        let grant = epoch.filter(|_| won).map(|epoch| Grant {
-            epoch,
-            proof: generation.proof(record.id, &record.owner, epoch),
-        });
-        return Ok(Json(CasResponse {
-            won,
-            grant,
-            located: located(&controller, record, &generation, revision),
-        }));
+        let results = requests.iter().zip(decisions);
+        return Ok(results
+            .map(|(request, decision)| Ok(respond(request, decision?)))
+            .collect());
     }
     Err(ApiError::unavailable(
         "too many other changes came in between",
     ))
+}
+
+/// What the rules of a disk's record make of one request.
+enum Decision {
+    /// The change is allowed, and makes this record once it is committed.
+    Won(DiskRecord),
+    /// This record rules the change out.
+    Lost(Versioned<DiskRecord>),
+}
+
+/// Returns the `record` that was read for `request`, if it is settled and `host` may ask to change it.
+async fn changeable(
+    controller: &Controller,
+    host: &HostName,
+    generation: &Generation,
+    request: &CasRequest,
+    record: Option<Versioned<DiskRecord>>,
+) -> ApiResult<Versioned<DiskRecord>> {
+    // A disk that has neither a record nor a tombstone is about to get its record back.
+    let is_settled = match &record {
+        Some(record) => record.is_settled_for(&request.change, generation.number),
+        None => {
+            let tombstone = controller.store.get::<Tombstone>(&request.disk).await?;
+            tombstone.is_some() || matches!(request.change, Change::Release { .. })
+        }
+    };
+    if !is_settled {
+        return Err(unsettled());
+    }
+    let gone = || ApiError::not_found(format!("disk {} has been deleted", request.disk));
+    let record = record.ok_or_else(gone)?;
+    let requesting_copy = request.change.requesting_copy();
+    if record
+        .copies()
+        .any(|(location, _)| Some(location.copy) == requesting_copy && location.host != *host)
+    {
+        return Err(not_its_own(host));
+    }
+    Ok(record)
+}
+
+/// Returns the update that makes the requested change to `record`, and the record that results.
+fn apply(
+    controller: &Controller,
+    generation: &Versioned<Generation>,
+    request: &CasRequest,
+    record: &Versioned<DiskRecord>,
+) -> Result<(RegistryUpdate, DiskRecord), Refusal> {
+    let mut witnessed = record.clone();
+    if request.change.target_epoch().is_some() {
+        // This may be lower than before, because a standby lacks unacknowledged writes.
+        witnessed.value.reached = request.position;
+    }
+    let changes = std::slice::from_ref(&request.change);
+    let update = RegistryUpdate::new(Some(generation));
+    controller.read(|cluster| changes::apply_to_record(cluster, update, &witnessed, changes, None))
+}
+
+fn not_its_own(host: &HostName) -> ApiError {
+    ApiError::forbidden(format!("{host} may ask only for its own copies"))
 }
 
 fn unsettled() -> ApiError {

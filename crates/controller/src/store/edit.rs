@@ -78,6 +78,13 @@ impl RegistryUpdate {
         self
     }
 
+    /// Joins this update with one that was decided in the same generation, about other entries.
+    pub(crate) fn and(mut self, other: Self) -> Self {
+        self.transaction = self.transaction.and(other.transaction);
+        self.notes.extend(other.notes);
+        self
+    }
+
     /// Adds a line to log once the update is committed.
     pub(crate) fn note(mut self, text: String) -> Self {
         self.notes.push(Note {

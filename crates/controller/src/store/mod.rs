@@ -42,20 +42,18 @@ pub(crate) struct Store {
 impl Store {
     /// Reads one entry as it is now.
     pub(crate) async fn get<T: Entry>(&self, id: &T::Id) -> ApiResult<Option<Versioned<T>>> {
-        let Some(entry) = self.registry.get(&T::key(id)).await? else {
-            return Ok(None);
-        };
-        let value = serde_json::from_slice(&entry.value).map_err(|error| {
-            let advice = "Restore the registry from a backup";
-            ApiError::unavailable(format!(
-                "cannot read the entry {} ({error}). {advice}",
-                entry.key
-            ))
-        })?;
-        Ok(Some(Versioned {
-            value,
-            version: entry.version,
-        }))
+        let entry = self.registry.get(&T::key(id)).await?;
+        entry.map(decode).transpose()
+    }
+
+    /// Reads several entries of one type as they are now.
+    pub(crate) async fn get_each<T: Entry<Id: Sized>>(
+        &self,
+        ids: &[T::Id],
+    ) -> ApiResult<Vec<Option<Versioned<T>>>> {
+        let keys = Vec::from_iter(ids.iter().map(T::key));
+        let entries = self.registry.get_each(&keys).await?.into_iter();
+        entries.map(|entry| entry.map(decode).transpose()).collect()
     }
 
     /// The revision of the latest transaction.
@@ -184,6 +182,20 @@ impl Store {
             self.commit(edit, "controller").await?;
         }
     }
+}
+
+fn decode<T: Entry>(entry: tidewater_registry::Entry) -> ApiResult<Versioned<T>> {
+    let value = serde_json::from_slice(&entry.value).map_err(|error| {
+        let advice = "Restore the registry from a backup";
+        ApiError::unavailable(format!(
+            "cannot read the entry {} ({error}). {advice}",
+            entry.key
+        ))
+    })?;
+    Ok(Versioned {
+        value,
+        version: entry.version,
+    })
 }
 
 /// Returns the number of a generation that follows both the store's `last` and the one that a host

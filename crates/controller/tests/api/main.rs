@@ -19,6 +19,7 @@ macro_rules! on_both_registries {
 
 mod access;
 mod agent;
+mod batches;
 mod browser;
 mod claims;
 mod cluster;

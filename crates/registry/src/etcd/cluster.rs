@@ -73,10 +73,22 @@ impl Cluster {
 
     /// Reads a range inside a transaction, so that the response names its run.
     pub(super) async fn read(&self, range: Range) -> Result<RangeResponse, Error> {
-        let request = Txn::new(Vec::new(), vec![Operation::read(range)]);
-        let result = self.ask(request).await?.results.into_iter().next();
-        let result = result.ok_or_else(|| Error::Unavailable("etcd left out a result".into()))?;
-        Ok(result.range)
+        Ok(self.read_each(vec![range]).await?.remove(0))
+    }
+
+    /// Reads several ranges in one transaction, and returns one result for each.
+    pub(super) async fn read_each(&self, ranges: Vec<Range>) -> Result<Vec<RangeResponse>, Error> {
+        let count = ranges.len();
+        let request = Txn::new(
+            Vec::new(),
+            ranges.into_iter().map(Operation::read).collect(),
+        );
+        let results = self.ask(request).await?.results;
+        if results.len() < count {
+            return Err(Error::Unavailable("etcd left out a result".into()));
+        }
+        let ranges = results.into_iter().map(|result| result.range);
+        Ok(ranges.take(count).collect())
     }
 
     /// Sends a request that is harmless to repeat, and returns the first response.

@@ -47,6 +47,16 @@ impl Registry for Etcd {
         Ok(self.0.read(request).await?.entries.pop().map(entry))
     }
 
+    async fn get_each(&self, wanted: &[String]) -> Result<Vec<Option<Entry>>, Error> {
+        let mut entries = Vec::new();
+        for some in wanted.chunks(Transaction::OPERATIONS_MAX) {
+            let ranges = some.iter().map(|key| Range::of(keys::encode(key)));
+            let results = self.0.read_each(ranges.collect()).await?.into_iter();
+            entries.extend(results.map(|mut result| result.entries.pop().map(entry)));
+        }
+        Ok(entries)
+    }
+
     async fn list(&self, prefix: &str) -> Result<Listing, Error> {
         let key = keys::encode(prefix);
         let range_end = keys::end_of(prefix);

@@ -28,6 +28,7 @@ macro_rules! on_both_stores {
 on_both_stores! {
     a_transaction_applies_whole_or_not_at_all,
     a_version_never_comes_back,
+    many_keys_are_read_in_the_order_asked,
     racing_compare_and_swaps_have_one_winner_each,
     the_limits_are_the_same_everywhere,
     a_long_listing_is_of_one_instant,
@@ -83,6 +84,19 @@ async fn a_transaction_applies_whole_or_not_at_all(store: &Store) {
         "nothing changed"
     );
     assert_eq!(commit(store, Transaction::new()).await, latest);
+}
+
+async fn many_keys_are_read_in_the_order_asked(store: &Store) {
+    let keys = Vec::from_iter((0..300).rev().map(|index| format!("key-{index}")));
+    let mut expected = Vec::new();
+    for (index, key) in keys.iter().enumerate() {
+        if index % 7 == 0 {
+            commit(store, Transaction::new().put(key, key.clone())).await;
+        }
+        expected.push(store.get(key).await.expect("read"));
+    }
+    assert_eq!(store.get_each(&keys).await, Ok(expected));
+    assert_eq!(store.get_each(&[]).await, Ok(Vec::new()));
 }
 
 async fn a_version_never_comes_back(store: &Store) {
