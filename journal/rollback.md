@@ -61,11 +61,21 @@ With a sync standby, such a batch follows each flush at once. With other replica
 
 ## What it cost
 
-| on one machine with 32 cores: 2,000 agents and 40,000 disks | three runs |
-| --- | --- |
-| every agent is restarted, and every disk serves | 16.0, 19.5 and 17.7 s (16.3, 17.3 and 15.8 s at 94616d9) |
-| the power fails everywhere, and every host returns | 38.2, 34.0 and 40.2 s |
-| 20 hosts stay down, and one `host waive --silent` is given | 21.3, 24.4 and 27.9 s after the command |
+| on one machine with 32 cores: 2,000 agents and 40,000 disks | at first, at about 51a7eeb | 51a7eeb again | with claims sent together |
+| --- | --- | --- | --- |
+| every agent is restarted, and every disk serves | 16.0, 19.5 and 17.7 s (16.3, 17.3 and 15.8 s at 94616d9) | 18.1, 17.4 and 17.5 s | 6.4, 7.3 and 6.4 s |
+| the power fails everywhere, and every host returns; the target is 30 s | **38.2, 34.0 and 40.2 s** | **43.0, 30.4 and 31.5 s** | 19.7, 20.5 and 20.8 s |
+| 20 hosts stay down; from one `host waive --silent` until the other hosts' disks serve | 21.3, 24.4 and 27.9 s | 27.0, 25.6 and 28.8 s | 13.2, 10.5 and 9.8 s |
+
+Doubt is simulated in these runs by touching the copies' identity files on tmpfs. No machine boots, and syncs cost nothing.
+
+The roll call did not cause the misses by itself. The first disk served after about 13 s, and the owners' 40,000 claims then took 16 to 28 s,
+at one transaction each. An agent now sends its waiting claims in one request (`agent/context/cas_queue.rs`), and they take about 6 s. Each claim is
+still decided alone, by the same rules, and no wait was shortened. [docs/scale.md](../docs/scale.md) has the time of each step.
+
+The last column also includes settling the disks in the order of their owners' hosts. With only that change, 500 hosts still made no more than about 3,000 claims a
+second. The controller could have gathered the claims of many hosts instead. That needs no new call, but each claim would still have cost a request,
+new orders and a report, and one host's conflicts would have delayed other hosts.
 
 The product was meant to shrink, and it grew instead. SIZE
 

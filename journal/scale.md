@@ -45,6 +45,9 @@ when the run was given up, a minute later. Now an agent asks for one claim at a 
 works on 64, and it turns the rest away before the agent would ask a second controller (5cb574a).
 Every disk served again after 29 s. Commits never wait for a turn.
 
+An agent still has one request in flight, but it now carries all the claims that are waiting. Every
+disk serves again after about 7 s. [rollback](rollback.md) has the runs.
+
 ## Placement
 
 Each of 600 placements looked at 2,000 hosts, once to see that the evacuation can be done and once
