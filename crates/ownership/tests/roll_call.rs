@@ -366,3 +366,44 @@ fn an_unlisted_copy_that_cannot_be_opened_is_waited_for_only_after_a_cold_start(
     let obstacle = Obstacle::Unreadable(host(CEDAR));
     assert_eq!(wait(COLD), Some(Wait::Operator(obstacle)));
 }
+
+#[test]
+fn a_destination_that_has_rebooted_does_not_show_that_its_move_is_unfinished() {
+    let record = record_after(&[start_move(FIRST, BIRCH)]);
+    let answers = [rebooted(replica(BIRCH, at(1, 5)))];
+    let settled = settle(&record, COLD, &answers, Waived).record.unwrap();
+    assert_eq!(settled.moving, None);
+}
+
+#[test]
+fn a_move_whose_source_is_gone_after_a_cold_start_is_forgotten() {
+    let record = record_after(&[start_move(FIRST, BIRCH)]);
+    for answers in [vec![], vec![rebooted(replica(BIRCH, at(1, 5)))]] {
+        let settled = settle(&record, COLD, &answers, Answered).record.unwrap();
+        assert_eq!(settled.moving, None);
+        let may_have_missed = |call: &RollCall| record.may_have_missed_ending(call);
+        assert!(hold(COLD, &answers, Answered, may_have_missed));
+        assert!(!hold(WARM, &answers, Answered, may_have_missed));
+    }
+}
+
+#[test]
+fn a_forced_start_ends_the_write_session_if_a_replica_may_have_had_the_disk() {
+    let record = with_standby_in_sync();
+    let mut chosen = owner(ASH, at(1, 5));
+    chosen.notes.replicas.push(location(BIRCH));
+    chosen.notes.in_sync = Some((BIRCH, Epoch(1)));
+    let ends_session = |answers: &[Answer], others| {
+        let started = hold(COLD, answers, others, |call| {
+            record.force_start(&answers[0], call)
+        });
+        started.has_session_ended(record.write_session())
+    };
+    let answers = [chosen, replica(BIRCH, at(1, 5))];
+    let wait = settle(&record, COLD, &answers[..1], Answered).wait;
+    let obstacle = Obstacle::SuccessorGone(host(BIRCH));
+    assert_eq!(wait, Some(Wait::Operator(obstacle)));
+    assert!(ends_session(&answers[..1], Answered));
+    assert!(ends_session(&answers[..1], Waived));
+    assert!(!ends_session(&answers, Answered));
+}

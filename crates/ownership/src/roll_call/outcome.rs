@@ -41,7 +41,11 @@ impl DiskRecord {
                 next.keep_copy(&replica, self.epoch, KeepReason::AheadOfOwner, call);
             }
         }
-        if chosen.doubt.is_some() || !chosen.has_owned() || chosen.location != self.owner {
+        let has_every_write = chosen.location == self.owner
+            && chosen.has_owned()
+            && chosen.doubt.is_none()
+            && !self.may_have_successor(chosen, call);
+        if !has_every_write {
             next.no_loss_since = next.epoch;
         }
         self.succeeded_by(next, call)
@@ -52,8 +56,12 @@ impl DiskRecord {
     pub fn may_have_missed_ending(&self, call: &RollCall) -> bool {
         let has_later_epoch = |answer: &Answer| answer.epochs.won > self.epoch;
         let destination = self.moving.as_ref().and_then(|job| call.answer(&job.to));
+        // A destination in doubt may have been rolled back together with the registry.
+        let has_witness = destination.is_some_and(|answer| answer.doubt.is_none());
+        let lacks_answers =
+            call.everyone != Attendance::Answered || call.answer(&self.owner).is_none();
         self.is_in_doubt(call)
-            && ((destination.is_none() && call.everyone != Attendance::Answered)
+            && ((lacks_answers && !has_witness)
                 || self.unreadable_copy(call).is_some()
                 || self.is_outdated(call)
                 || self.copies_in_use(call).any(has_later_epoch))

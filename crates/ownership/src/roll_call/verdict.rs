@@ -85,6 +85,15 @@ impl DiskRecord {
     /// Returns whether `owner` has every write, whatever any other host could say. That is so if it
     /// is not in doubt, and either the record or each of its possible successors confirms it.
     fn is_certainly_latest(&self, owner: &Answer, call: &RollCall) -> bool {
+        call.has_answered(&owner.location.host)
+            && self.is_proven(owner)
+            && !self.doubts(owner.doubt)
+            && self.epoch_of(owner) >= self.known_epoch().max(Epoch::UNINITIALIZED.next())
+            && !self.may_have_successor(owner, call)
+    }
+
+    /// Returns whether a replica may have taken the disk from `owner`, and the record forgotten it.
+    pub(super) fn may_have_successor(&self, owner: &Answer, call: &RollCall) -> bool {
         let never_won = |successor: &CopyLocation| {
             call.has_answered(&successor.host)
                 && call
@@ -95,11 +104,7 @@ impl DiskRecord {
             never_won(successor)
                 || (self.provisional.is_none() && self.has_dropped(owner, successor))
         };
-        call.has_answered(&owner.location.host)
-            && self.is_proven(owner)
-            && !self.doubts(owner.doubt)
-            && self.epoch_of(owner) >= self.known_epoch().max(Epoch::UNINITIALIZED.next())
-            && (!self.is_in_doubt(call) || owner.possible_successors().all(is_ruled_out))
+        self.is_in_doubt(call) && !owner.possible_successors().all(is_ruled_out)
     }
 
     /// Returns whether this record dropped a replica after `owner` had noted it.
