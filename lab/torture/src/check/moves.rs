@@ -23,7 +23,7 @@ pub(super) fn check(
     findings: &mut Findings,
 ) {
     let faults = &history.faults;
-    check_endings(disk, handoffs.restores, findings);
+    check_endings(disk, faults, handoffs.restores, findings);
     for sightings in &handoffs.move_sightings {
         if let Some((seen, contradiction)) =
             find_contradiction(sightings, disk, faults, owners, handoffs.restores)
@@ -76,12 +76,17 @@ pub(super) fn check(
 
 /// Checks that a move which was shown to have ended is never shown otherwise, by any registry. One
 /// that has gone back may show the move as unfinished, but only until the hosts have corrected it.
-fn check_endings(disk: &DiskHistory, restores: &Restores, findings: &mut Findings) {
+fn check_endings(
+    disk: &DiskHistory,
+    faults: &[Fault],
+    restores: &Restores,
+    findings: &mut Findings,
+) {
     let mut endings: HashMap<&str, &Seen<Move>> = HashMap::new();
     for seen in &disk.moves {
         let Move { id, state, .. } = &seen.value;
         let end = endings.get(id.as_str()).copied();
-        let Some(end) = end.filter(|end| !has_come_back(disk, end, seen, restores)) else {
+        let Some(end) = end.filter(|end| !has_come_back(disk, end, seen, faults, restores)) else {
             if state.is_final() {
                 endings.insert(id, seen);
             }
@@ -101,20 +106,31 @@ fn check_endings(disk: &DiskHistory, restores: &Restores, findings: &mut Finding
     }
 }
 
-/// Whether the move's disk had been deleted, and the registry went back between `end` and `seen`. No
-/// device is then left that knows how the move ended, so the rollback has no witness. The move's
-/// next ending is final again.
+/// Whether the move's disk had been deleted, and both the registry and the move's source went back
+/// between `end` and `seen`. No device is then left that knows how the move ended, so the rollback
+/// has no witness. The move's next ending is final again.
 fn has_come_back(
     disk: &DiskHistory,
     end: &Seen<Move>,
     seen: &Seen<Move>,
+    faults: &[Fault],
     restores: &Restores,
 ) -> bool {
     let deletion = Order::Other(format!("disk delete {}", seen.value.disk));
     disk.commands.iter().any(|command| {
         let both_known = command.span.end.max(end.span.start);
+        let brings_source_back = |fault: &Fault| {
+            use FaultKind::{DeviceRolledBack, MachineRolledBack, RolledBack};
+            matches!(
+                fault.kind,
+                RolledBack | DeviceRolledBack | MachineRolledBack
+            ) && fault.node.as_ref() == Some(&seen.value.from)
+                && both_known < fault.span.end
+                && fault.span.start < seen.span.end
+        };
         command.order == deletion
             && command.outcome == Outcome::Done
+            && faults.iter().any(brings_source_back)
             && restores.count_before(both_known) < restores.count_before(seen.span.start)
     })
 }

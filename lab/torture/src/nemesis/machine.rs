@@ -179,6 +179,8 @@ impl<'a> Nemesis<'a> {
         let aftermath = Aftermath {
             lost_disks,
             may_need_operator: true,
+            may_have_started_cold: kills_controllers
+                || (is_whole_machine && self.shares_machine_with_registry(node)),
             ..self.aftermath(None)
         };
         if takes_registry {

@@ -74,6 +74,10 @@ impl<'a> Nemesis<'a> {
         Ok(Aftermath {
             lost_disks,
             may_need_operator: true,
+            may_have_started_cold: others
+                .iter()
+                .chain([&gone])
+                .any(|node| self.shares_machine_with_registry(node)),
             ..self.aftermath(None)
         })
     }
@@ -114,6 +118,12 @@ impl<'a> Nemesis<'a> {
             self.end_outage(outage)?;
         }
         Ok(())
+    }
+
+    /// Whether a controller or an etcd member runs on the machine of `node`.
+    pub(super) fn shares_machine_with_registry(&self, node: &Node) -> bool {
+        let mut nodes = self.cluster.machine(node.name());
+        nodes.any(|other| other.role() != Role::Agent)
     }
 
     fn shuffled_agents(&self, random: &mut Rng) -> Vec<&'a Node> {

@@ -3,6 +3,7 @@
 mod recovery;
 
 use std::{
+    cell::RefCell,
     collections::HashSet,
     sync::{
         Arc,
@@ -77,6 +78,7 @@ pub(crate) fn operate(
             harness,
             subject: &subject,
             random: random.fork(),
+            forgotten_moves: RefCell::default(),
         };
         thread::scope(|scope| {
             guest::start_all(scope, harness, &subject, &mut random);
@@ -122,6 +124,8 @@ struct Operator<'a> {
     harness: &'a Harness<'a>,
     subject: &'a Subject,
     random: Rng,
+    /// The ids of the unfinished moves that a roll call has rightly forgotten.
+    forgotten_moves: RefCell<HashSet<String>>,
 }
 
 impl Operator<'_> {
@@ -386,7 +390,9 @@ impl Operator<'_> {
                 .filter(|seen| seen.span.start > restored);
             let jobs = jobs.map(|seen| &seen.value);
             let open = jobs.filter(|job| met.insert(&job.id) && !job.state.is_final());
-            open.map(|job| job.id.clone()).collect()
+            let forgotten = self.forgotten_moves.borrow();
+            let remembered = open.filter(|job| !forgotten.contains(&job.id));
+            remembered.map(|job| job.id.clone()).collect()
         })
     }
 

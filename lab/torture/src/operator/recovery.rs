@@ -2,13 +2,13 @@
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Error, Result, bail, ensure};
 use tidewater_rig::{CopyRole, Disk, MoveState, StandbyState, wait_for};
 
 use super::{Operator, TIMEOUT};
 use crate::{
     harness::{Aftermath, may_fail, sleep_ms},
-    history::{Action, Export, Order, RECOVERY, Recovery},
+    history::{Action, Export, Fault, Order, RECOVERY, Recovery},
     rivals,
     session::{self, Session},
     waits,
@@ -57,7 +57,9 @@ impl Operator<'_> {
                     waits::ensure_no_wait(self.harness, &view, None)?;
                 }
                 ensure!(view.waiting.is_none(), "it still waits: {:?}", view.waiting);
-                return self.ensure_healthy(&view).map(|()| Fate::Recovered);
+                return self
+                    .ensure_healthy(&view, aftermath)
+                    .map(|()| Fate::Recovered);
             }
             self.harness
                 .record(name, |history| history.destroyed_epoch = Some(view.epoch));
@@ -65,10 +67,16 @@ impl Operator<'_> {
         self.ensure_loss_is_not_silent().map(|()| Fate::Lost)
     }
 
-    fn ensure_healthy(&self, view: &Disk) -> Result<()> {
+    fn ensure_healthy(&self, view: &Disk, aftermath: &Aftermath) -> Result<()> {
         self.list_moves()?;
         for id in self.open_moves() {
-            let job = self.show_move(&id)?;
+            let job = match self.show_move(&id) {
+                Err(error) if self.may_be_forgotten(&id, &error, aftermath) => {
+                    self.forgotten_moves.borrow_mut().insert(id);
+                    continue;
+                }
+                shown => shown?,
+            };
             if job.state == MoveState::Ready {
                 self.complete(&id)?;
             }
@@ -95,6 +103,33 @@ impl Operator<'_> {
         let command = waits::alerted_command(self.harness, &view.name)?;
         ensure!(command.is_none(), "an alert still asks for {command:?}");
         self.audit()
+    }
+
+    /// Whether `error` says that the move does not exist, and a roll call was right to forget it.
+    /// That takes a cold start, and the loss of the storage of its source or its destination.
+    fn may_be_forgotten(&self, id: &str, error: &Error, aftermath: &Aftermath) -> bool {
+        let last_seen = self.harness.record(&self.subject.name, |history| {
+            let last = history.moves.iter().rfind(|seen| seen.value.id == id);
+            last.map(|seen| (seen.span.start, seen.value.clone()))
+        });
+        let Some((seen_at, job)) = last_seen else {
+            return false;
+        };
+        let destroys_a_party = |fault: &Fault| {
+            let is_party = |host: &String| *host == job.from || job.to.as_ref() == Some(host);
+            fault.kind.destroys_storage()
+                && fault.span.end > seen_at
+                && fault.node.as_ref().is_some_and(is_party)
+        };
+        aftermath.may_have_started_cold
+            && format!("{error:#}").contains(&format!("there is no move {id}"))
+            && self
+                .harness
+                .history
+                .lock()
+                .faults
+                .iter()
+                .any(destroys_a_party)
     }
 
     /// A disk whose owner's storage was destroyed may stay unavailable, but an alert must say so.

@@ -158,25 +158,28 @@ fn a_restore_may_forget_a_move_but_never_changes_its_ending() {
 
 #[test]
 fn a_deleted_disks_move_may_end_again_only_once_for_each_restore() {
-    let show_after_deletion = |is_restored, states: &[&str]| {
+    let show_after_deletion = |faults: &[FaultKind], states: &[&str]| {
         breaches(|scenario| {
             scenario.show_move("completed");
             scenario.show(2, "birch", 0.0);
             let disk = scenario.disk().moves[0].value.disk.clone();
             scenario.order(Order::Other(format!("disk delete {disk}")), Outcome::Done);
-            if is_restored {
-                scenario.fault(RegistryRestored);
+            for fault in faults {
+                scenario.fault(*fault);
             }
             for state in states {
                 scenario.show_move(state);
             }
         })
     };
-    assert_eq!(show_after_deletion(true, &["copying"]), []);
-    assert_eq!(show_after_deletion(true, &["copying", "completed"]), []);
-    assert!(show_after_deletion(false, &["copying"]).contains(&MoveFaked));
+    let both = [FaultKind::MachineRolledBack, RegistryRestored];
+    assert_eq!(show_after_deletion(&both, &["copying"]), []);
+    assert_eq!(show_after_deletion(&both, &["copying", "completed"]), []);
+    for faults in [&[], &both[..1], &both[1..]] {
+        assert!(show_after_deletion(faults, &["copying"]).contains(&MoveFaked));
+    }
     assert_eq!(
-        show_after_deletion(true, &["completed", "copying"]),
+        show_after_deletion(&both, &["completed", "copying"]),
         [MoveFaked]
     );
 }
