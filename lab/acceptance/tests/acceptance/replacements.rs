@@ -8,7 +8,7 @@ use tidewater_acceptance::{Connection, Layout};
 use tidewater_rig::{StandbyState, TIMEOUT, have_root, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
-use crate::kept_copies::{read_mark, write_mark};
+use crate::kept_copies::write_mark;
 use crate::rollbacks::{NEW, OLD, add_standby, connect};
 
 /// What the overtaken owner writes to the second sector. It is never acknowledged.
@@ -54,16 +54,20 @@ fn a_standbys_replacement_serves_no_late_write_of_an_overtaken_owner() -> Result
         cluster.heal()?;
         let reply = late_write.join().expect("the write is answered");
         ensure!(reply.is_err(), "the overtaken owner acknowledged a write");
-        let owner = wait_for("a standby that equals the disk", TIMEOUT, || {
+        let mark = wait_for("a standby that equals the disk", TIMEOUT, || {
             assert_no_late_write("cedar");
             let disk = cluster.cli().disk("db")?;
             let standby = disk.standby.as_ref();
             let is_current = standby.is_some_and(|it| it.state == StandbyState::Current);
             ensure!(is_current, "{disk:?}");
             cluster.cli().disk_verify("db")?;
-            Ok(disk.owner)
+            // The evacuation may move the disk at any time, so the read counts only if it has not.
+            let owner = Connection::open(&cluster.node(&disk.owner).copy_uri("db"))?;
+            let mark = owner.read(0, 512)?[0];
+            ensure!(cluster.cli().disk("db")?.epoch == disk.epoch, "it moved");
+            Ok(mark)
         })?;
-        assert_eq!(read_mark(cluster, "db", &owner)?, NEW);
+        assert_eq!(mark, NEW);
         ["ash", "birch", "cedar"]
             .into_iter()
             .for_each(assert_no_late_write);
