@@ -9,8 +9,9 @@ use std::cell::Cell;
 use common::{ASH, BIRCH, CEDAR, FIRST, SIZE_BYTES, add_standby, location, start_move};
 use tidewater_ownership::Attendance::{Answered, Silent, Waived};
 use tidewater_ownership::{
-    Answer, Attendance, Change, CopyId, Difference, DiskRecord, DurableEpochs, Epoch, HostName,
-    KeepReason, Mode, Obstacle, Position, Role, RollCall, Sequence, Settlement, Validity, Wait,
+    Answer, AttachMode, Attendance, Change, CopyId, Difference, DiskRecord, DurableEpochs, Epoch,
+    HostName, KeepReason, Mode, Obstacle, Position, Role, RollCall, Sequence, Settlement, Validity,
+    Wait,
 };
 
 /// The generation in which the records are made, and the one after a cold start.
@@ -406,4 +407,18 @@ fn a_forced_start_ends_the_write_session_if_a_replica_may_have_had_the_disk() {
     assert!(ends_session(&answers[..1], Answered));
     assert!(ends_session(&answers[..1], Waived));
     assert!(!ends_session(&answers, Answered));
+}
+
+#[test]
+fn a_record_that_is_in_no_doubt_adopts_the_fences_of_its_owner() {
+    let attach = |copy| Change::Attach(host(copy), AttachMode::Force);
+    let record = record_after(&[attach(BIRCH)]);
+    let later = record_after(&[attach(BIRCH), attach(CEDAR)]).attachments;
+    let mut answers = [owner(ASH, at(1, 5)), replica(CEDAR, at(1, 5))];
+    answers[1].attachments = later.clone();
+    let settled = settle(&record, WARM, &answers, Answered).record;
+    assert_eq!(settled.unwrap().attachments, record.attachments);
+    answers[0].attachments = later.clone();
+    let settled = settle(&record, WARM, &answers, Answered).record;
+    assert_eq!(settled.unwrap().attachments, later);
 }

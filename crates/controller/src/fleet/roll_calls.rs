@@ -66,6 +66,8 @@ impl RollCalls {
                 record.role(copy.copy).is_some()
                     && copy.furthest.epoch <= record.epoch
                     && !record.overlooks(copy.copy, copy.epochs.won, copy.furthest)
+                    && (copy.state != CopyState::Serving
+                        || record.attachments.includes(&copy.attachments))
             });
             if !is_accounted_for && copy.state != CopyState::Missing {
                 self.unaccounted.insert(copy.disk);

@@ -122,6 +122,9 @@ impl DiskRecord {
                 next.learn_from_replicas(call);
             }
         }
+        // A replica that missed the roll call after a rollback may hold a fence that the record has
+        // forgotten. It enforces that fence once it owns the disk, so the record must show it.
+        next.adopt_attachments(&owner.attachments);
         let is_outdated = self.is_outdated(call);
         // A destination that was not heard may have seen its move complete.
         let is_unheard = |job: &Move| !call.has_answered(&job.to.host);

@@ -262,6 +262,40 @@ fn a_restored_registry_does_not_take_a_fence_back() -> Result<()> {
 }
 
 #[test]
+fn a_restored_registry_learns_a_fence_that_only_the_next_owner_has_stored() -> Result<()> {
+    with_cluster(|cluster| {
+        first_guest(cluster, "cedar")?;
+        cluster.operate("standby add db --to birch")?;
+        let cli = cluster.cli();
+        cli.wait_for_standby("db", StandbyState::Current)?;
+        let restore = back_up(cluster)?;
+        cluster.node("ash").kill();
+        let unconfirmed = cli.run(&words("disk attach db --host birch --force"));
+        assert_eq!(unconfirmed.err().and_then(|error| error.code), Some(3));
+
+        // The roll call ends without the standby, which alone knows of the fence.
+        cluster.node("birch").kill();
+        cluster.node("cedar").kill();
+        restore()?;
+        cluster.node("ash").start()?;
+        cluster.node("controller-0").start()?;
+        wait_for("the disk to be served", TIMEOUT, || {
+            ensure_holds(cluster, &OLD)
+        })?;
+        cluster.node("birch").start()?;
+        cluster.node("cedar").start()?;
+        cli.wait_for_standby("db", StandbyState::Current)?;
+        cli.standby_promote("db")?;
+        wait_for("the record to list the attachment", TIMEOUT, || {
+            let attached = &cluster.operate("disk show db")?["attached"];
+            ensure!(*attached == json!(["birch"]), "{attached}");
+            Ok(())
+        })?;
+        Connection::open(&attach(cluster, "--host birch")?)?.write(0, &NEW)
+    })
+}
+
+#[test]
 fn a_disk_in_use_is_deleted_only_by_force() -> Result<()> {
     with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
