@@ -35,8 +35,10 @@ pub(crate) fn store_settlement(
             )
         };
     }
+    // A copy that an earlier record has kept was no longer the standby when the registry forgot it.
     let is_found_standby = |(location, copy): &(&CopyLocation, &CopyReport)| {
         copy.point_taken_at.is_some()
+            && copy.kept.is_none()
             && read.role(location.copy).is_none()
             && next.role(location.copy).is_some()
     };

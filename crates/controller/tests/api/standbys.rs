@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use tidewater_api::*;
-use tidewater_ownership::{Epoch, Sequence};
+use tidewater_ownership::{Epoch, KeepReason, Sequence};
 
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
@@ -22,6 +22,7 @@ on_both_registries! {
     a_standby_that_is_down_is_behind_if_it_has_a_point_and_seeding_if_not_under_any_leader,
     a_standby_says_whether_it_can_be_promoted_and_promotion_agrees,
     a_standby_that_goes_with_its_host_raises_an_alert_until_an_operator_acts,
+    a_copy_that_was_kept_before_the_registry_was_lost_is_no_lost_standby,
     a_standby_in_its_owners_rack_raises_an_alert,
 }
 
@@ -446,6 +447,23 @@ async fn a_standby_that_goes_with_its_host_raises_an_alert_until_an_operator_act
         .remove_standby(&name("spared"))
         .await
         .unwrap();
+    assert_eq!(cluster.alert(AlertKind::StandbyLost).await, None);
+}
+
+async fn a_copy_that_was_kept_before_the_registry_was_lost_is_no_lost_standby(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    let mut kept = until(async || cluster.agents["birch"].copies().into_values().next()).await;
+    kept.kept = Some(KeepReason::AheadOfOwner);
+    cluster.agent("birch").stop().await;
+    cluster.restore(None).await;
+    cluster
+        .agent("birch")
+        .revert([(kept.copy, kept)].into())
+        .await;
+    until(async || cluster.alert(AlertKind::CopyKept).await).await;
     assert_eq!(cluster.alert(AlertKind::StandbyLost).await, None);
 }
 
