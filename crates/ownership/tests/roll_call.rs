@@ -9,8 +9,9 @@ use std::cell::Cell;
 use common::{ASH, BIRCH, CEDAR, FIRST, SIZE_BYTES, add_standby, location, start_move};
 use tidewater_ownership::Attendance::{Answered, Silent, Waived};
 use tidewater_ownership::{
-    Answer, Attendance, Change, CopyId, Difference, DiskRecord, DurableEpochs, Epoch, HostName,
-    KeepReason, Mode, Obstacle, Position, Role, RollCall, Sequence, Settlement, Validity, Wait,
+    Answer, AttachMode, Attendance, Change, CopyId, Difference, DiskRecord, DurableEpochs, Epoch,
+    HostName, KeepReason, Mode, Obstacle, Position, Role, RollCall, Sequence, Settlement, Validity,
+    Wait,
 };
 
 /// The generation in which the records are made, and the one after a cold start.
@@ -325,10 +326,14 @@ fn a_move_outlasts_a_cold_start_at_which_its_source_cannot_be_opened() {
 fn a_move_whose_source_is_lost_is_forgotten_only_if_it_may_have_ended() {
     let record = record_after(&[start_move(FIRST, BIRCH)]);
     let destination = [replica(BIRCH, at(1, 5))];
+    let winner = [owner(BIRCH, at(2, 5))];
     let after = |answers, others| settle(&record, COLD, answers, others).record.unwrap();
     assert_eq!(after(&destination, Answered).moving, record.moving);
     assert_eq!(after(&destination, Waived).moving, record.moving);
     assert_eq!(after(&[], Waived).moving, None);
+    // A destination that has won an epoch shows that the move has ended.
+    assert_eq!(after(&winner, Answered).moving, None);
+    assert_eq!(after(&winner, Waived).moving, None);
 }
 
 #[test]
@@ -361,4 +366,59 @@ fn an_unlisted_copy_that_cannot_be_opened_is_waited_for_only_after_a_cold_start(
     assert_eq!(wait(WARM), None);
     let obstacle = Obstacle::Unreadable(host(CEDAR));
     assert_eq!(wait(COLD), Some(Wait::Operator(obstacle)));
+}
+
+#[test]
+fn a_destination_that_has_rebooted_does_not_show_that_its_move_is_unfinished() {
+    let record = record_after(&[start_move(FIRST, BIRCH)]);
+    let answers = [rebooted(replica(BIRCH, at(1, 5)))];
+    let settled = settle(&record, COLD, &answers, Waived).record.unwrap();
+    assert_eq!(settled.moving, None);
+}
+
+#[test]
+fn a_move_whose_source_is_gone_after_a_cold_start_is_forgotten() {
+    let record = record_after(&[start_move(FIRST, BIRCH)]);
+    for answers in [vec![], vec![rebooted(replica(BIRCH, at(1, 5)))]] {
+        let settled = settle(&record, COLD, &answers, Answered).record.unwrap();
+        assert_eq!(settled.moving, None);
+        let may_have_missed = |call: &RollCall| record.may_have_missed_ending(call);
+        assert!(hold(COLD, &answers, Answered, may_have_missed));
+        assert!(!hold(WARM, &answers, Answered, may_have_missed));
+    }
+}
+
+#[test]
+fn a_forced_start_ends_the_write_session_if_a_replica_may_have_had_the_disk() {
+    let record = with_standby_in_sync();
+    let mut chosen = owner(ASH, at(1, 5));
+    chosen.notes.replicas.push(location(BIRCH));
+    chosen.notes.in_sync = Some((BIRCH, Epoch(1)));
+    let ends_session = |answers: &[Answer], others| {
+        let started = hold(COLD, answers, others, |call| {
+            record.force_start(&answers[0], call)
+        });
+        started.has_session_ended(record.write_session())
+    };
+    let answers = [chosen, replica(BIRCH, at(1, 5))];
+    let wait = settle(&record, COLD, &answers[..1], Answered).wait;
+    let obstacle = Obstacle::SuccessorGone(host(BIRCH));
+    assert_eq!(wait, Some(Wait::Operator(obstacle)));
+    assert!(ends_session(&answers[..1], Answered));
+    assert!(ends_session(&answers[..1], Waived));
+    assert!(!ends_session(&answers, Answered));
+}
+
+#[test]
+fn a_record_that_is_in_no_doubt_adopts_the_fences_of_its_owner() {
+    let attach = |copy| Change::Attach(host(copy), AttachMode::Force);
+    let record = record_after(&[attach(BIRCH)]);
+    let later = record_after(&[attach(BIRCH), attach(CEDAR)]).attachments;
+    let mut answers = [owner(ASH, at(1, 5)), replica(CEDAR, at(1, 5))];
+    answers[1].attachments = later.clone();
+    let settled = settle(&record, WARM, &answers, Answered).record;
+    assert_eq!(settled.unwrap().attachments, record.attachments);
+    answers[0].attachments = later.clone();
+    let settled = settle(&record, WARM, &answers, Answered).record;
+    assert_eq!(settled.unwrap().attachments, later);
 }

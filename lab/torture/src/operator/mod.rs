@@ -3,6 +3,7 @@
 mod recovery;
 
 use std::{
+    cell::RefCell,
     collections::HashSet,
     sync::{
         Arc,
@@ -77,6 +78,7 @@ pub(crate) fn operate(
             harness,
             subject: &subject,
             random: random.fork(),
+            forgotten_moves: RefCell::default(),
         };
         thread::scope(|scope| {
             guest::start_all(scope, harness, &subject, &mut random);
@@ -122,6 +124,8 @@ struct Operator<'a> {
     harness: &'a Harness<'a>,
     subject: &'a Subject,
     random: Rng,
+    /// The ids of the unfinished moves that a roll call has rightly forgotten.
+    forgotten_moves: RefCell<HashSet<String>>,
 }
 
 impl Operator<'_> {
@@ -310,9 +314,14 @@ impl Operator<'_> {
         let order = Order::Other(format!("recover --as {name} {}", flags.join(" ")));
         let made = self.order(order, |cli| cli.disk_recover(&view.name, &name, &flags))?;
         let new = subject(self.harness, name, self.subject.layout)?;
-        // A kept destination of a move is no point of the disk, and the command says so.
-        let source = made.other.get("recovered_from");
-        if source.is_none_or(|source| source["is_unfinished"] != true)
+        // A kept destination of a move is no point of the disk, and the command says so. Only a
+        // stale copy that was asked for by name has that excuse.
+        let is_excused = stale.is_some()
+            && made
+                .other
+                .get("recovered_from")
+                .is_some_and(|source| source["is_unfinished"] == true && source["role"] == "stale");
+        if !is_excused
             && let Ok(mut session) =
                 Session::open(self.harness, &new, &made.owner, Export::Recovered, TIMEOUT)
         {
@@ -381,7 +390,9 @@ impl Operator<'_> {
                 .filter(|seen| seen.span.start > restored);
             let jobs = jobs.map(|seen| &seen.value);
             let open = jobs.filter(|job| met.insert(&job.id) && !job.state.is_final());
-            open.map(|job| job.id.clone()).collect()
+            let forgotten = self.forgotten_moves.borrow();
+            let remembered = open.filter(|job| !forgotten.contains(&job.id));
+            remembered.map(|job| job.id.clone()).collect()
         })
     }
 
