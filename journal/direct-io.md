@@ -45,6 +45,16 @@ each close it. Four small flushed batches open it.
 
 The commit log holds data, so damage to it is like damage to the image. If a record other than the last is damaged, the copy is not opened.
 
+## What went wrong
+
+The simulation passed at the first try, and the first version had these flaws all the same. None of them is within its reach.
+
+- **A deadlock.** A guest's thread waited for the lock that starts and stops tracking, while its own requests held ranges that the lock's holder needed.
+  A dozen acceptance tests hung. The rule is now that such a thread never waits for a lock which is held across I/O, and hands the write to a blocking thread instead.
+- **A flush that synced nothing.** An untracked write could land after the tracker's first sync, which was taken to cover it. A reader found that, and showed it.
+- **An imported image that was no point of the disk.** Torture reverted its volume alone, while the flushed writes were in the commit log on another. Such images no longer use that log.
+- A failed durable write was not remembered as a failed sync.
+
 ## What is not done
 
 - A disk's I/O has no single owner yet. A disk with replicas still has one thread that applies batches and one that syncs, and each connection and stream has its own.

@@ -394,6 +394,11 @@ impl Image {
         self.sync_counter.as_ref().map_or(Ok(()), |_| self.sync())
     }
 
+    /// Whether the image can be rolled back without the state file.
+    pub(crate) fn has_sync_counter(&self) -> bool {
+        self.sync_counter.is_some()
+    }
+
     /// Refuses every later change of the sync counter.
     pub(crate) fn close_sync_counter(&self) {
         if let Some(sync_counter) = &self.sync_counter {

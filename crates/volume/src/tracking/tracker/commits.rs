@@ -35,8 +35,10 @@ impl Tracker {
             true => commits.small_flushes.saturating_add(is_flushed.into()),
             false => 0,
         };
-        // The log's file must not take space from the host's reserve.
+        // The log's file must not take space from the host's reserve. An image on a volume of its own
+        // must hold every flushed write itself, because that volume can be snapshotted alone.
         let is_wanted = commits.small_flushes >= FLUSHES_BEFORE_OPENING
+            && !self.image.has_sync_counter()
             && !log.intents.is_broken()
             && self.directory.reserve().is_whole();
         if is_wanted && (commits.is_open || is_flushed) {
