@@ -50,3 +50,26 @@ The cutover message listed at most 262,144 runs, which is 3.5 s of such a guest,
 | sending distances instead of block numbers (chosen) | the pause grows with the list |
 
 One frame now holds 2.7 million scattered blocks, which is 36 s. Beyond that the standby is still compared by hash, and the source logs a warning.
+
+## Measured
+
+These are single runs on a machine that was busy with builds, with fio over NBD asking for 75,000 random writes a second. Each host had ext4 on a loop
+device in memory. The disk had only 2 GiB, all written before, so a long pause leaves far less to resend than it would on 2 TiB, and in longer runs.
+
+| run | writes a second | lag before | back within 1 s after | image up to date after |
+| --- | --- | --- | --- | --- |
+| a pause of 2 s | 69,000 | 0.1 to 0.3 s | 2 s | 7 s |
+| a pause of 60 s | 74,900 | 0.2 to 0.3 s | 3 s | 21 s |
+| a pause of 2 s, with a reader | 72,000 | 0.1 to 0.3 s | 3 s | not until the guest stopped |
+| the same, with the machine overloaded | 48,000 | 0.1 to 0.3 s | 3 s, but 8 s later it fell behind again | not within 16 s |
+
+A reader makes each block cost a read and a write, one phase after the other, which is about all that such a drive can do at this rate. Overlapping those
+phases is the next thing to try. Thin disks were not measured, nor was the pause of a move whose standby is far behind.
+
+Twenty standbys of 128 MiB, whose guests wrote twice what the link carried, took 203 MiB on the owner and 64 MiB on their own host, and the guest that was
+looked at kept its rate. Before, with disks of 256 MiB, the figure was 1.5 GiB. That leaves out the journals' page cache, of up to 24 MiB and one unsynced part for each standby.
+
+## Wrong guess
+
+Moving the fold to another thread seemed enough. But while the receiver passed on each 4 KiB write by itself, each became a record with its own system calls,
+and folding fell behind a guest at 58,000 writes a second. A batch of small writes now shares records of 256 KiB.
