@@ -60,7 +60,10 @@ pub(super) fn check(
     for command in &disk.commands {
         let breach = match (&command.order, &command.outcome) {
             // Exit 1 also means that there was nothing to compare, or nobody to ask.
-            (Order::Verify, Outcome::Refused(why)) if why.contains("differ") => {
+            (Order::Verify, Outcome::Refused(why))
+                if why.contains("differ")
+                    && !has_unreadable_replica(command.span, faults, owners) =>
+            {
                 Breach::VerifyFailed
             }
             (Order::Promote, Outcome::Refused(_))
@@ -72,6 +75,22 @@ pub(super) fn check(
         };
         findings.add(breach, command.span.end, || format!("{command:?}"));
     }
+}
+
+/// Whether reads were made to fail during `span`, on a host that had one of the disk's replicas. A
+/// block that a replica cannot read counts as different.
+fn has_unreadable_replica(span: Span, faults: &[Fault], owners: &Owners) -> bool {
+    let copies = owners.before(span).map(|view| &view.value.copies);
+    let replicas = copies.into_iter().flatten();
+    let mut replicas =
+        replicas.filter(|copy| matches!(copy.role, CopyRole::Standby | CopyRole::Incoming));
+    replicas.any(|replica| {
+        faults.iter().any(|fault| {
+            fault.kind == FaultKind::FailingReads
+                && fault.span.overlaps(span)
+                && fault.node.as_ref() == Some(&replica.host)
+        })
+    })
 }
 
 /// Checks that a move which was shown to have ended is never shown otherwise, by any registry. One
