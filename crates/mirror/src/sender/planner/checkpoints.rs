@@ -19,6 +19,8 @@ const UNSAVED_TIME_MAX: Duration = Duration::from_millis(375);
 /// A checkpoint is also due once a quarter of both limits has been used.
 const CHECKPOINT_BYTES: u64 = UNSAVED_BYTES_MAX / 4;
 const CHECKPOINT_TIME: Duration = UNSAVED_TIME_MAX.checked_div(4).unwrap();
+/// When copying ends, this much of it is worth a checkpoint at once. The value is a judgement.
+const FINAL_BYTES_MIN: u64 = 512 << 10;
 
 /// The checkpoints of one stream. Their numbers only rise, and the peer saves them in order.
 #[derive(Debug)]
@@ -102,8 +104,9 @@ impl Checkpoints {
     }
 
     /// Returns whether a routine checkpoint is due. Time alone never makes more than two unsaved.
-    pub(crate) fn is_due(&self) -> bool {
+    pub(crate) fn is_due(&self, has_blocks_to_copy: bool) -> bool {
         self.has_used(self.begun, CHECKPOINT_BYTES, CHECKPOINT_TIME)
+            || (!has_blocks_to_copy && self.has_used(self.begun, FINAL_BYTES_MIN, Duration::ZERO))
             || (self.has_used(self.begun, 0, CHECKPOINT_INTERVAL) && self.unsaved.len() < 2)
     }
 
@@ -150,7 +153,7 @@ mod tests {
             if checkpoints.may_copy() {
                 checkpoints.count_copied(bytes_per_milli);
             }
-            if checkpoints.is_due() {
+            if checkpoints.is_due(true) {
                 saving.push_back((checkpoints.begin(now), millis + sync_millis));
             }
             unsaved_bytes =

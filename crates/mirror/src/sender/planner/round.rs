@@ -323,8 +323,8 @@ impl Outbound {
     fn plan_checkpoint(&mut self, backlog: &mut Backlog, now: Instant, is_forced: bool) {
         // A round of the pre-sync ends when every checkpoint is saved. If syncs took longer than
         // the usual interval, routine checkpoints would keep that from ever happening.
-        let is_due =
-            !matches!(self.preparation, Preparation::Syncing(_)) && self.checkpoints.is_due();
+        let is_due = !matches!(self.preparation, Preparation::Syncing(_))
+            && self.checkpoints.is_due(backlog.has_blocks_to_copy());
         if backlog.needs_checkpoint() && (is_forced || is_due) {
             let number = self.checkpoints.begin(now);
             backlog.begin_checkpoint(number);
