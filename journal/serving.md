@@ -29,3 +29,24 @@ from a pool. Other sizes are still allocated and zeroed. Over NBD, a small write
 
 Both servers stop taking requests after 16, or after 128 to 256 KiB, and let the drive start on those. Batches of 8 and 16 requests, and
 submitting after 4, 8 and 16, could not be told apart on a busy machine.
+
+## What was measured
+
+These are from `tidewater-bench serving --scale 0.25 --seconds 1 --repeat 3`, in a release build without LTO, on a machine that was
+busy with other work. Each ratio is the median of three runs, with the worst in brackets. QEMU is qemu-storage-daemon 10 with native AIO.
+
+| pattern | vhost-user-blk, a second | over the bare drive | over QEMU | NBD over QEMU's NBD |
+| --- | --- | --- | --- | --- |
+| 4 KiB reads, depth 1 | 11,600 | 0.98 (0.85) | 1.98 (1.71) | 2.13 (1.87) |
+| 4 KiB writes, depth 1 | 12,500 | 0.85 (0.83) | 2.21 (1.85) | 1.68 (1.66) |
+| 4 KiB reads, depth 32 | 79,500 | 0.63 (0.60) | 1.54 (1.52) | 2.65 (2.30) |
+| 4 KiB writes, depth 32 | 108,500 | 0.61 (0.46) | 1.06 (1.02) | 2.64 (2.36) |
+| 4 KiB writes, each flushed | 3,900 | 0.66 (0.41) | 1.11 (0.99) | 1.37 (1.01) |
+| 1 MiB sequential writes | 10,500 | 1.09 (1.01) | 1.23 (0.79) | 1.98 (1.82) |
+
+In two more runs with another client, reads at depth 32 reached only 1.00 and 0.74 of QEMU's rate. A connected guest that was idle for two
+seconds never woke the server's thread.
+
+The target of 85% of the bare drive is missed at depth 32 and for flushed writes. At depth 32 the kernel takes 60% of the thread's time, which is about
+what the bare drive's client spends in all, and the rest is spread thinly over the agent. A flush goes to a blocking thread and back, and takes
+143 µs where the drive takes 69.
