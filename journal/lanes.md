@@ -39,8 +39,21 @@ acknowledgements arrive in a burst. So the limit uses no rate: copying waits onc
 and 1.6 CPU seconds a GiB. With lanes the link carried 96% of its nominal rate for most of the move, which is all that it can with packets of
 1,500 bytes.
 
+With the image on direct I/O and guests on vhost-user-blk, these are the median (and worst) of three runs. The workloads had 0.18 of their size, and
+the machine had more runnable threads than processors. The wire limit here assumes 99% of the link, so even a perfect move would take 1.035 times as long.
+
+| workload | time over the wire limit | bytes sent over data | worst guest's worst 2 s | CPU seconds a GiB |
+| --- | --- | --- | --- | --- |
+| `life-idle` | 1.11 (1.38) | 1.01 | | 1.9 |
+| `life-sequential` | 1.28 (1.58) | 1.13 | 1.00 (0.99) | 2.3 |
+| `life-random` | 1.44 (1.46) | 1.07 | 0.82 (0.80) | 2.7 |
+| `life-commits` | 1.13 (1.15) | 1.01 | 0.64 (0.43) | 2.2 |
+| `life-host` | 1.55 (1.67) | 1.04 | 0.98 (0.97) | 4.7 |
+
 ## What went wrong
 
+- **A lag of 4 ms of the link is not small at 25 Gb/s.** The gate closed with up to 12 MB on the way, which may be 3,000 scattered writes. With a cap of
+  2 MiB, the pause of `life-random` fell from a median of 27 ms to 10.5 ms, in four runs each.
 - **aws-lc-rs made every command 30 ms slower**, because it seeds its generator from CPU jitter. `.cargo/config.toml` turns that off, and the
   kernel supplies the entropy, as it did for `ring`. Creating an authority took 10 ms with `ring`, 41 ms with jitter and 15 ms without. The
   library needs only a C compiler to build.

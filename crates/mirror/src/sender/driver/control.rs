@@ -29,6 +29,9 @@ const STAGED_WRITES_LATE: Duration = Duration::from_millis(15);
 
 /// A lag of this size always counts as small, however slow the link is.
 const SMALL_LAG_BYTES_MIN: u64 = 64 << 10;
+/// A larger lag is never small, however fast the link is. If it is made of scattered blocks, a fast
+/// drive needs about [`SMALL_LAG_TIME`] for this much.
+const SMALL_LAG_BYTES_MAX: u64 = 2 << 20;
 /// How many commands may wait. A handoff and a verification each have only one at a time.
 const COMMANDS_MAX: usize = 16;
 
@@ -280,7 +283,7 @@ impl<'a> ControlLoop<'a> {
         if let Some(final_throttle) = &self.final_throttle {
             let small_lag_bytes = outbound
                 .bytes_in(SMALL_LAG_TIME, allowance)
-                .max(SMALL_LAG_BYTES_MIN);
+                .clamp(SMALL_LAG_BYTES_MIN, SMALL_LAG_BYTES_MAX);
             let is_lag_small = outbound.lag_bytes() <= small_lag_bytes;
             final_throttle
                 .is_lag_small
