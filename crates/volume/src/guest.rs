@@ -50,7 +50,6 @@ impl Volume {
             admitted = self.admit(requester, &request) => admitted?,
             () = hung_up => return Err(Error::MustDisconnect("the guest has gone".into())),
         };
-        self.requests.fetch_add(1, Ordering::Relaxed);
         let durably = matches!(
             request,
             Request::Flush | Request::Write { fua: true, .. } | Request::Zero { fua: true, .. }

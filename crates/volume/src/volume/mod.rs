@@ -7,7 +7,6 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position};
@@ -16,7 +15,7 @@ use crate::attachments::AttachmentsFile;
 use crate::doubt::DoubtFile;
 use crate::gate::Gate;
 use crate::image::Image;
-use crate::io_wait::IoWaitTime;
+use crate::io_wait::IoWaits;
 use crate::notes::NotesFile;
 use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
@@ -83,8 +82,7 @@ pub struct Volume {
     writes_marked: AtomicU64,
     written_bytes: AtomicU64,
     pub(crate) flushes: AtomicU64,
-    pub(crate) requests: AtomicU64,
-    pub(crate) io_wait: IoWaitTime,
+    pub(crate) io_wait: IoWaits,
 }
 
 /// What guests have asked of a copy since it was opened.
@@ -96,10 +94,6 @@ pub struct Activity {
     pub written_bytes: u64,
     /// The number of flushes, including writes with FUA (force unit access).
     pub flushes: u64,
-    /// The number of requests of every kind.
-    pub requests: u64,
-    /// The time for which requests waited for the device, plus the time spent under backpressure.
-    pub waited: Duration,
 }
 
 impl Volume {
@@ -189,8 +183,7 @@ impl Volume {
             writes_marked: 0.into(),
             written_bytes: 0.into(),
             flushes: 0.into(),
-            requests: 0.into(),
-            io_wait: IoWaitTime::default(),
+            io_wait: IoWaits::default(),
         }))
     }
 
@@ -260,8 +253,6 @@ impl Volume {
             writes: self.writes.load(Ordering::Relaxed),
             written_bytes: self.written_bytes.load(Ordering::Relaxed),
             flushes: self.flushes.load(Ordering::Relaxed),
-            requests: self.requests.load(Ordering::Relaxed),
-            waited: self.io_wait.total() + self.backpressure.held(),
         }
     }
 
