@@ -3,6 +3,7 @@
 mod admission;
 mod background;
 mod commits;
+mod start;
 
 use std::io;
 use std::path::Path;
@@ -21,20 +22,14 @@ use super::backpressure::Backpressure;
 use super::commit_log::COMMIT_LOG_FILE;
 use super::intent_log::{Entry, IntentLog, file_name};
 use super::peer_tracker::PeerTracker;
-use super::recovery::{Recovered, recover, replay_commits};
-use super::staging_log::{Batch, STAGING_FILES, StagingFiles, StagingLog};
+use super::staging_log::{Batch, STAGING_FILES, StagingLog};
 use crate::crash;
 use crate::error::VolumeError;
-use crate::fingerprint::FileEvidence;
 use crate::image::Image;
-use crate::state::{Cache, StateFile};
-use crate::storage::{Directory, is_corrupt, is_out_of_space};
+use crate::state::StateFile;
+use crate::storage::Directory;
 use crate::units::{BLOCK_BYTES, BlockBitmap, ByteRange, Runs, block_count};
 use crate::write_op::WriteOp;
-
-/// A copy whose intent log is damaged cannot know its sequence number. It adds this to the stored
-/// one, which takes it well past any number that it can have reached.
-const SEQUENCE_JUMP: u64 = 1 << 32;
 
 /// Writes that wait for room in the staging log are woken each time this much has reached the image.
 const ROOM_STEP_BYTES: u64 = 128 << 10;
@@ -108,133 +103,6 @@ struct Log {
 }
 
 impl Tracker {
-    /// Starts tracking, with no peers yet.
-    pub(crate) fn create(
-        directory: &Arc<dyn Directory>,
-        state: &Arc<StateFile>,
-        image: &Arc<Image>,
-        backpressure: &Arc<Backpressure>,
-    ) -> io::Result<Arc<Self>> {
-        let fresh = Recovered {
-            sequence: state.get().sequence,
-            peer_trackers: Default::default(),
-        };
-        Self::start(directory, state, image, backpressure, fresh, false)
-    }
-
-    /// Recovers the tracker of a copy that had one when it stopped. Returns `None` if it had none,
-    /// or if tracking cannot go on, in which case the peers will be compared by hash.
-    pub(crate) fn recover(
-        directory: &Arc<dyn Directory>,
-        state: &Arc<StateFile>,
-        image: &Arc<Image>,
-        backpressure: &Arc<Backpressure>,
-        files: FileEvidence,
-    ) -> io::Result<Option<Arc<Self>>> {
-        let commits = replay_commits(&**directory, image, state)?;
-        let Some(salt) = state.get().intents else {
-            return Ok(None);
-        };
-        match recover(&**directory, image, state, salt, commits) {
-            Ok(recovered) => {
-                state.update(|state| state.sequence = recovered.sequence)?;
-                match Self::start(directory, state, image, backpressure, recovered, true) {
-                    // The image is durable and has every write, so the copy can serve untracked.
-                    Err(error) if is_out_of_space(&error) => {
-                        tracing::error!(%error, "no room to track changes; peers will be compared by hash");
-                        state.update(|state| state.intents = None)?;
-                        remove_files(&**directory);
-                        Ok(None)
-                    }
-                    result => result.map(Some),
-                }
-            }
-            Err(error) if is_corrupt(&error) => {
-                tracing::error!(%error, "change tracking is lost; peers will be compared by hash");
-                // Files that were copied while in use may not fit together. They may also be old,
-                // and a jump would hide that from every controller and replica that saw a later
-                // position.
-                let jump = if files == FileEvidence::Replaced {
-                    0
-                } else {
-                    SEQUENCE_JUMP
-                };
-                state.update(|state| {
-                    state.intents = None;
-                    state.commits = None;
-                    state.sequence = state.sequence.plus(jump);
-                    state.cache = Cache::Lost;
-                })?;
-                Ok(None)
-            }
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Writes new logs for the `Recovered` state. `is_synced` says whether the image is durable.
-    fn start(
-        directory: &Arc<dyn Directory>,
-        state: &Arc<StateFile>,
-        image: &Arc<Image>,
-        backpressure: &Arc<Backpressure>,
-        Recovered {
-            sequence,
-            peer_trackers,
-        }: Recovered,
-        is_synced: bool,
-    ) -> io::Result<Arc<Self>> {
-        let cost_bytes = backpressure.written();
-        let peer_trackers: Vec<_> = (peer_trackers.into_values())
-            .map(|peer| {
-                Backlog::new(
-                    peer.resume_state,
-                    peer.unreplicated,
-                    AppliedBatch {
-                        sequence,
-                        cost_bytes,
-                    },
-                    directory.limits(),
-                )
-            })
-            .map(|backlog| PeerTracker::new(backlog, image))
-            .collect();
-        let staging_salt = directory.salt()?;
-        let staging_files = StagingFiles::create(&**directory, staging_salt, sequence)?;
-        let mut intents = IntentLog::new(directory, state, staging_salt);
-        intents.rewrite(&peer_trackers, sequence, is_synced)?;
-        let synced = is_synced.then_some(sequence);
-        let shared = Shared {
-            staging_log: StagingLog::new(sequence, directory.limits().batch_bytes),
-            peer_trackers,
-            applied: sequence,
-            synced,
-            durable: synced,
-            flush_wanted: Sequence::ZERO,
-            fault: None,
-            is_apply_requested: false,
-            has_syncer: false,
-            halted: false,
-        };
-        Ok(Arc::new(Self {
-            directory: Arc::clone(directory),
-            state: Arc::clone(state),
-            image: Arc::clone(image),
-            backpressure: Arc::clone(backpressure),
-            admission: Admission::new(staging_files).into(),
-            shared: shared.into(),
-            log: Mutex::new(Log {
-                intents,
-                commits: Commits::default(),
-                logged: sequence,
-                synced,
-                cost_bytes,
-            }),
-            apply_due: Condvar::new(),
-            progress: Notify::new(),
-            this: OnceLock::new(),
-        }))
-    }
-
     /// Returns the trackers of all peers.
     pub fn peer_trackers(&self) -> Vec<Arc<PeerTracker>> {
         self.shared.lock().peer_trackers.clone()
