@@ -5,12 +5,17 @@ use std::{
     io,
     path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{threads::has_ended, usage::Usage};
+use crate::{
+    threads::{are_all_stopped, has_ended},
+    usage::Usage,
+};
 
 /// Adds a checked way to run a [`Command`].
 pub trait Run {
@@ -90,11 +95,18 @@ impl Process {
         Ok(self.child.wait()?)
     }
 
-    /// Sends SIGSTOP, and returns once every thread has stopped.
+    /// Sends SIGSTOP, and returns once no thread can run any more of the program's code.
+    ///
+    /// It cannot wait for the kernel to report the stop. A thread that has used io_uring and is
+    /// ending waits for the ring's workers, which have been stopped too, so that report may never
+    /// come.
     pub fn pause(&mut self) -> Result<()> {
         if self.signal(Signal::STOP)? {
-            let changed = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-            waitid(WaitId::Pid(Pid::from_child(&self.child)), changed)?;
+            let id = self.child.id();
+            // The second look finds a thread that was created during the first.
+            while !(are_all_stopped(id)? && are_all_stopped(id)?) {
+                thread::sleep(Duration::from_micros(200));
+            }
         }
         Ok(())
     }

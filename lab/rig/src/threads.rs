@@ -108,6 +108,24 @@ fn hold(id: libc::pid_t, released: &Receiver<()>) {
     }
 }
 
+/// Whether every thread of a process is stopped or has begun to end.
+pub(crate) fn are_all_stopped(process_id: u32) -> Result<bool> {
+    for Thread { id, .. } in Thread::all_of(process_id)? {
+        let Ok(status) = fs::read_to_string(format!("/proc/{process_id}/task/{id}/stat")) else {
+            continue;
+        };
+        // The fields after the name begin with the state, and the seventh holds the flags.
+        let (_, fields) = status.rsplit_once(')').context("a thread has no name")?;
+        let mut fields = fields.split_whitespace();
+        let is_stopped = fields.next() == Some("T");
+        let flags: i64 = fields.nth(5).context("a thread has no flags")?.parse()?;
+        if !is_stopped && flags & i64::from(libc::PF_EXITING) == 0 {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// Whether a child process or a traced thread has ended. It is not reaped.
 ///
 /// `Child::try_wait` cannot be asked this: the kernel reports a `ptrace` stop to every thread of
