@@ -48,6 +48,16 @@ host among 2,000 would then stop every failover, and a registry that started emp
 wait for. Merging attachments never revives a fenced one, so the cost is a stopped guest and not a second
 writer. docs/backup.md states this limit.
 
+## A first try that outlasts a rollback
+
+The second wrong guess was that only a retry can span two registries. A controller can keep its leadership while
+a majority of etcd goes back. In a torture run, `disk attach --force` had fenced a guest, and was waiting for its
+host to make the socket. It then read the older record, did not find its attachment, and exited 1.
+
+A response of any kind now counts only if the generation in which the request was decided has outlasted the
+handler. Otherwise the client tries again, and gets the stored result if the registry has kept it, or else exits 3.
+The check is in the HTTP gate, because many handlers wait after their change.
+
 ## What remains
 
 A first try that is delayed until after the replacement is not marked as a retry, and is carried out.

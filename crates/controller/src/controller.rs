@@ -7,6 +7,7 @@
 //! - To wait for a condition, they call [`Controller::until`].
 
 use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -113,6 +114,8 @@ pub(crate) struct Caller {
     pub is_idempotent: bool,
     /// Where the registry stood before the first attempt, if the client says so.
     pub first_mark: Option<RegistryMark>,
+    /// Where the registry stood when this attempt first made a change, or found an earlier result.
+    pub decided_at: Arc<OnceLock<RegistryMark>>,
     /// The certificate that the request was made with. There is none without TLS.
     pub certificate: Option<Identity>,
 }
@@ -253,13 +256,15 @@ impl Controller {
     ) -> ApiResult<T> {
         for _ in 0..CONFLICTS_MAX {
             self.catch_up().await?;
-            let (mut update, outcome) = {
+            let (mark, (mut update, outcome)) = {
                 let state = self.state.read();
                 let cluster = state.current();
+                let mark = cluster.catalog.mark();
                 if let Some(earlier) = caller
                     .request
                     .and_then(|id| cluster.catalog.requests.get(&id))
                 {
+                    caller.decided_at.get_or_init(|| mark);
                     return serde_json::from_value(earlier.result.clone().map_err(ApiError)?)
                         .map_err(|_| {
                             ApiError::invalid("this request id was used for another request")
@@ -274,7 +279,7 @@ impl Controller {
                          took effect, so the request is not carried out again",
                     ));
                 }
-                match decision(&cluster) {
+                let decided = match decision(&cluster) {
                     Ok((update, result)) => (update, Ok(result)),
                     Err(refusal)
                         if refusal.is_refusal() && caller.is_retry && caller.request.is_some() =>
@@ -282,7 +287,8 @@ impl Controller {
                         (cluster.new_update(), Err(refusal))
                     }
                     Err(failure) => return Err(failure),
-                }
+                };
+                (mark, decided)
             };
             if let Some(id) = &caller.request {
                 let outcome = match &outcome {
@@ -299,6 +305,7 @@ impl Controller {
                 );
             }
             if let Some(revision) = self.store.commit(update, &caller.name).await? {
+                caller.decided_at.get_or_init(|| mark);
                 self.reach(revision).await?;
                 return outcome;
             }

@@ -111,6 +111,7 @@ pub(super) async fn admit(
     let is_change = access::is_operator_change(&parts.method, parts.uri.path());
     let is_retried_change = caller.is_retry && is_change;
     let first_mark = caller.first_mark;
+    let decided_at = caller.decided_at.clone();
     parts.extensions.insert(caller);
     // A leader's soft state is dropped when its term ends. A response is therefore valid only if
     // the term outlasts the handler.
@@ -127,6 +128,14 @@ pub(super) async fn admit(
     };
     if leads && leader.has_changed().unwrap_or(true) {
         return lost_leadership();
+    }
+    // A handler may wait after its change, and then answer from a registry that has forgotten it.
+    if let Some(&mark) = decided_at.get()
+        && controller.read(|cluster| cluster.catalog.may_have_lost_results(Some(mark)))
+    {
+        return Err(ApiError::unavailable(
+            "the registry has restarted since the request was decided, and may have forgotten it",
+        ));
     }
     // A refusal promises that no try took effect. A registry that was replaced cannot know that.
     if is_retried_change
@@ -245,6 +254,7 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
         is_retry: parts.headers.contains_key(RETRY_HEADER),
         is_idempotent: access::is_idempotent(method, path),
         first_mark,
+        decided_at: Default::default(),
         certificate,
     })
 }

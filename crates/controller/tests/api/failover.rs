@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use reqwest::{Method, StatusCode};
 use tidewater_api::wire::{FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER};
 use tidewater_api::*;
+use tidewater_registry::Transaction;
 use tidewater_transport::Security;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -19,6 +20,7 @@ on_both_registries! {
     a_refused_retry_keeps_the_first_try_from_landing_later,
     a_repeated_detach_is_not_refused_because_a_guest_has_come_since,
     a_replaced_registry_repeats_a_retried_change_only_if_it_is_idempotent,
+    a_change_is_not_refused_because_the_registry_forgets_it_before_the_response,
 }
 
 async fn a_client_gets_past_dead_and_paused_controllers(mut cluster: Cluster) {
@@ -140,6 +142,33 @@ async fn a_replaced_registry_repeats_a_retried_change_only_if_it_is_idempotent(
     assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
     let status = retry(Method::POST, "/v1/hosts/birch/cordon").await;
     assert_eq!(status, StatusCode::OK);
+}
+
+async fn a_change_is_not_refused_because_the_registry_forgets_it_before_the_response(
+    cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    let old = cluster.record("db").await;
+    let generation = cluster.client.status().await.unwrap().generation;
+    // A scripted agent makes no socket, so the request waits after it has changed the record.
+    let attach = cluster.request(Method::PUT, "/v1/disks/db/attachments/birch?mode=force");
+    let attaching = tokio::spawn(attach.send());
+    until(async || (cluster.record("db").await.attachments != old.attachments).then_some(())).await;
+
+    // A transaction cannot lower the store's revision, so a host says that it has seen a higher one.
+    until(async || {
+        let has_begun = cluster.client.status().await.ok()?.generation > generation;
+        cluster.agents["beech"].state.lock().seen.revision += u64::from(!has_begun) * 1000;
+        has_begun.then_some(())
+    })
+    .await;
+    let rollback = Transaction::new().put("head", "").put(
+        format!("disk/{}", old.id),
+        serde_json::to_vec(&old).unwrap(),
+    );
+    let _ = cluster.registry.commit(rollback).await.unwrap();
+    let status = attaching.await.unwrap().unwrap().status();
+    assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
