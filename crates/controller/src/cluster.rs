@@ -159,6 +159,12 @@ impl Cluster<'_> {
         self.fleet.roll_calls.open.get(&record.id)?.waiting.as_ref()
     }
 
+    /// Whether the disk's roll call has found that its owner has gone back to an unfinished copy.
+    pub(crate) fn is_owner_unfinished(&self, record: &DiskRecord) -> bool {
+        let open = self.fleet.roll_calls.open.get(&record.id);
+        open.is_some_and(|call| call.is_owner_unfinished)
+    }
+
     /// Whether a host may yet report a disk that the registry has forgotten. A guest is dropped if its
     /// disk is said not to exist, so that is not said until the hosts have had time to report and no
     /// record waits for any of them.
@@ -197,6 +203,7 @@ impl Cluster<'_> {
         let state = self.copy_report(&record.owner).map(|copy| copy.state);
         self.is_known_down(&record.owner.host)
             || record.rebuilding.is_some()
+            || self.is_owner_unfinished(record)
             || (self.waiting(record).is_some() && !self.is_serving(record))
             || matches!(state, Some(CopyState::Missing | CopyState::Quarantined))
     }

@@ -33,6 +33,8 @@ pub(crate) struct OpenRollCall {
     pub is_complete: bool,
     /// What the operator is told that the disk waits for.
     pub waiting: Option<Waiting>,
+    /// Whether the owner was found to have gone back to an unfinished copy, with no candidate left.
+    pub is_owner_unfinished: bool,
 }
 
 /// What a roll call is about. When any of it changes, the roll call begins again.

@@ -405,6 +405,10 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
             AlertKind::CopyQuarantined,
             "came back older than it was".to_owned(),
         ),
+        _ if record.owner.copy == copy.copy && cluster.is_owner_unfinished(record) => (
+            AlertKind::CopyQuarantined,
+            "came back as it was before it had received the whole disk".to_owned(),
+        ),
         (CopyState::Missing, Some(error)) if copy.cannot_open => {
             let mut message = format!(
                 "the copy of {disk} on {host} cannot be opened: {error}. Its agent tries \

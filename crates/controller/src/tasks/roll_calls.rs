@@ -136,9 +136,11 @@ fn settle_disks(
         };
         let mut call = continue_or_open(cluster, record, earlier);
         let since = call.since;
+        let mut is_owner_unfinished = false;
         let (settlement, waiting) = roll_call::hold(cluster, record, absentees, since, |call| {
             let settlement = record.settle(call);
             let waiting = render::waiting(cluster, record, absentees, since, call, &settlement);
+            is_owner_unfinished = record.is_owner_unfinished(call);
             if let Some(next) = settlement.record.clone() {
                 let update = settled.take().unwrap_or_else(|| cluster.new_update());
                 settled = Some(roll_call::store_settlement(
@@ -161,8 +163,9 @@ fn settle_disks(
             && (after.approved.is_some() || cluster.is_serving(after));
         if call.is_complete || (is_approved && waiting.is_none()) {
             call.waiting = waiting;
+            call.is_owner_unfinished = is_owner_unfinished;
         }
-        if is_answer_due || settlement != Default::default() {
+        if is_answer_due || is_owner_unfinished || settlement != Default::default() {
             state.fleet.roll_calls.open.insert(disk, call);
         }
     }
@@ -192,6 +195,7 @@ fn continue_or_open(
                 cluster.now
             },
             is_complete: false,
+            is_owner_unfinished: (earlier.as_ref()).is_some_and(|call| call.is_owner_unfinished),
             waiting: earlier.and_then(|call| call.waiting),
         },
     }

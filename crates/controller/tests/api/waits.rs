@@ -24,6 +24,7 @@ on_both_registries! {
     a_move_does_not_give_up_on_a_destination_that_its_rebooted_source_has_yet_to_hear,
     a_destination_is_kept_whenever_its_move_is_aborted_after_the_source_is_lost,
     a_forced_start_after_a_cold_start_aborts_a_move_that_cannot_have_ended,
+    an_owner_that_goes_back_to_an_unfinished_copy_raises_an_alert,
 }
 
 /// Creates `db` on `ash`, with an asynchronous standby on `birch`. Returns the standby's copy.
@@ -404,4 +405,31 @@ async fn a_forced_start_after_a_cold_start_aborts_a_move_that_cannot_have_ended(
     cluster.force_start("db", Some("birch")).await.unwrap();
     let job = cluster.client.show_move(id).await.unwrap();
     assert_eq!(job.state, MoveState::Aborted);
+}
+
+/// No copy is a candidate, so there is no wait that a command could end.
+async fn an_owner_that_goes_back_to_an_unfinished_copy_raises_an_alert(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let source = cluster.record("db").await.owner.copy;
+    let held = StartMove {
+        hold: true,
+        ..move_to("db", "birch")
+    };
+    let id = cluster.client.start_move(&held).await.unwrap().id;
+    let birch = &cluster.agents["birch"];
+    let unfinished = until(async || Some(birch.copies()).filter(|copies| !copies.is_empty())).await;
+    cluster.client.complete_move(id).await.unwrap();
+    cluster.until_served_by("db", "birch").await;
+    cluster.until_stale("ash", source).await;
+    let current = cluster.agents["birch"].copies();
+
+    cluster.agent("birch").revert(unfinished).await;
+    let alert = until(async || cluster.alert(AlertKind::CopyQuarantined).await).await;
+    assert_eq!(alert.disk, Some(name("db")));
+    assert!(alert.message.contains("from any stale copy"), "{alert:?}");
+    assert!(!cluster.client.disk(&name("db")).await.unwrap().serving);
+
+    cluster.agent("birch").revert(current).await;
+    cluster.until_served_by("db", "birch").await;
+    until(async || cluster.client.alerts().await.ok().filter(Vec::is_empty)).await;
 }

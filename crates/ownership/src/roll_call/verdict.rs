@@ -35,6 +35,13 @@ impl DiskRecord {
         })
     }
 
+    /// Returns whether the owner has gone back to before it had the whole disk, and no other copy
+    /// could serve either. Such a disk is unavailable, and has no wait that an operator could end.
+    pub fn is_owner_unfinished(&self, call: &RollCall) -> bool {
+        let is_behind = |verdict: Verdict| matches!(verdict.owner, Err(Obstacle::Behind(_)));
+        !self.deleted && self.verdict(call).is_ok_and(is_behind) && self.candidates(call).is_empty()
+    }
+
     /// Returns the live copies that say that they own the disk, although the record names another.
     /// They count only while the record is in doubt. Otherwise they are kept.
     pub(super) fn other_claimants<'a>(
