@@ -23,7 +23,7 @@ The simulation implements the same call, and completes the operations of a batch
 | What about a write that is smaller than the device's block? | It goes through the page cache, and is synced at once. The same path serves a file system without direct I/O. | Our own read-modify-write would be faster on drives with 4 KiB sectors, and is more code for a rare case. |
 | What stops a killed agent's late write? | Its successor waits for a lock on the very descriptor that the ring writes through. | A lock on the directory is released before the ring's writes have ended. |
 
-A thread that runs tasks polls its ring for up to 200 µs before it sleeps, unless the last completion took longer than that. An idle ring is not polled.
+The ring's driver does not poll. The servers do, briefly and only for a busy guest: see [serving](serving.md).
 
 The staging log makes room as each write lands, and holds at most 4 MiB that are not in the image. A guest that is faster than the device is
 therefore slowed evenly. Before, it waited for a whole batch of up to 16 MiB.

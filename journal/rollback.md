@@ -77,7 +77,8 @@ The last column also includes settling the disks in the order of their owners' h
 second. The controller could have gathered the claims of many hosts instead. That needs no new call, but each claim would still have cost a request,
 new orders and a report, and one host's conflicts would have delayed other hosts.
 
-The product was meant to shrink, and it grew instead. SIZE
+The product was meant to shrink, and it grew instead. Without its tests it had 56,891 lines at 94616d9, and about 59,300 once all three
+causes and the findings of the reviews had been dealt with.
 
 ## Wrong guesses
 
