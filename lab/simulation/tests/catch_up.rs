@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_mirror::{Inbound, Outbound, SendAllowance};
+use tidewater_mirror::{Content, Inbound, Message, Outbound, SendAllowance, Span};
 use tidewater_ownership::{CopyId, Epoch, Position, Sequence};
 use tidewater_simulation::{Disk, Fault, new_identity, seeds};
 use tidewater_volume::storage::{Directory, Limits};
-use tidewater_volume::{BLOCK_BYTES, Checkpoint, RecoveryPoint, Volume, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, Checkpoint, RecoveryPoint, Volume, WriteOp};
 
 const BLOCKS: u64 = 256;
 const SIZE_BYTES: u64 = BLOCKS * BLOCK_BYTES;
@@ -113,6 +113,67 @@ fn a_catch_up_resumes_from_its_checkpoint_without_writing_into_holes() {
         volume.replica().seal_point(point(1), true).unwrap();
         assert_eq!(blocks_at_point(&volume, 1), BLOCKS);
     });
+}
+
+#[test]
+fn a_promotion_that_is_retried_leaves_no_point_to_be_folded_over_a_guests_write() {
+    for operations in 0..40 {
+        let (disk, volume) = catching_up();
+        let replica = volume.replica();
+        replica.seal_point(point(1), true).unwrap();
+        replica.apply(write(0, 2)).unwrap();
+        replica.seal_point(point(2), true).unwrap();
+        replica.begin_catch_up().unwrap();
+        replica.apply(write(1, 3)).unwrap();
+        let checkpoint = Checkpoint {
+            lineage: 1,
+            number: 1,
+            position: point(3).position,
+        };
+        replica.save(checkpoint).unwrap();
+        // The agent does this when it fences the old owner.
+        replica.reset_to_last_point().unwrap();
+
+        disk.arm(Fault::Error, operations);
+        let first_try = replica.become_owner();
+        disk.heal();
+        if volume.image().failure().is_some() {
+            // Such a copy serves no guest until it has been opened anew.
+            continue;
+        }
+        first_try.or_else(|_| replica.become_owner()).unwrap();
+        volume.write_blocking(&write(0, 7)).unwrap();
+        volume.flush().unwrap();
+        disk.crash(Fault::Kill);
+        drop(volume);
+        disk.restart();
+
+        let volume = Volume::open(Arc::new(disk)).unwrap().unwrap();
+        let marks = [7, 1].map(|mark| blocks_in_image(&volume, mark));
+        assert_eq!(marks, [1, BLOCKS - 1], "operation {operations} failed");
+    }
+}
+
+#[test]
+fn a_comparison_with_zeroes_sees_a_point_that_has_not_been_folded() {
+    let (_, volume) = catching_up();
+    let volume = Arc::new(volume);
+    volume.replica().seal_point(point(1), true).unwrap();
+    let (mut inbound, _) = Inbound::open(&volume, 0).unwrap();
+    let start = Message::Start {
+        lineage: 1,
+        resumes: false,
+        key: [0; 32],
+        bytes_sent: 0,
+        size_bytes: SIZE_BYTES,
+    };
+    inbound.apply(start, Vec::new().into()).unwrap();
+    let span = Span {
+        bytes: 0..SIZE_BYTES,
+        content: Content::ExpectZeroes,
+    };
+    let differing = inbound.apply_blocks(vec![(vec![span], Vec::new().into())]);
+    assert_eq!(differing.unwrap().concat(), [BlockRange::new(0, BLOCKS)]);
 }
 
 #[test]

@@ -82,6 +82,7 @@ pub(crate) fn with_zeroes(
     bytes: ByteRange,
     differing: &mut Runs,
 ) -> io::Result<()> {
+    volume.replica().fold_sealed_points()?;
     for data in volume.image().data_in(bytes) {
         for piece in pieces(data?, PIECE_BYTES) {
             let data = match volume.replica().read(piece.clone()) {

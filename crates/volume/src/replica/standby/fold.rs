@@ -36,6 +36,15 @@ impl Replica {
         self.point().map_or(Ok(()), |_| self.image.sync())
     }
 
+    /// Makes the image equal to the newest recovery point, if there is one. The stream must call
+    /// this before it asks the image where its holes are.
+    pub fn fold_sealed_points(&self) -> io::Result<()> {
+        if self.point().is_none() {
+            return Ok(());
+        }
+        self.run_image_step(|folder, inner| self.fold_to_newest(folder, inner))
+    }
+
     /// Opens a reader of the newest recovery point, if there is one. The reader is disconnected
     /// once more than `pinned_bytes_max` of old data would have to be kept for it.
     pub fn open_snapshot(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<SnapshotReader>>> {

@@ -426,8 +426,9 @@ impl Replica {
         self.disconnect_readers();
         let folder = &mut *self.folder.lock();
         let inner = &mut *self.inner.lock();
-        if matches!(inner.area, StagingArea::Journal(_)) {
-            // No recovery point may be folded over a guest's write.
+        if matches!(inner.area, StagingArea::Journal(_) | StagingArea::Unknown) {
+            // No recovery point may be folded over a guest's write. After an error, such as one in
+            // an earlier call of this function, the files may still hold a journal.
             self.reload(folder, inner)?;
         }
         if matches!(inner.area, StagingArea::Spill(_) | StagingArea::Journal(_)) {
