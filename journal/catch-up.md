@@ -73,3 +73,11 @@ looked at kept its rate. Before, with disks of 256 MiB, the figure was 1.5 GiB. 
 
 Moving the fold to another thread seemed enough. But while the receiver passed on each 4 KiB write by itself, each became a record with its own system calls,
 and folding fell behind a guest at 58,000 writes a second. A batch of small writes now shares records of 256 KiB.
+
+## What a second reader found
+
+- **A retried promotion could lose flushed writes.** An I/O error left the staging area unknown, the retry took that for empty, and the next start folded
+  the journal over the guest's writes. An unknown area is now read again.
+- **A comparison with zeroes trusted the image's holes.** It missed a point that had not been folded, and also an unfinished catch-up, which the spill had
+  hidden in the same way before. The rule that was missing is that a hole in the image speaks for the copy only where nothing is staged. Every
+  use of the image's holes on the receiving side was then checked against that rule, and the seed is no longer read once there is a recovery point.

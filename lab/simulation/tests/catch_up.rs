@@ -157,9 +157,36 @@ fn a_promotion_that_is_retried_leaves_no_point_to_be_folded_over_a_guests_write(
 #[test]
 fn a_comparison_with_zeroes_sees_a_point_that_has_not_been_folded() {
     let (_, volume) = catching_up();
-    let volume = Arc::new(volume);
     volume.replica().seal_point(point(1), true).unwrap();
-    let (mut inbound, _) = Inbound::open(&volume, 0).unwrap();
+    assert_eq!(
+        blocks_that_are_not_zeroes(volume),
+        [BlockRange::new(0, BLOCKS)]
+    );
+}
+
+#[test]
+fn a_comparison_with_zeroes_sees_an_unfinished_catch_up_over_holes() {
+    for is_spilled in [false, true] {
+        let (_, volume) = catching_up();
+        let checkpoint = Checkpoint {
+            lineage: 1,
+            number: 1,
+            position: point(1).position,
+        };
+        if is_spilled {
+            volume.replica().read(0..BLOCK_BYTES).unwrap();
+        }
+        volume.replica().save(checkpoint).unwrap();
+        assert_eq!(
+            blocks_that_are_not_zeroes(volume),
+            [BlockRange::new(0, BLOCKS)]
+        );
+    }
+}
+
+/// Starts a new stream, which asks whether the whole disk is zeroes.
+fn blocks_that_are_not_zeroes(volume: Volume) -> Vec<BlockRange> {
+    let (mut inbound, _) = Inbound::open(&Arc::new(volume), 0).unwrap();
     let start = Message::Start {
         lineage: 1,
         resumes: false,
@@ -173,7 +200,7 @@ fn a_comparison_with_zeroes_sees_a_point_that_has_not_been_folded() {
         content: Content::ExpectZeroes,
     };
     let differing = inbound.apply_blocks(vec![(vec![span], Vec::new().into())]);
-    assert_eq!(differing.unwrap().concat(), [BlockRange::new(0, BLOCKS)]);
+    differing.unwrap().concat()
 }
 
 #[test]

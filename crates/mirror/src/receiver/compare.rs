@@ -82,21 +82,32 @@ pub(crate) fn with_zeroes(
     bytes: ByteRange,
     differing: &mut Runs,
 ) -> io::Result<()> {
-    volume.replica().fold_sealed_points()?;
-    for data in volume.image().data_in(bytes) {
-        for piece in pieces(data?, PIECE_BYTES) {
-            let data = match volume.replica().read(piece.clone()) {
-                Err(error) if is_unreadable(&error) => {
-                    add(differing, BlockRange::covering(piece));
-                    continue;
-                }
-                result => result?,
-            };
-            for write in
-                WriteOp::sparse(piece.start, &data).filter(|part| !part.payload().is_empty())
-            {
-                add(differing, BlockRange::covering(write.bytes()));
+    let mut rest = bytes;
+    while !rest.is_empty() {
+        // A standby may have staged data where its image still has a hole.
+        let staged = volume.replica().first_staged_in(rest.clone())?;
+        let staged = staged.unwrap_or(rest.end..rest.end);
+        for data in volume.image().data_in(rest.start..staged.start) {
+            read_for_zeroes(volume.replica(), data?, differing)?;
+        }
+        rest.start = staged.end;
+        read_for_zeroes(volume.replica(), staged, differing)?;
+    }
+    Ok(())
+}
+
+/// Reads all of `bytes`, and adds to `differing` the blocks that are not zeroes.
+fn read_for_zeroes(replica: &Replica, bytes: ByteRange, differing: &mut Runs) -> io::Result<()> {
+    for piece in pieces(bytes, PIECE_BYTES) {
+        let data = match replica.read(piece.clone()) {
+            Err(error) if is_unreadable(&error) => {
+                add(differing, BlockRange::covering(piece));
+                continue;
             }
+            result => result?,
+        };
+        for write in WriteOp::sparse(piece.start, &data).filter(|part| !part.payload().is_empty()) {
+            add(differing, BlockRange::covering(write.bytes()));
         }
     }
     Ok(())

@@ -130,6 +130,11 @@ impl Spill {
         self.data.apply_all(&staged)
     }
 
+    /// Returns the first run of staged blocks among `blocks`.
+    pub(super) fn first_present_in(&self, blocks: BlockRange) -> Option<BlockRange> {
+        self.present.next_run(blocks)
+    }
+
     /// Puts the staged blocks over `buffer`, which holds the image from `offset` on.
     pub(super) fn overlay(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let bytes = offset..offset + buffer.len() as u64;

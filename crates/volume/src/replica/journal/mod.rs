@@ -209,9 +209,9 @@ impl Journal {
         self.catch_up.is_some()
     }
 
-    /// Whether an unfinished catch-up may have written to any of `blocks`.
-    pub(super) fn catch_up_touches(&self, blocks: BlockRange) -> bool {
-        (self.catch_up.as_ref()).is_some_and(|touched| touched.next_run(blocks).is_some())
+    /// Returns the first run of `blocks` to which an unfinished catch-up may have written.
+    pub(super) fn first_of_catch_up_in(&self, blocks: BlockRange) -> Option<BlockRange> {
+        self.catch_up.as_ref()?.next_run(blocks)
     }
 
     /// Returns the most space that an unfinished catch-up would take with each block stored once.

@@ -9,6 +9,7 @@ use super::{Folder, Inner, Replica, StagingArea};
 use crate::crash;
 use crate::replica::journal::{Journal, Segment};
 use crate::replica::snapshot::SnapshotReader;
+use crate::units::{BlockRange, ByteRange, overlap};
 
 impl Replica {
     /// Whether [`Replica::fold_some`] has work to do.
@@ -36,13 +37,23 @@ impl Replica {
         self.point().map_or(Ok(()), |_| self.image.sync())
     }
 
-    /// Makes the image equal to the newest recovery point, if there is one. The stream must call
-    /// this before it asks the image where its holes are.
-    pub fn fold_sealed_points(&self) -> io::Result<()> {
+    /// Returns the first part of `bytes` that an unfinished catch-up has staged. Every recovery
+    /// point is folded first, so before that part [`Replica::read`] sees what the image holds,
+    /// including its holes.
+    pub fn first_staged_in(&self, bytes: ByteRange) -> io::Result<Option<ByteRange>> {
         if self.point().is_none() {
-            return Ok(());
+            return Ok(None);
         }
-        self.run_image_step(|folder, inner| self.fold_to_newest(folder, inner))
+        self.run_image_step(|folder, inner| {
+            self.fold_to_newest(folder, inner)?;
+            let blocks = BlockRange::covering(bytes.clone());
+            let staged = match &inner.area {
+                StagingArea::Journal(journal) => journal.first_of_catch_up_in(blocks),
+                StagingArea::Spill(spill) => spill.first_present_in(blocks),
+                StagingArea::Empty | StagingArea::Unknown => None,
+            };
+            Ok(staged.and_then(|run| overlap(&run.to_bytes(self.image.size_bytes()), &bytes)))
+        })
     }
 
     /// Opens a reader of the newest recovery point, if there is one. The reader is disconnected

@@ -287,7 +287,7 @@ impl Replica {
         self.run_image_step(|folder, inner| {
             let blocks = BlockRange::covering(bytes.clone());
             match &inner.area {
-                StagingArea::Journal(journal) if journal.catch_up_touches(blocks) => {
+                StagingArea::Journal(journal) if journal.first_of_catch_up_in(blocks).is_some() => {
                     self.spill_catch_up(folder, inner)?
                 }
                 _ => self.fold_to_newest(folder, inner)?,
@@ -317,6 +317,10 @@ impl Replica {
     /// Returns what the seed image has at `bytes`, if this copy has nothing there yet and the seed
     /// can be read. The caller must check the data against the sender's hashes.
     pub fn read_seed(&self, bytes: ByteRange) -> Option<Bytes> {
+        // Once there is a recovery point, a hole in the image may have staged data over it.
+        if self.point().is_some() {
+            return None;
+        }
         let seed = self.seed.lock().clone()?;
         // A seed only saves traffic: the sender sends whatever the seed does not supply. A broken
         // seed fails for every range, so its errors are logged at the debug level.

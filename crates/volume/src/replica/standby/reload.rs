@@ -79,6 +79,8 @@ impl Replica {
         let StagingArea::Journal(journal) = &inner.area else {
             return Ok(());
         };
+        // An attempt that was interrupted may have left files that take up the room.
+        self.remove_files(SPILL_FILES)?;
         self.expect_room(journal.catch_up_distinct_bytes())?;
         self.image.sync()?;
         let size_bytes = self.image.size_bytes();
