@@ -119,7 +119,10 @@ pub(crate) fn are_all_stopped(process_id: u32) -> Result<bool> {
         let mut fields = fields.split_whitespace();
         let is_stopped = fields.next() == Some("T");
         let flags: i64 = fields.nth(5).context("a thread has no flags")?.parse()?;
-        if !is_stopped && flags & i64::from(libc::PF_EXITING) == 0 {
+        // A thread waits for its ring's workers after it sets the first of these flags, and
+        // before it sets the second.
+        let is_ending = flags & i64::from(libc::PF_POSTCOREDUMP | libc::PF_EXITING) != 0;
+        if !is_stopped && !is_ending {
             return Ok(false);
         }
     }
