@@ -301,8 +301,10 @@ fn a_long_catch_up_stages_each_block_once() {
             .unwrap();
         assert!(copied_bytes(world, Standby) > 100 * BLOCK_BYTES);
         assert!(spill.allocated_bytes().unwrap() <= (8 + 10 * 4) * BLOCK_BYTES);
-        let journal = world.disk(Some(Standby)).open("journal.0".as_ref());
-        assert!(journal.unwrap().is_none());
+        for name in ["journal.0", "journal.1"] {
+            let journal = world.disk(Some(Standby)).open(name.as_ref());
+            assert!(journal.unwrap().is_none());
+        }
     });
 }
 

@@ -1,0 +1,81 @@
+//! An owner whose storage has failed or is damaged must refuse, instead of serving old data.
+
+use std::future::pending;
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewater_device::Request;
+use tidewater_ownership::Requester;
+use tidewater_simulation::Peer::Destination;
+use tidewater_simulation::{Fault, World, seeds};
+use tidewater_volume::storage::{Limits, block_on};
+use tidewater_volume::{BLOCK_BYTES, Volume};
+
+const COMMIT_LOG: &str = "commits";
+
+/// Returns a world whose owner tracks its writes for a move.
+fn moving() -> World {
+    let limits = Limits {
+        commit_log_bytes: 16 * BLOCK_BYTES,
+        ..Limits::default()
+    };
+    let mut world = World::new(24, 0..0, limits);
+    world.converge(Destination);
+    world
+}
+
+/// The destination may have the write from the owner's memory, so a flush would succeed there
+/// although the guest had read old data here.
+#[test]
+fn a_guest_cannot_read_from_a_moving_disk_whose_image_failed_to_sync() {
+    seeds(0..20, || {
+        let mut world = moving();
+        world.write(0..8);
+        let volume = world.volume(None);
+        volume.apply_staged().unwrap();
+        world.disk(None).fail_syncs();
+        volume.flush().unwrap_err();
+        world.disk(None).heal();
+
+        let read = Request::Read {
+            offset: 0,
+            length: 4096,
+        };
+        let answer = block_on(volume.execute(Requester::Plain, read, pending()));
+        let error = answer.expect_err("the read is refused");
+        assert!(error.to_string().contains("syncing the image failed"));
+    });
+}
+
+/// The last record is left out, because damage to it cannot be told from a torn write.
+#[test]
+fn damage_to_any_byte_of_a_commit_before_the_last_keeps_the_copy_from_opening() {
+    let prepare = || {
+        let mut world = moving();
+        for sector in 0..7 {
+            world.write(sector..sector + 1);
+            assert!(world.flush());
+        }
+        world.disk(None).crash(Fault::PowerCut);
+        let disk = world.disk(None).clone();
+        drop(world);
+        disk.restart();
+        disk
+    };
+    seeds(0..1, || {
+        let seed = fastrand::get_seed();
+        let mut offsets = prepare().used_bytes(Path::new(COMMIT_LOG));
+        // Each record takes one block. The seven bytes before a record count as used, but are padding.
+        let last_record = offsets.last().unwrap() / BLOCK_BYTES * BLOCK_BYTES;
+        offsets.retain(|offset| *offset < last_record && offset % BLOCK_BYTES < BLOCK_BYTES - 7);
+        assert!(last_record >= 2 * BLOCK_BYTES);
+        for offset in offsets {
+            fastrand::seed(seed);
+            let disk = prepare();
+            disk.damage(Path::new(COMMIT_LOG), offset);
+            let error = Volume::open(Arc::new(disk)).err();
+            let error = error.unwrap_or_else(|| panic!("damage at {offset} went unnoticed"));
+            assert!(error.to_string().contains("commit log is damaged"));
+        }
+    });
+}
