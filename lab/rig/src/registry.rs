@@ -100,6 +100,14 @@ impl Cluster {
             .is_ok()
     }
 
+    /// Returns the ids of etcd's members, as the member `name` knows them.
+    pub fn etcd_members_known_to(&self, name: &str) -> Result<Vec<String>> {
+        let mut etcdctl = self.etcdctl([self.node(name)])?;
+        let list = etcdctl.args(["member", "list"]).run()?;
+        let ids = list.lines().filter_map(|line| line.split_once(','));
+        Ok(ids.map(|(id, _)| id.into()).collect())
+    }
+
     /// Replaces an etcd member as its operator would, and waits until it serves. A member that has
     /// come back old or empty usually exits, and needs this. The others must be a majority.
     pub fn replace_etcd_member(&self, name: &str) -> Result<()> {

@@ -80,6 +80,15 @@ impl<'a> Nemesis<'a> {
             old.kill();
             third.start()?;
             self.cluster.replace_etcd_member(old.name())?;
+            // The other two may have been a majority for a moment before `old` exited. If so, this
+            // member's log contradicts theirs, and it answers reads but has missed the replacement.
+            let members_known_to = |node: &Node| self.cluster.etcd_members_known_to(node.name());
+            let agreed = wait_until("etcd's members to agree", MEMBER_TIMEOUT, || {
+                Ok(members_known_to(third)? == members_known_to(old)?)
+            });
+            if agreed.is_err() {
+                self.cluster.replace_etcd_member(third.name())?;
+            }
         }
         let detail = if has_majority {
             "beside a lagging member"
