@@ -66,8 +66,10 @@ pub(super) fn check(
             {
                 Breach::VerifyFailed
             }
-            (Order::Promote, Outcome::Refused(_))
-                if must_promote(command.span, history, owners) =>
+            (Order::Promote, Outcome::Refused(why))
+                if must_promote(command.span, history, owners)
+                    && !(why.contains("a verification found")
+                        && is_left_unverified(command.span, disk, faults, owners)) =>
             {
                 Breach::PromotionRefused
             }
@@ -90,6 +92,30 @@ fn has_unreadable_replica(span: Span, faults: &[Fault], owners: &Owners) -> bool
                 && fault.span.overlaps(span)
                 && fault.node.as_ref() == Some(&replica.host)
         })
+    })
+}
+
+/// Whether a verification before `span` met an unreadable replica, and none has succeeded since.
+/// That replica may not take over until one does.
+fn is_left_unverified(span: Span, disk: &DiskHistory, faults: &[Fault], owners: &Owners) -> bool {
+    let verifications = || {
+        (disk.commands.iter()).filter(|command| {
+            matches!(command.order, Order::Verify) && command.span.start < span.end
+        })
+    };
+    let last_success = verifications()
+        .filter(|command| matches!(command.outcome, Outcome::Done) && command.span.end < span.start)
+        .map(|command| command.span.start)
+        .max();
+    verifications().any(|command| {
+        let may_have_differed = match &command.outcome {
+            Outcome::Done => false,
+            Outcome::Refused(why) => why.contains("differ"),
+            _ => true,
+        };
+        may_have_differed
+            && last_success < Some(command.span.end)
+            && has_unreadable_replica(command.span, faults, owners)
     })
 }
 
