@@ -32,6 +32,25 @@ faults, found further bugs in that same code within half an hour: see [seeding-i
 [forced-starts-and-claims](forced-starts-and-claims.md), [reverted-standbys](reverted-standbys.md) and [newer-destinations](newer-destinations.md).
 Only one fault in fifty is the loss of a registry, so a long run of the default mix tries few of them.
 
+## The runs after roll calls
+
+These ran `scripts/torture` with both mixes on 16 machines. Between 35% and 45% of the faults are jumps of a clock. No run lost a flushed write.
+
+| commit | faults | reports | cause |
+| --- | --- | --- | --- |
+| before 40d5bbc | 6,775 | 22 histories | the product: fences after `--force`, guests dropped late after a forced start, and the endings of moves; the rig: three outcomes that the design calls for |
+| cf1fc20 | 6,682 | three | the product once; twice the checker, since a roll call may have to forget a move |
+| e2c7d9f | 6,816 | three | the product twice: a refusal after the registry went back, and an unavailable disk with no alert; the checker once, since an unreadable block counts as different |
+| 8c907e8, with direct I/O | about 3,300 | two runs hung | the rig: the kernel never reports a stop while an ending thread waits for its io_uring's workers |
+| d0f094c, with lanes forced open | 3,743 | `NoRecovery` | the same missing alert, whose fix this build lacked |
+| 6170c0b | about 7,000 | three runs hung | the rig: the first fix looked for a flag that the kernel sets later |
+| | | `Surprise`, `GuestStalled` | the rig: it left an etcd member whose log contradicted the others', so that losing one more ended the majority |
+| 659b433 | 6,724 | `PromotionRefused` | the checker: a verification had met failing reads, and a standby that may differ is not promoted |
+LASTRUN
+
+Torture's disks are too small to open [lanes](lanes.md). For the run that forced them open, the thresholds in `sender/driver/lanes.rs` were
+lowered to payloads of 512 bytes, 8 KiB in 50 ms, and closing after 300 ms. Each machine then had about 40 threads for lanes at a time.
+
 ## Whether the checks find the worst bugs without a script aimed at them
 
 | flaw that was put back | mutant | caught by |
