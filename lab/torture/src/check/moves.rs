@@ -62,14 +62,13 @@ pub(super) fn check(
             // Exit 1 also means that there was nothing to compare, or nobody to ask.
             (Order::Verify, Outcome::Refused(why))
                 if why.contains("differ")
-                    && !has_unreadable_replica(command.span, faults, owners) =>
+                    && unreadable_replicas(command.span, faults, owners).is_empty() =>
             {
                 Breach::VerifyFailed
             }
             (Order::Promote, Outcome::Refused(why))
                 if must_promote(command.span, history, owners)
-                    && !(why.contains("a verification found")
-                        && is_left_unverified(command.span, disk, faults, owners)) =>
+                    && !is_left_unverified(command.span, why, disk, faults, owners) =>
             {
                 Breach::PromotionRefused
             }
@@ -79,25 +78,46 @@ pub(super) fn check(
     }
 }
 
-/// Whether reads were made to fail during `span`, on a host that had one of the disk's replicas. A
-/// block that a replica cannot read counts as different.
-fn has_unreadable_replica(span: Span, faults: &[Fault], owners: &Owners) -> bool {
+/// Returns the hosts that had one of the disk's replicas, and whose reads were made to fail during
+/// `span`. A block that a replica cannot read counts as different.
+fn unreadable_replicas<'a>(span: Span, faults: &[Fault], owners: &Owners<'a>) -> Vec<&'a str> {
     let copies = owners.before(span).map(|view| &view.value.copies);
-    let replicas = copies.into_iter().flatten();
-    let mut replicas =
-        replicas.filter(|copy| matches!(copy.role, CopyRole::Standby | CopyRole::Incoming));
-    replicas.any(|replica| {
-        faults.iter().any(|fault| {
-            fault.kind == FaultKind::FailingReads
-                && fault.span.overlaps(span)
-                && fault.node.as_ref() == Some(&replica.host)
+    (copies.into_iter().flatten())
+        .filter(|copy| matches!(copy.role, CopyRole::Standby | CopyRole::Incoming))
+        .filter(|replica| {
+            faults.iter().any(|fault| {
+                fault.kind == FaultKind::FailingReads
+                    && fault.span.overlaps(span)
+                    && fault.node.as_ref() == Some(&replica.host)
+            })
         })
-    })
+        .map(|replica| replica.host.as_str())
+        .collect()
 }
 
-/// Whether a verification before `span` met an unreadable replica, and none has succeeded since.
-/// That replica may not take over until one does.
-fn is_left_unverified(span: Span, disk: &DiskHistory, faults: &[Fault], owners: &Owners) -> bool {
+/// Whether the promotion during `span` was refused because its standby differs, failing reads
+/// explain that finding, and no verification has succeeded since. `why` is the refusal's message.
+fn is_left_unverified(
+    span: Span,
+    why: &str,
+    disk: &DiskHistory,
+    faults: &[Fault],
+    owners: &Owners,
+) -> bool {
+    let standby = owners
+        .before(span)
+        .and_then(|view| view.value.standby.as_ref());
+    let Some(standby) = standby.map(|standby| standby.host.as_str()) else {
+        return false;
+    };
+    if !why.contains(&format!("found that the copy on {standby} differs")) {
+        return false;
+    }
+    // If the replica becomes the owner meanwhile, the finding passes to the former owner's copy.
+    let blames_standby = |replica: &str, verification: Span| {
+        replica == standby
+            || owners.may_be(standby, verification) && owners.may_be(replica, verification)
+    };
     let verifications = || {
         (disk.commands.iter()).filter(|command| {
             matches!(command.order, Order::Verify) && command.span.start < span.end
@@ -115,7 +135,8 @@ fn is_left_unverified(span: Span, disk: &DiskHistory, faults: &[Fault], owners: 
         };
         may_have_differed
             && last_success < Some(command.span.end)
-            && has_unreadable_replica(command.span, faults, owners)
+            && (unreadable_replicas(command.span, faults, owners).iter())
+                .any(|replica| blames_standby(replica, command.span))
     })
 }
 

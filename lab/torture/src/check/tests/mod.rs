@@ -3,6 +3,7 @@
 mod excuses;
 mod fences;
 mod scenario;
+mod unreadable;
 
 use self::scenario::{Scenario, breaches};
 use super::{Breach::*, *};
