@@ -52,7 +52,8 @@ impl Operator<'_> {
             let view = self.harness.view(name)?;
             if !aftermath.destroyed.contains(&view.owner) {
                 if aftermath.may_need_operator
-                    || (aftermath.may_have_started_cold && waits_for_lost_replica(&view, aftermath))
+                    || (aftermath.may_have_started_cold
+                        && self.waits_for_lost_replica(&view, aftermath))
                 {
                     waits::ensure_no_wait(self.harness, &view, None)?;
                 }
@@ -65,6 +66,27 @@ impl Operator<'_> {
                 .record(name, |history| history.destroyed_epoch = Some(view.epoch));
         }
         self.ensure_loss_is_not_silent().map(|()| Fate::Lost)
+    }
+
+    /// Whether the disk had a replica on a destroyed host, and gives that as its reason for waiting.
+    /// An operator may have removed the replica since the wait began.
+    fn waits_for_lost_replica(&self, view: &Disk, aftermath: &Aftermath) -> bool {
+        let Some(waiting) = &view.waiting else {
+            return false;
+        };
+        let had_replica = |host: &String| {
+            self.harness.record(&view.name, |history| {
+                let is_shown = history.views.iter().any(|seen| {
+                    let role = seen.value.copy_on(host).map(|copy| copy.role);
+                    matches!(role, Some(CopyRole::Standby | CopyRole::Incoming))
+                });
+                is_shown || (history.moves.iter()).any(|seen| seen.value.to.as_ref() == Some(host))
+            })
+        };
+        aftermath.destroyed.iter().any(|host| {
+            let reason = format!("the replica on {host} is gone");
+            waiting.reason.contains(&reason) && had_replica(host)
+        })
     }
 
     fn ensure_healthy(&self, view: &Disk, aftermath: &Aftermath) -> Result<()> {
@@ -188,17 +210,4 @@ impl Operator<'_> {
         }
         Ok(())
     }
-}
-
-/// Whether the disk had a replica on a destroyed host, and gives that as its reason for waiting.
-fn waits_for_lost_replica(view: &Disk, aftermath: &Aftermath) -> bool {
-    let Some(waiting) = &view.waiting else {
-        return false;
-    };
-    view.copies.iter().any(|copy| {
-        let reason = format!("the replica on {} is gone", copy.host);
-        matches!(copy.role, CopyRole::Standby | CopyRole::Incoming)
-            && aftermath.destroyed.contains(&copy.host)
-            && waiting.reason.contains(&reason)
-    })
 }
