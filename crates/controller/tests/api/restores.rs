@@ -437,6 +437,9 @@ async fn a_sync_standby_is_offered_when_its_owner_is_lost_with_the_registry(mut 
     cluster.kill_controllers().await;
     cluster.agent("ash").revert(Default::default()).await;
     cluster.restore(None).await;
+    // The standby's host did not own epoch 1, and nobody is left to say who did.
+    let rebuilt = cluster.disk_until("db", |_| true).await;
+    assert_eq!(rebuilt.epoch, Epoch::UNINITIALIZED, "{rebuilt:?}");
     assert_standby_is_kept_and_offered(&cluster, standby, Epoch(1)).await;
 }
 
