@@ -74,18 +74,41 @@ impl Operator<'_> {
         let Some(waiting) = &view.waiting else {
             return false;
         };
-        let had_replica = |host: &String| {
-            self.harness.record(&view.name, |history| {
-                let is_shown = history.views.iter().any(|seen| {
-                    let role = seen.value.copy_on(host).map(|copy| copy.role);
-                    matches!(role, Some(CopyRole::Standby | CopyRole::Incoming))
-                });
-                is_shown || (history.moves.iter()).any(|seen| seen.value.to.as_ref() == Some(host))
-            })
-        };
         aftermath.destroyed.iter().any(|host| {
             let reason = format!("the replica on {host} is gone");
-            waiting.reason.contains(&reason) && had_replica(host)
+            waiting.reason.contains(&reason) && self.had_replica_when_destroyed(host)
+        })
+    }
+
+    /// Whether `host` may have had a replica of the disk when its storage was last destroyed.
+    fn had_replica_when_destroyed(&self, host: &String) -> bool {
+        let destroys =
+            |fault: &&Fault| fault.kind.destroys_storage() && fault.node.as_ref() == Some(host);
+        let history = self.harness.history.lock();
+        let Some(destroyed_at) = history
+            .faults
+            .iter()
+            .rfind(destroys)
+            .map(|fault| fault.span.start)
+        else {
+            return false;
+        };
+        drop(history);
+        self.harness.record(&self.subject.name, |disk| {
+            let last_before = disk
+                .views
+                .iter()
+                .rposition(|seen| seen.span.end < destroyed_at);
+            let is_shown = disk.views[last_before.unwrap_or(0)..].iter().any(|seen| {
+                let role = seen.value.copy_on(host).map(|copy| copy.role);
+                matches!(role, Some(CopyRole::Standby | CopyRole::Incoming))
+            });
+            let is_destination = disk.moves.iter().any(|seen| {
+                seen.span.end >= destroyed_at
+                    && !seen.value.state.is_final()
+                    && seen.value.to.as_ref() == Some(host)
+            });
+            is_shown || is_destination
         })
     }
 
