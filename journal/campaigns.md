@@ -46,7 +46,9 @@ These ran `scripts/torture` with both mixes on 16 machines. Between 35% and 45% 
 | 6170c0b | about 7,000 | three runs hung | the rig: the first fix looked for a flag that the kernel sets later |
 | | | `Surprise`, `GuestStalled` | the rig: it left an etcd member whose log contradicted the others', so that losing one more ended the majority |
 | 659b433 | 6,724 | `PromotionRefused` | the checker: a verification had met failing reads, and a standby that may differ is not promoted |
-LASTRUN
+| 98496b4 | 6,744 | `Epoch` and others, twice | the product: a rebuilt record with no former owner left showed an invented owner for epoch 1. It served nothing |
+| | | `NoRecovery` | the rig did not overrule a documented wait, because the lost replica's move had since been aborted |
+| 537ec0c | 6,684 | `Surprise` | etcd itself crashed, on a nil logger in `sendReadIndex` |
 
 Torture's disks are too small to open [lanes](lanes.md). For the run that forced them open, the thresholds in `sender/driver/lanes.rs` were
 lowered to payloads of 512 bytes, 8 KiB in 50 ms, and closing after 300 ms. Each machine then had about 40 threads for lanes at a time.
