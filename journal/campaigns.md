@@ -49,6 +49,7 @@ These ran `scripts/torture` with both mixes on 16 machines. Between 35% and 45% 
 | 98496b4 | 6,744 | `Epoch` and others, twice | the product: a rebuilt record with no former owner left showed an invented owner for epoch 1. It served nothing |
 | | | `NoRecovery` | the rig did not overrule a documented wait, because the lost replica's move had since been aborted |
 | 537ec0c | 6,684 | `Surprise` | etcd itself crashed, on a nil logger in `sendReadIndex` |
+| b05aeda, with the same product and a stricter excuse for waits | 6,731 | none | |
 
 Torture's disks are too small to open [lanes](lanes.md). For the run that forced them open, the thresholds in `sender/driver/lanes.rs` were
 lowered to payloads of 512 bytes, 8 KiB in 50 ms, and closing after 300 ms. Each machine then had about 40 threads for lanes at a time.
