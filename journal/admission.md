@@ -34,6 +34,29 @@ One disk at a time gives `-ln(1 - w/b) / (w/b)`, which is 1.051 here. The same f
 the time that a dry run expects. The model lets the first sender fill a shared destination, where
 TCP would split it, so the row with 2 destinations is too kind.
 
+## A move that waits costs nothing
+
+A queued move never cost anything, because its source does not act on it. But the second admitted move opened its stream at once. Its guest's
+writes then went through the staging and intent logs, and it held three threads and a connection, for as long as the first move took. That is
+12 minutes behind a disk of 2 TiB, so every guest but the first paid for tracking twice as long as its move needed. Moves that operators
+start are all admitted, so the twentieth paid twenty times as long.
+
+| option | what it costs |
+| --- | --- |
+| admit one move for each source | The link is idle for a handoff, a report, a round of planning and a stream's start after every disk. `life-host` copies a disk in 0.7 s. |
+| connect at once, and start tracking with the first batch | The thread and the connection stay, and the syncs that start tracking fall into the gap between two disks. |
+| start when the token bucket first has room | Any stall of 4 ms in the first move starts the second, and a long move has many. |
+| **start shortly before the moves ahead run out, or when they keep leaving room** (kept) | One timer of 10 ms on a host where a move waits. |
+
+The rule is `mirror/pacing/turns.rs`. A move starts 150 ms, and a hundredth of its own time on the link, before those ahead of it would run out at
+the link's rate. It also looks every 10 ms whether the token buckets and the drives would have let it copy. It starts once that unused room adds
+up to a fiftieth of the wait that is left, which is at least 30 ms and at most 2 s. So the link loses at most about 2% of the time for which a guest is spared,
+or up to a seventeenth if the first move leaves room in short gaps all the time. Nobody waits for a move with a low `--limit` or a silent destination.
+
+A move that has tracking already, because it has sent something, never waits. It resumes from its checkpoint as before. Moves of one rank, which is
+what `--all-at-once` gives, share the link and so start together. A new standby still opens its stream at once, because its owner cannot know
+without asking whether the standby has a point that is getting old.
+
 ## In what order
 
 For full disks the order changes nothing: a queued disk costs no bytes, and each takes the same

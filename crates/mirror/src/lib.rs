@@ -39,6 +39,7 @@ pub use sender::cutover::{Cutover, StandbyBacklogs, StandbySeed, export_standby_
 pub use sender::driver::{LaneDialer, OutgoingLane, Route};
 pub use sender::error::{CommandError, Error};
 pub use sender::handle::{Mirror, MirrorConfig, MirrorStats, Purpose, Status};
+pub use sender::move_queue::{MoveQueue, Place};
 pub use sender::planner::{IdleState, Item, Outbound, SendAllowance};
 pub use sender::reader::Reader;
 pub use sender::verification::{Comparison, HashedStep, StepReader, VerifyAction, VerifyMode};

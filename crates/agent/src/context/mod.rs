@@ -24,7 +24,7 @@ pub(crate) use record_cache::{CachedRecord, RecordCache};
 pub(crate) use registry::CasOutcome;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
-use tidewater_mirror::{DriveShare, PriorityTokenBucket};
+use tidewater_mirror::{DriveShare, MoveQueue, PriorityTokenBucket};
 use tidewater_ownership::HostName;
 use tidewater_transport::Security;
 use tidewater_volume::storage::Reserve;
@@ -59,6 +59,8 @@ pub(crate) struct Context {
     /// disk.
     pub start_permits: Semaphore,
     pub links: Links,
+    /// Keeps each move from costing anything until the moves ahead of it leave it room.
+    pub moves: Arc<MoveQueue>,
     pub forwarding: Forwarding,
     pub guests: Guests,
     /// The space that is set aside under `--data`.
@@ -80,6 +82,7 @@ impl Context {
             reserve: Arc::new(reserve),
             drive: Arc::default(),
             links: Links::new(PriorityTokenBucket::new(config.uplink)),
+            moves: Arc::default(),
             forwarding: Forwarding::default(),
             guests: Guests::default(),
             config,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::select_all;
-use tidewater_mirror::{Error, Mirror, MirrorConfig, Purpose, Status};
+use tidewater_mirror::{Error, Mirror, MirrorConfig, Place, Purpose, Status};
 use tidewater_ownership::{
     CopyId, CopyLocation, CopyMachine, DiskRecord, Event, Role, StreamState,
 };
@@ -238,6 +238,7 @@ impl Streams {
         });
 
         let span = tracing::info_span!("mirror", to = %to.host);
+        let place = (purpose == Purpose::Move).then(|| copy.context.moves.join(&mirror));
         let sender = Sender {
             copy: Arc::clone(copy),
             to: to.clone(),
@@ -245,7 +246,8 @@ impl Streams {
             stop,
             hang_up,
         };
-        self.senders.spawn(sender.keep_sending().instrument(span));
+        self.senders
+            .spawn(sender.keep_sending(place).instrument(span));
     }
 }
 
@@ -272,7 +274,11 @@ struct Sender {
 }
 
 impl Sender {
-    async fn keep_sending(self) -> CopyId {
+    /// A move has a `place` among the host's moves, and first waits for its turn.
+    async fn keep_sending(self, mut place: Option<Place>) -> CopyId {
+        if let Some(place) = &mut place {
+            self.stop.run_until_cancelled(place.turn()).await;
+        }
         let mut backoff = Backoff::up_to(RETRY_MAX);
         while !self.stop.is_cancelled() {
             let started = Instant::now();

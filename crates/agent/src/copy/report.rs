@@ -171,7 +171,12 @@ impl LocalCopy {
             to: to.copy,
             phase,
             move_stats,
-            bytes_remaining: stats.bytes_remaining,
+            // A thin disk grows while its move waits.
+            bytes_remaining: if stats.is_waiting {
+                self.volume.image().allocated_bytes()
+            } else {
+                stats.bytes_remaining
+            },
             copy_bytes_per_second: meters
                 .sent
                 .entry(to.copy)

@@ -30,7 +30,11 @@ pub(crate) async fn verify(copy: &LocalCopy, mode: VerifyMode) -> Result<Verifie
         .ok_or(VerifyError::NotServing)?;
     let mut compared = Vec::new();
     for replica in record.replicas() {
-        compared.push(compare(copy, replica, mode).await?);
+        // The destination of a move that waits for its turn has been sent nothing.
+        let mirror = copy.mirror(replica.copy);
+        if mirror.is_none_or(|mirror| !mirror.stats().is_waiting) {
+            compared.push(compare(copy, replica, mode).await?);
+        }
     }
     Ok(Verified { compared })
 }

@@ -2,8 +2,8 @@
 //!
 //! [`token_bucket`] divides a network link among classes of traffic, and [`bandwidth`] estimates
 //! the rate of a link for which none was configured. [`drive_share`] limits how much the copies
-//! have on a host's drive at once, and [`precedence`] says which copy goes first there. Nothing here
-//! does I/O.
+//! have on a host's drive at once, and [`precedence`] says which copy goes first there. [`turns`] says
+//! when a move that is behind others opens its stream. Nothing here does I/O.
 //!
 //! `docs/pacing.md` relates these to the mechanisms that slow a guest.
 
@@ -12,6 +12,7 @@ pub(crate) mod burst_limit;
 pub(crate) mod drive_share;
 pub(crate) mod precedence;
 pub(crate) mod token_bucket;
+pub(crate) mod turns;
 
 use std::time::Duration;
 

@@ -68,6 +68,8 @@ pub struct MirrorStats {
     pub bytes_remaining: u64,
     /// Whether the copy is waiting for its reads, which are limited for the sake of guests.
     pub is_yielding: bool,
+    /// Whether the move has no stream yet, because it waits in its host's [`crate::MoveQueue`].
+    pub is_waiting: bool,
     /// When the peer last showed that it works. At first it is when the mirror was created.
     pub heard_at: Instant,
     /// The position that the peer last reported as durable.
@@ -146,6 +148,7 @@ impl Mirror {
             bytes_sent: resume_state.map_or(0, |resume_state| resume_state.bytes_sent),
             bytes_remaining: volume.image().allocated_bytes(),
             is_yielding: false,
+            is_waiting: false,
             heard_at: Instant::now(),
             durable: Position::default(),
             open_id: 0,

@@ -5,7 +5,8 @@
 //! timers and the threads. The rest of the agent talks to both through the [`handle`], which
 //! outlives any one connection.
 //!
-//! [`cutover`] gathers what the last message of a handoff carries.
+//! [`cutover`] gathers what the last message of a handoff carries. [`move_queue`] keeps a move from
+//! opening its first stream while other moves fill the link.
 //!
 //! [`reader`] and [`verification`] hold the reads of the image, which run on other threads so that
 //! a slow device does not delay the guest's mirrored writes.
@@ -14,6 +15,7 @@ pub(crate) mod cutover;
 pub(crate) mod driver;
 pub(crate) mod error;
 pub(crate) mod handle;
+pub(crate) mod move_queue;
 pub(crate) mod planner;
 pub(crate) mod reader;
 pub(crate) mod verification;

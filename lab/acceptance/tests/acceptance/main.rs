@@ -59,4 +59,5 @@ mod standbys;
 mod timeouts;
 mod verifying;
 mod versions;
+mod waiting_moves;
 mod waits;

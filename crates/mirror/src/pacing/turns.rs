@@ -1,0 +1,192 @@
+//! Decides when an admitted move opens its first stream.
+//!
+//! Links and drives go to a host's moves by rank, so a move behind a large disk may send nothing for
+//! many minutes. A stream would cost it a thread, a connection and the tracking of its guest's writes
+//! all that time. So a move that has sent nothing *waits*, until one of two things happens:
+//!
+//! - The moves ahead of it have so little left that it must get ready, or the link would stand idle.
+//! - The moves ahead of it keep leaving room that it could have used.
+//!
+//! A move that has started never waits again. The constants are judgements, which
+//! `journal/admission.md` explains.
+
+use std::time::Duration;
+
+/// A stream is given this long to connect, to start tracking and to reach its speed.
+const LEAD_TIME: Duration = Duration::from_millis(150);
+/// A large disk takes longer to get ready, because its extents are counted first. It is given this
+/// share of its own time on the link as well.
+const LEAD_SHARE: f64 = 0.01;
+/// A move that started less than this long ago is still speeding up, so the room that it leaves means
+/// nothing.
+const WARM_UP: Duration = Duration::from_millis(300);
+/// Room may go unused for this share of the wait that a move still has before it. A short stall of a
+/// long move therefore does not start the next one.
+const PATIENCE_SHARE: f64 = 0.02;
+const PATIENCE_MIN: Duration = Duration::from_millis(30);
+const PATIENCE_MAX: Duration = Duration::from_secs(2);
+/// Time without room cancels unused room at this fraction of its length. So a link that has room for
+/// less than a seventeenth of the time counts as full.
+const FORGETTING_DIVISOR: u32 = 16;
+/// The rate that is assumed for a link whose rate is unknown. A rate that is too high only starts a
+/// move early.
+const ASSUMED_BYTES_PER_SECOND: u64 = 3_125_000_000;
+
+/// What is known about one move at this moment.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Observation {
+    /// The move's priority. The lowest value goes first.
+    pub rank: u64,
+    pub bytes_remaining: u64,
+    /// The rate of the narrowest shared link on the move's way, if it is known.
+    pub link_bytes_per_second: Option<u64>,
+    /// Whether the move would fill its link if it could. It would not if it has a low rate limit, or
+    /// has lost its destination.
+    pub wants_link: bool,
+    /// Whether the link and the drives would let the move copy a batch now.
+    pub has_room: bool,
+}
+
+/// Whether a move has had its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// The move has no stream, and has lately left this much room unused.
+    Waiting { unused: Duration },
+    /// The move was allowed to open its stream this long ago.
+    Started { age: Duration },
+}
+
+impl Stage {
+    pub(crate) const WAITING: Self = Self::Waiting {
+        unused: Duration::ZERO,
+    };
+    pub(crate) const STARTED: Self = Self::Started {
+        age: Duration::ZERO,
+    };
+}
+
+/// The totals of the moves that are ahead of another.
+#[derive(Clone, Copy, Debug, Default)]
+struct Ahead {
+    bytes_remaining: u64,
+    is_warming_up: bool,
+}
+
+/// Brings the stages of all of a host's moves up to date, `elapsed` after the last call.
+pub(crate) fn advance(moves: &mut [(Observation, &mut Stage)], elapsed: Duration) {
+    moves.sort_by_key(|(observation, _)| observation.rank);
+    let mut ahead = Ahead::default();
+    for equals in moves.chunk_by_mut(|(one, _), (other, _)| one.rank == other.rank) {
+        for (observation, stage) in equals.iter_mut() {
+            **stage = next_stage(**stage, observation, ahead, elapsed);
+        }
+        for (observation, stage) in equals.iter().filter(|(seen, _)| seen.wants_link) {
+            ahead.bytes_remaining += observation.bytes_remaining;
+            ahead.is_warming_up |= matches!(stage, Stage::Started { age } if *age < WARM_UP);
+        }
+    }
+}
+
+fn next_stage(stage: Stage, own: &Observation, ahead: Ahead, elapsed: Duration) -> Stage {
+    let unused = match stage {
+        Stage::Started { age } => return Stage::Started { age: age + elapsed },
+        Stage::Waiting { unused } if own.has_room && !ahead.is_warming_up => unused + elapsed,
+        Stage::Waiting { unused } => unused.saturating_sub(elapsed / FORGETTING_DIVISOR),
+    };
+    let rate = own
+        .link_bytes_per_second
+        .unwrap_or(ASSUMED_BYTES_PER_SECOND);
+    let seconds_on_link = |bytes: u64| bytes as f64 / rate as f64;
+    let wait_seconds = seconds_on_link(ahead.bytes_remaining);
+    let lead_seconds = LEAD_TIME.as_secs_f64() + LEAD_SHARE * seconds_on_link(own.bytes_remaining);
+    let patience_seconds = (PATIENCE_SHARE * wait_seconds)
+        .clamp(PATIENCE_MIN.as_secs_f64(), PATIENCE_MAX.as_secs_f64());
+    if wait_seconds <= lead_seconds || unused.as_secs_f64() >= patience_seconds {
+        Stage::STARTED
+    } else {
+        Stage::Waiting { unused }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINK: u64 = 1_000_000_000;
+    const TICK_MILLIS: u64 = 10;
+
+    fn disk(rank: u64, seconds_on_link: u64) -> Observation {
+        Observation {
+            rank,
+            bytes_remaining: seconds_on_link * LINK,
+            link_bytes_per_second: Some(LINK),
+            wants_link: true,
+            has_room: false,
+        }
+    }
+
+    /// Returns after how many milliseconds each move starts, if it does within a minute. `script`
+    /// changes the observations before each tick.
+    fn start_times<const N: usize>(
+        mut seen: [Observation; N],
+        script: impl Fn(u64, &mut [Observation; N]),
+    ) -> [Option<u64>; N] {
+        let mut stages = [Stage::WAITING; N];
+        let mut times = [None; N];
+        for millis in (0..6000).map(|tick| tick * TICK_MILLIS) {
+            script(millis, &mut seen);
+            let mut moves: Vec<_> = seen.into_iter().zip(&mut stages).collect();
+            advance(&mut moves, Duration::from_millis(TICK_MILLIS));
+            for (time, stage) in times.iter_mut().zip(stages) {
+                *time = time.or(matches!(stage, Stage::Started { .. }).then_some(millis));
+            }
+        }
+        times
+    }
+
+    #[test]
+    fn a_move_starts_just_before_those_ahead_of_it_run_out() {
+        let times = start_times([disk(3, 1), disk(2, 5), disk(1, 10)], |millis, seen| {
+            seen[2].bytes_remaining = 10_000_u64.saturating_sub(millis) * LINK / 1000;
+        });
+        assert_eq!(times, [None, Some(9800), Some(0)]);
+    }
+
+    #[test]
+    fn moves_of_one_rank_start_together() {
+        let times = start_times([disk(1, 10), disk(1, 10), disk(2, 10)], |_, _| {});
+        assert_eq!(times, [Some(0), Some(0), None]);
+    }
+
+    #[test]
+    fn lasting_room_starts_one_move_after_another() {
+        let times = start_times([disk(1, 1), disk(2, 1), disk(3, 1)], |_, seen| {
+            seen.iter_mut().for_each(|seen| seen.has_room = true);
+        });
+        assert_eq!(times, [Some(0), Some(320), Some(650)]);
+    }
+
+    #[test]
+    fn a_move_with_room_on_another_drive_passes_one_that_has_none() {
+        let times = start_times([disk(1, 1), disk(2, 1), disk(3, 1)], |_, seen| {
+            seen[2].has_room = true;
+        });
+        assert_eq!(times, [Some(0), None, Some(330)]);
+    }
+
+    #[test]
+    fn short_stalls_of_a_long_move_do_not_start_the_next() {
+        let times = start_times([disk(1, 700), disk(2, 700)], |millis, seen| {
+            seen[1].has_room = millis % 10_000 >= 9500;
+        });
+        assert_eq!(times, [Some(0), None]);
+    }
+
+    #[test]
+    fn nobody_waits_for_a_move_that_cannot_use_the_link() {
+        let times = start_times([disk(1, 700), disk(2, 700)], |millis, seen| {
+            seen[0].wants_link = millis < 5000;
+        });
+        assert_eq!(times, [Some(0), Some(5000)]);
+    }
+}

@@ -1,0 +1,147 @@
+//! Makes the moves that leave one host wait for their turn, as [`turns`] decides.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::pacing::token_bucket::Class;
+use crate::pacing::turns::{self, Observation, Stage};
+use crate::sender::handle::Mirror;
+
+/// How often the moves are looked at while any of them waits. The value is a judgement.
+const TICK: Duration = Duration::from_millis(10);
+/// A move whose stream is lost no longer holds up others once its destination has been silent for
+/// this long. The value is a judgement, which leaves a first stream time to open.
+const SILENT_AFTER: Duration = Duration::from_secs(2);
+
+/// The admitted moves that leave one host.
+#[derive(Debug, Default)]
+pub struct MoveQueue(Mutex<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    entries: Vec<Entry>,
+    /// Whether a task is running [`MoveQueue::tick_while_any_waits`].
+    is_ticking: bool,
+}
+
+#[derive(Debug)]
+struct Entry {
+    mirror: Arc<Mirror>,
+    stage: Stage,
+    has_started: watch::Sender<bool>,
+}
+
+/// One move's place in a [`MoveQueue`]. Dropping it takes the move out.
+#[derive(Debug)]
+pub struct Place {
+    queue: Arc<MoveQueue>,
+    mirror: Arc<Mirror>,
+    has_started: watch::Receiver<bool>,
+}
+
+impl MoveQueue {
+    /// Adds the move of `mirror`, which the caller must configure before it next yields.
+    ///
+    /// A move for which the volume is tracking writes already does not wait. Its guest pays for that
+    /// anyway, and a stream keeps what it has sent up to date.
+    pub fn join(self: &Arc<Self>, mirror: &Arc<Mirror>) -> Place {
+        let tracker = mirror.volume.tracker();
+        let resumes = tracker.is_some_and(|tracker| tracker.peer_tracker(mirror.peer).is_some());
+        let (sender, has_started) = watch::channel(resumes);
+        let mut state = self.0.lock();
+        state.entries.push(Entry {
+            mirror: Arc::clone(mirror),
+            stage: if resumes {
+                Stage::STARTED
+            } else {
+                Stage::WAITING
+            },
+            has_started: sender,
+        });
+        if !std::mem::replace(&mut state.is_ticking, true) {
+            tokio::spawn(Arc::clone(self).tick_while_any_waits());
+        }
+        Place {
+            queue: Arc::clone(self),
+            mirror: Arc::clone(mirror),
+            has_started,
+        }
+    }
+
+    /// The moves of one set of orders all join before this task first runs, so their ranks decide
+    /// and not the order in which they joined.
+    async fn tick_while_any_waits(self: Arc<Self>) {
+        let mut elapsed = Duration::ZERO;
+        while self.tick(elapsed) {
+            tokio::time::sleep(TICK).await;
+            // One look at the link stands for one tick, even if this thread was held up for longer.
+            elapsed = TICK;
+        }
+    }
+
+    /// Starts the moves whose turn has come, and returns whether any still waits.
+    fn tick(&self, elapsed: Duration) -> bool {
+        let now = Instant::now();
+        let state = &mut *self.0.lock();
+        let mut moves = Vec::new();
+        for Entry { mirror, stage, .. } in &mut state.entries {
+            // A move that has not tried to reach its destination must not give up on it.
+            if matches!(stage, Stage::Waiting { .. }) {
+                mirror.stats.lock().heard_at = now;
+            }
+            moves.push((observe(mirror, now), stage));
+        }
+        turns::advance(&mut moves, elapsed);
+        state.is_ticking = false;
+        for entry in &state.entries {
+            let has_started = matches!(entry.stage, Stage::Started { .. });
+            state.is_ticking |= !has_started;
+            (entry.has_started)
+                .send_if_modified(|old| std::mem::replace(old, has_started) != has_started);
+            entry.mirror.stats.lock().is_waiting = !has_started;
+        }
+        state.is_ticking
+    }
+}
+
+fn observe(mirror: &Mirror, now: Instant) -> Observation {
+    let (bytes_remaining, heard_at) = {
+        let stats = mirror.stats.lock();
+        (stats.bytes_remaining, stats.heard_at)
+    };
+    let is_silent = mirror.status.borrow().is_lost && now >= heard_at + SILENT_AFTER;
+    let config = mirror.mirror_config.borrow();
+    let link_bytes_per_second = config.links.iter().filter_map(|link| link.rate()).min();
+    let is_limited = (config.limit_bytes_per_second)
+        .is_some_and(|limit| link_bytes_per_second.is_none_or(|link| limit < link));
+    let class = Class::Bulk {
+        rank: (config.rank, mirror.peer.0),
+    };
+    let for_drives = (mirror.drive.precedence).delay(config.rank, config.to.as_ref(), now);
+    let for_links = config.links.iter().map(|link| link.delay(class, now));
+    Observation {
+        rank: config.rank,
+        bytes_remaining,
+        link_bytes_per_second,
+        wants_link: !is_limited && !is_silent,
+        has_room: for_links.fold(for_drives, Duration::max).is_zero(),
+    }
+}
+
+impl Place {
+    /// Waits until the move may open a stream.
+    pub async fn turn(&mut self) {
+        let started = self.has_started.wait_for(|has_started| *has_started).await;
+        started.expect("the queue keeps the sender until this place is dropped");
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let entries = &mut self.queue.0.lock().entries;
+        entries.retain(|entry| !Arc::ptr_eq(&entry.mirror, &self.mirror));
+    }
+}
