@@ -53,6 +53,9 @@ the link's rate. It also looks every 10 ms whether the token buckets and the dri
 up to a fiftieth of the wait that is left, which is at least 30 ms and at most 2 s. So the link loses at most about 2% of the time for which a guest is spared,
 or up to a seventeenth if the first move leaves room in short gaps all the time. Nobody waits for a move with a low `--limit` or a silent destination.
 
+The first version started the second move after every restart of the agent, because its copy opened sooner and found nobody ahead of it. The
+queue now learns the ranks from the orders, and waits up to 2 s for a move that has yet to join.
+
 A move that has tracking already, because it has sent something, never waits. It resumes from its checkpoint as before. Moves of one rank, which is
 what `--all-at-once` gives, share the link and so start together. A new standby still opens its stream at once, because its owner cannot know
 without asking whether the standby has a point that is getting old.

@@ -59,6 +59,11 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
     }
     context.record_mark_and_peers(mark, peers);
     context.links.set_rack_grant(rack_grant);
+    let leaving = records.iter().filter_map(|record| {
+        let job = record.moving.as_ref().filter(|job| job.admitted)?;
+        (record.owner.host == *context.name() && !record.is_promotion(job)).then_some(job.rank)
+    });
+    context.moves.expect(leaving);
 
     let wanted: HashSet<_> = records.iter().map(|record| record.id).collect();
     let numbers_before = host.attachment_numbers();

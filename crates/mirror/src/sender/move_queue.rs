@@ -1,5 +1,6 @@
 //! Makes the moves that leave one host wait for their turn, as [`turns`] decides.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -23,6 +24,9 @@ pub struct MoveQueue(Mutex<State>);
 #[derive(Debug, Default)]
 struct State {
     entries: Vec<Entry>,
+    /// The rank of each admitted move. If that move has yet to join, the value is when it was first
+    /// expected.
+    expected: BTreeMap<u64, Option<Instant>>,
     /// Whether a task is running [`MoveQueue::tick_while_any_waits`].
     is_ticking: bool,
 }
@@ -43,6 +47,14 @@ pub struct Place {
 }
 
 impl MoveQueue {
+    /// Gives the ranks of all admitted moves. Copies open in any order after a restart, so the moves
+    /// behind one that has yet to join wait for it, as long as they would for a silent one.
+    pub fn expect(&self, ranks: impl Iterator<Item = u64>) {
+        let expected = &mut self.0.lock().expected;
+        let since = |rank| (expected.get(&rank).copied()).unwrap_or(Some(Instant::now()));
+        *expected = ranks.map(|rank| (rank, since(rank))).collect();
+    }
+
     /// Adds the move of `mirror`, which the caller must configure before it next yields.
     ///
     /// A move for which the volume is tracking writes already does not wait. Its guest pays for that
@@ -71,8 +83,6 @@ impl MoveQueue {
         }
     }
 
-    /// The moves of one set of orders all join before this task first runs, so their ranks decide
-    /// and not the order in which they joined.
     async fn tick_while_any_waits(self: Arc<Self>) {
         let mut elapsed = Duration::ZERO;
         while self.tick(elapsed) {
@@ -93,6 +103,13 @@ impl MoveQueue {
                 mirror.stats.lock().heard_at = now;
             }
             moves.push((observe(mirror, now), stage));
+        }
+        for (joined, _) in &moves {
+            (state.expected.entry(joined.rank)).and_modify(|since| *since = None);
+        }
+        let is_due = |since: &Option<Instant>| since.is_some_and(|at| now < at + SILENT_AFTER);
+        if let Some((absent, _)) = state.expected.iter().find(|(_, since)| is_due(since)) {
+            moves.retain(|(joined, _)| joined.rank <= *absent);
         }
         turns::advance(&mut moves, elapsed);
         state.is_ticking = false;
