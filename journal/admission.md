@@ -53,6 +53,9 @@ the link's rate. It also looks every 10 ms whether the token buckets and the dri
 up to a fiftieth of the wait that is left, which is at least 30 ms and at most 2 s. So the link loses at most about 2% of the time for which a guest is spared,
 or up to a seventeenth if the first move leaves room in short gaps all the time. Nobody waits for a move with a low `--limit` or a silent destination.
 
+`life-host` at a tenth of its sizes and rates took 1.033 times the wire limit with this rule and 1.052 without it, so no gap opens between disks.
+Syncs for each guest write fell from 0.20 to 0.15. That is one run of each, on a busy machine. Its disks last only 0.7 s, so they show little of the gain.
+
 The first version started the second move after every restart of the agent, because its copy opened sooner and found nobody ahead of it. The
 queue now learns the ranks from the orders, and waits up to 2 s for a move that has yet to join.
 
