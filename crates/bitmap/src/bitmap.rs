@@ -27,6 +27,7 @@ use std::{
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::leaf::{LEAF_BITS, Leaf, WORD_BITS, first_one};
+use crate::packed::{PackedSet, Packer};
 
 const LEAVES_PER_BRANCH: usize = WORD_BITS;
 
@@ -73,6 +74,15 @@ impl Bitmap {
             summary,
             branches,
         }
+    }
+
+    /// Adds clear bits at the end, so that there are `len`.
+    pub fn grow(&mut self, len: u64) {
+        assert!(len >= self.len(), "a bitmap never shrinks");
+        let mut grown = Self::new(len);
+        grown.summary[..self.summary.len()].swap_with_slice(&mut self.summary);
+        grown.branches[..self.branches.len()].swap_with_slice(&mut self.branches);
+        (self.len, self.summary, self.branches) = (grown.len, grown.summary, grown.branches);
     }
 
     /// Returns the number of bits, whether they are set or clear.
@@ -122,6 +132,42 @@ impl Bitmap {
         while let Some(mut leaf) = self.next_leaf(&rest) {
             leaf.assign(&rest, false);
             rest.start = leaf.end();
+        }
+    }
+
+    /// Adds the set bits in `within` to `packer`.
+    pub fn pack(&self, within: Range<u64>, packer: &mut Packer) {
+        let mut rest = self.clip(within);
+        while let Some(leaf) = self.next_leaf(&rest) {
+            leaf.leaf.pack(leaf.local(&rest), leaf.start(), packer);
+            rest.start = leaf.end();
+        }
+    }
+
+    /// Sets the bits of the numbers in `packed` that are less than `end` and than the bitmap's length.
+    pub fn set_packed(&self, packed: &PackedSet, end: u64) {
+        let clipped = packed
+            .pieces()
+            .map(|piece| (self.clip(piece.bits.start..piece.bits.end.min(end)), piece));
+        let mut pieces = clipped.filter(|(bits, _)| !bits.is_empty()).peekable();
+        while let Some((first, _)) = pieces.peek().cloned() {
+            let start = first.start - first.start % LEAF_BITS;
+            let is_in_leaf =
+                |bits: &Range<usize>| start <= bits.start && bits.end <= start + LEAF_BITS;
+            // Only a run can reach into another leaf.
+            if pieces.next_if(|(bits, _)| !is_in_leaf(bits)).is_some() {
+                self.set(first.start as u64..first.end as u64);
+                continue;
+            }
+            self.lock(start / LEAF_BITS).edit(|leaf| {
+                while let Some((bits, piece)) = pieces.next_if(|(bits, _)| is_in_leaf(bits)) {
+                    let bits = bits.start - start..bits.end - start;
+                    match piece.is_run() {
+                        true => leaf.assign(bits, true),
+                        false => leaf.set_words(bits, piece.words()),
+                    }
+                }
+            });
         }
     }
 
@@ -290,10 +336,14 @@ impl LockedLeaf<'_> {
     }
 
     fn assign(&mut self, bits: &Range<usize>, value: bool) {
+        let bits = self.local(bits);
+        self.edit(|leaf| leaf.assign(bits, value));
+    }
+
+    fn edit(&mut self, edit: impl FnOnce(&mut Leaf)) {
         let old_count = self.leaf.count();
         let old_bytes = self.leaf.heap_bytes();
-        let bits = self.local(bits);
-        self.leaf.assign(bits, value);
+        edit(&mut self.leaf);
         let count = self.leaf.count();
         let bytes = self.leaf.heap_bytes();
         // If a total has fallen, the difference wraps around, and adding it subtracts.

@@ -1,7 +1,9 @@
 //! The bottom level of a bitmap's tree. A leaf holds a fixed number of bits, and is used by one
 //! thread at a time.
 
-use std::ops::Range;
+use std::{iter, ops::Range};
+
+use crate::packed::Packer;
 
 pub(crate) const WORD_BITS: usize = u64::BITS as usize;
 const WORDS: usize = 512;
@@ -57,31 +59,60 @@ impl Leaf {
             bits.start <= bits.end && bits.end <= LEAF_BITS,
             "{bits:?} is outside a leaf"
         );
+        if let Self::Run(run) = self {
+            let edited = if value {
+                union(run, &bits)
+            } else {
+                difference(run, &bits)
+            };
+            if let Some(edited) = edited {
+                *run = edited;
+                return;
+            }
+        }
+        self.edit_words(|mixed| mixed.assign(bits, value));
+    }
+
+    /// Sets those of `bits` that are set in `words`, whose first bit is the first of `bits`. That
+    /// must be the first bit of a word.
+    pub(crate) fn set_words(&mut self, bits: Range<usize>, words: impl Iterator<Item = u64>) {
+        self.edit_words(|mixed| {
+            for (index, word) in word_indices(&bits).zip(words) {
+                mixed.store(index, mixed.words[index] | word & mask(&bits, index));
+            }
+        });
+    }
+
+    fn edit_words(&mut self, edit: impl FnOnce(&mut Words)) {
+        if let Self::Run(run) = self {
+            let mut mixed = Box::new(Words {
+                count: 0,
+                summary: [0; _],
+                words: [0; _],
+            });
+            mixed.assign(run.clone(), true);
+            *self = Self::Mixed(mixed);
+        }
+        if let Self::Mixed(mixed) = self {
+            edit(mixed);
+            if let count @ (0 | LEAF_BITS) = mixed.count {
+                *self = Self::Run(0..count);
+            }
+        }
+    }
+
+    /// Adds the set bits in `within` to `packer`. The leaf's first bit stands for the number `base`.
+    pub(crate) fn pack(&self, within: Range<usize>, base: usize, packer: &mut Packer) {
+        let number = |bit| (base + bit) as u64;
         match self {
             Self::Run(run) => {
-                let edited = if value {
-                    union(run, &bits)
-                } else {
-                    difference(run, &bits)
-                };
-                if let Some(edited) = edited {
-                    *run = edited;
-                } else {
-                    let mut mixed = Box::new(Words {
-                        count: 0,
-                        summary: [0; _],
-                        words: [0; _],
-                    });
-                    mixed.assign(run.clone(), true);
-                    mixed.assign(bits, value);
-                    *self = Self::Mixed(mixed);
-                }
+                packer.push(number(run.start.max(within.start))..number(run.end.min(within.end)))
             }
             Self::Mixed(mixed) => {
-                mixed.assign(bits, value);
-                if let count @ (0 | LEAF_BITS) = mixed.count {
-                    *self = Self::Run(0..count);
-                }
+                let indices = word_indices(&within);
+                let start = number(indices.start * WORD_BITS);
+                let words = indices.map(|index| mixed.words[index] & mask(&within, index));
+                packer.push_words(start, words);
             }
         }
     }
@@ -126,17 +157,17 @@ fn difference(run: &Range<usize>, bits: &Range<usize>) -> Option<Range<usize>> {
 
 impl Words {
     fn assign(&mut self, bits: Range<usize>, value: bool) {
-        for index in bits.start / WORD_BITS..bits.end.div_ceil(WORD_BITS) {
-            let base = index * WORD_BITS;
-            let from_start = u64::MAX << bits.start.saturating_sub(base);
-            let before_end = u64::MAX >> (base + WORD_BITS).saturating_sub(bits.end);
-            let old = self.words[index];
-            let new = assign_mask(old, from_start & before_end, value);
-            self.words[index] = new;
-            self.count = self.count + new.count_ones() as usize - old.count_ones() as usize;
-            let summary = &mut self.summary[index / WORD_BITS];
-            *summary = assign_mask(*summary, 1 << (index % WORD_BITS), new != 0);
+        for index in word_indices(&bits) {
+            let word = assign_mask(self.words[index], mask(&bits, index), value);
+            self.store(index, word);
         }
+    }
+
+    fn store(&mut self, index: usize, word: u64) {
+        let old = std::mem::replace(&mut self.words[index], word);
+        self.count = self.count + word.count_ones() as usize - old.count_ones() as usize;
+        let summary = &mut self.summary[index / WORD_BITS];
+        *summary = assign_mask(*summary, 1 << (index % WORD_BITS), word != 0);
     }
 
     /// Returns the first set bit at or after `from`.
@@ -153,6 +184,31 @@ impl Words {
             next_word = index + 1;
         }
     }
+}
+
+/// Returns the indices of the words that hold `bits`.
+fn word_indices(bits: &Range<usize>) -> Range<usize> {
+    bits.start / WORD_BITS..bits.end.div_ceil(WORD_BITS)
+}
+
+/// Returns those bits of the word at `index` that are among `bits`. It must be one of
+/// [`word_indices`].
+fn mask(bits: &Range<usize>, index: usize) -> u64 {
+    let base = index * WORD_BITS;
+    let from_start = u64::MAX << bits.start.saturating_sub(base);
+    let before_end = u64::MAX >> (base + WORD_BITS).saturating_sub(bits.end);
+    from_start & before_end
+}
+
+/// Returns the runs of set bits in `word`, whose lowest bit stands for the number `first`.
+pub(crate) fn runs_of_word(mut word: u64, first: u64) -> impl Iterator<Item = Range<u64>> {
+    iter::from_fn(move || {
+        let start = (word != 0).then(|| word.trailing_zeros())?;
+        // The carry clears the lowest run, and sets the bit after it.
+        let carried = word.wrapping_add(1 << start);
+        word &= carried;
+        Some(first + u64::from(start)..first + u64::from(carried.trailing_zeros()))
+    })
 }
 
 fn assign_mask(word: u64, mask: u64, value: bool) -> u64 {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 use proptest::{collection::vec, prelude::*, sample::select};
-use tidewater_bitmap::{Bitmap, RangeSet};
+use tidewater_bitmap::{Bitmap, PackedSet, Packer, RangeSet};
 
 const TWO_TEBIBYTES: u64 = 1 << 29;
 
@@ -136,6 +136,56 @@ proptest! {
             .prop_flat_map(|len| (Just(len), steps(len, 40)))
     ) {
         check(len, steps);
+    }
+}
+
+proptest! {
+    #[test]
+    fn packed_bits_of_any_density_come_back_as_they_were(
+        (len, seed, gap_max) in (1..100_000u64, any::<u64>(), select(&[2, 9, 200, 50_000][..])),
+        is_for_speed: bool,
+    ) {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let bitmap = Bitmap::new(len);
+        let mut at = 0;
+        while at < len {
+            let end = len.min(at + random.u64(..gap_max));
+            bitmap.set(at..end);
+            at = end + random.u64(..gap_max);
+        }
+        let mut packer = if is_for_speed { Packer::for_speed() } else { Packer::for_size() };
+        let mut expected = RangeSet::new();
+        for _ in 0..3 {
+            let within = random.u64(..len)..random.u64(..=2 * len);
+            bitmap.pack(within.clone(), &mut packer);
+            expected.extend(bitmap.runs(within));
+            let run = random.u64(..len)..random.u64(..=len) / 8;
+            packer.push(run.clone());
+            expected.insert(run);
+        }
+        let packed = packer.finish();
+        assert_eq!(packed.runs().collect::<RangeSet>(), expected);
+        let last = expected.iter().next_back().map_or(0, |run| run.end);
+        assert!(packed.is_below(last) && (last == 0 || !packed.is_below(last - 1)));
+
+        let end = random.u64(..=2 * len);
+        let mut unpacked = Bitmap::new(len);
+        unpacked.set_packed(&packed, end);
+        unpacked.grow(len << 12);
+        expected.remove(end..u64::MAX);
+        assert!(unpacked.runs(0..u64::MAX).eq(expected.iter()));
+        assert_eq!(unpacked.count(), expected.count());
+    }
+
+    #[test]
+    fn any_bytes_can_be_unpacked(
+        bytes in vec(prop_oneof![any::<u8>(), select(&[0, 1, 2, 0x80, 0x81, 0xff][..])], 0..60),
+    ) {
+        let packed = PackedSet::from_bytes(bytes);
+        let bitmap = Bitmap::new(70_000);
+        bitmap.set_packed(&packed, u64::MAX);
+        let runs: RangeSet = packed.runs().collect();
+        assert!(bitmap.runs(0..u64::MAX).eq(runs.overlapping(0..70_000)));
     }
 }
 

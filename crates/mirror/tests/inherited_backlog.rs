@@ -49,5 +49,5 @@ fn a_cutover_carries_half_a_minute_of_scattered_writes_to_a_2_tib_disk() {
     .unwrap();
     assert!(sent.len() < FRAME_BYTES_MAX);
     let received: CutoverMessage = postcard::from_bytes(&sent).unwrap();
-    assert!(received.standbys == [(resume_state, lacking)]);
+    assert!(received.standbys == [(resume_state, lacking.into())]);
 }

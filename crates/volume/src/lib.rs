@@ -46,6 +46,8 @@ pub use storage::{block_on, unblock};
 pub use sync_ack::{StandbyProgress, SyncAckWaiter};
 pub use tidewater_device::Buffer;
 pub use tracking::{Backlog, Backpressure, CopyBatch, PeerTracker, ResumeState, Staged, Tracker};
-pub use units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, Runs, block_count, pieces};
+pub use units::{
+    BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
+};
 pub use volume::{Activity, Volume};
 pub use write_op::WriteOp;

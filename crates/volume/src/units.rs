@@ -7,8 +7,8 @@
 use std::fmt;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-use tidewater_bitmap::{Bitmap, RangeSet};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tidewater_bitmap::{Bitmap, PackedSet, Packer, RangeSet};
 
 /// The granularity of change tracking. A disk's last block may be shorter.
 pub const BLOCK_BYTES: u64 = 4096;
@@ -149,6 +149,47 @@ impl BlockSet {
     }
 }
 
+/// A [`PackedSet`] of blocks, which is how any number of them is stored or sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PackedBlocks(pub(crate) PackedSet);
+
+impl PackedBlocks {
+    /// Returns how much of a record or a frame the set takes.
+    pub fn len_bytes(&self) -> usize {
+        self.0.as_bytes().len()
+    }
+
+    /// Whether the set is well formed, and lies within a disk of `blocks` blocks.
+    pub fn fits(&self, blocks: u64) -> bool {
+        self.0.is_below(blocks)
+    }
+
+    /// Returns runs that together make up the set. They may touch or overlap.
+    pub fn runs(&self) -> impl Iterator<Item = BlockRange> {
+        self.0.runs().map(BlockRange::from_numbers)
+    }
+}
+
+impl From<Runs> for PackedBlocks {
+    fn from(runs: Runs) -> Self {
+        let mut packer = Packer::for_size();
+        runs.iter().for_each(|run| packer.push(run.numbers()));
+        Self(packer.finish())
+    }
+}
+
+impl Serialize for PackedBlocks {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(self.0.as_bytes())
+    }
+}
+
+impl<'a> Deserialize<'a> for PackedBlocks {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        <&[u8]>::deserialize(from).map(|bytes| Self(PackedSet::from_bytes(bytes.to_vec())))
+    }
+}
+
 /// A [`Bitmap`] with one bit for each block of a disk. It suits any number of scattered blocks.
 #[derive(Debug)]
 pub(crate) struct BlockBitmap(Bitmap);
@@ -157,6 +198,11 @@ impl BlockBitmap {
     /// Returns a bitmap for a disk of `blocks` blocks, with no bit set.
     pub(crate) fn new(blocks: u64) -> Self {
         Self(Bitmap::new(blocks))
+    }
+
+    /// Extends the disk to `blocks`, and leaves the new bits clear.
+    pub(crate) fn grow(&mut self, blocks: u64) {
+        self.0.grow(blocks);
     }
 
     /// Returns all the blocks of the disk, whether their bits are set or not.
@@ -183,6 +229,16 @@ impl BlockBitmap {
 
     pub(crate) fn clear(&self, blocks: BlockRange) {
         self.0.clear(blocks.numbers());
+    }
+
+    /// Sets the bits of those `blocks` that come before block `end`, and lie within the disk.
+    pub(crate) fn set_packed(&self, blocks: &PackedBlocks, end: u64) {
+        self.0.set_packed(&blocks.0, end);
+    }
+
+    /// Adds the blocks in `within` whose bits are set to `packer`.
+    pub(crate) fn pack(&self, within: BlockRange, packer: &mut Packer) {
+        self.0.pack(within.numbers(), packer);
     }
 
     /// Returns the first run of set bits in `within`.

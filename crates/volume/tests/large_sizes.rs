@@ -9,11 +9,11 @@ use bytes::Bytes;
 use tidewater_device::Request;
 use tidewater_ownership::{CopyId, Requester};
 use tidewater_volume::storage::LocalDirectory;
-use tidewater_volume::{BLOCK_BYTES, BlockRange, ResumeState, Runs, Volume};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, ResumeState, Runs, Volume, WriteOp};
 
 const PEER: CopyId = CopyId(2);
 const BLOCKS: u64 = (2 << 40) / BLOCK_BYTES;
-/// A run near the end of a 2 TiB disk takes ten bytes in the log, so these take more than 64 MiB.
+/// As plain pairs of block numbers, these would take more than the 64 MiB that a record may have.
 const SCATTERED_RUNS: u64 = 7_000_000;
 
 fn create(folder: &Path, blocks: u64) -> Arc<Volume> {
@@ -54,6 +54,64 @@ fn a_checkpoint_that_leaves_millions_of_blocks_owed_is_stored_and_recovered() {
         (1, BLOCKS)
     );
     assert_eq!(backlog.dirty_bytes(), SCATTERED_RUNS * BLOCK_BYTES);
+}
+
+/// Returns a peer that has been sent all of a disk of `blocks` blocks.
+fn scanned(blocks: u64) -> ResumeState {
+    ResumeState {
+        durable_checkpoint: 1,
+        durable_cursor: blocks,
+        ..ResumeState::new(PEER, 1, false)
+    }
+}
+
+fn trim(volume: &Volume, block: u64) {
+    let bytes = block * BLOCK_BYTES..(block + 1) * BLOCK_BYTES;
+    volume.write_blocking(&WriteOp::zero(bytes)).unwrap();
+}
+
+#[test]
+fn the_intent_log_of_a_peer_that_is_far_behind_is_no_larger_than_a_bitmap() {
+    let blocks = BLOCKS / 16;
+    let folder = tempfile::tempdir().unwrap();
+    let volume = create(folder.path(), blocks);
+    let lacking: Runs = (0..blocks).step_by(12).map(BlockRange::single).collect();
+    let lacking_bytes = lacking.len() as u64 * BLOCK_BYTES;
+    volume
+        .track(|tracker| {
+            tracker.sync_image()?;
+            tracker.reset_peer_tracker(scanned(blocks), lacking)
+        })
+        .unwrap();
+    drop(volume);
+
+    // The first opening writes a snapshot, and the second reads it.
+    for _ in 0..2 {
+        let directory = Arc::new(LocalDirectory(folder.path().into()));
+        let volume = Volume::open(directory).unwrap().unwrap();
+        let peer_tracker = volume.tracker().unwrap().peer_tracker(PEER).unwrap();
+        assert_eq!(peer_tracker.backlog().dirty_bytes(), lacking_bytes);
+        let logs = ["intents.0", "intents.1"].map(|name| folder.path().join(name).metadata());
+        let log_bytes: u64 = logs.iter().flatten().map(|log| log.len()).sum();
+        assert!(log_bytes < blocks / 8 + (2 << 20), "{log_bytes}");
+    }
+}
+
+#[test]
+fn writes_that_overflow_a_stalled_standbys_queue_are_remembered_only_in_its_bitmap() {
+    let folder = tempfile::tempdir().unwrap();
+    let volume = create(folder.path(), 1000);
+    let peer_tracker = volume
+        .track(|tracker| tracker.reset_peer_tracker(scanned(1000), Runs::new()))
+        .unwrap();
+    peer_tracker.backlog().start_mirroring();
+    (0..100).for_each(|number| trim(&volume, 10 * number));
+    volume.apply_staged().unwrap();
+
+    let mut backlog = peer_tracker.backlog();
+    backlog.stop_mirroring();
+    assert_eq!(backlog.dirty_bytes(), 100 * BLOCK_BYTES);
+    assert!(!backlog.needs_checkpoint(), "they also count as sent");
 }
 
 #[tokio::test]

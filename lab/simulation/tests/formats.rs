@@ -79,9 +79,9 @@ fn a_slot_has_its_documented_layout_and_another_version_is_refused() {
     let disk = Disk::default();
     let file = disk.create(name()).unwrap();
     for (version, expected) in [
-        (2_u32, Ok(Some(42))),
-        (1, Err(ErrorKind::Unsupported)),
-        (3, Err(ErrorKind::Unsupported)),
+        (3_u32, Ok(Some(42))),
+        (2, Err(ErrorKind::Unsupported)),
+        (4, Err(ErrorKind::Unsupported)),
     ] {
         let version = version.to_le_bytes();
         let revision = [1; 8];

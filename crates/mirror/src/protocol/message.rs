@@ -9,7 +9,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{DiskRecord, Epoch, MoveId, MoveStats, Position};
-use tidewater_volume::{ByteRange, Checkpoint, RecoveryPoint, ResumeState, Runs, WriteOp};
+use tidewater_volume::{
+    ByteRange, Checkpoint, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
+};
 
 /// How many bytes of a block's keyed BLAKE3 hash are sent.
 pub(crate) const HASH_BYTES: usize = 16;
@@ -129,8 +131,7 @@ pub struct CutoverMessage {
     pub move_stats: MoveStats,
     /// The blocks that each of the disk's standbys lacks, so that the new owner can resume their
     /// streams.
-    #[serde(with = "super::packed_runs")]
-    pub standbys: Vec<(ResumeState, Runs)>,
+    pub standbys: Vec<(ResumeState, PackedBlocks)>,
 }
 
 /// What the receiver sends back.

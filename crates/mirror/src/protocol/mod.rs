@@ -7,5 +7,4 @@ pub(crate) mod compression;
 pub(crate) mod error;
 pub(crate) mod lane;
 pub(crate) mod message;
-pub(crate) mod packed_runs;
 pub mod wire;

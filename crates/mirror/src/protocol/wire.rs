@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::protocol::error::ProtocolError;
 
 /// The version of the protocol between agents. Agents with different versions refuse each other.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 7;
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
 const HEADER_BYTES: usize = 16;

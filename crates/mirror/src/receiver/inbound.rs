@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_ownership::Epoch;
 use tidewater_volume::{
-    BLOCK_BYTES, COUNT_MAX, Checkpoint, Replica, ResumeState, Runs, Volume, WriteOp, block_count,
-    crash,
+    BLOCK_BYTES, COUNT_MAX, Checkpoint, PackedBlocks, Replica, ResumeState, Runs, Volume, WriteOp,
+    block_count, crash,
 };
 
 use crate::protocol::compression::decompress;
@@ -289,11 +289,8 @@ impl Inbound {
     fn apply_cutover(&self, cutover: &CutoverMessage) -> io::Result<()> {
         crash::point("destination-before-sync");
         let blocks = block_count(self.volume.size_bytes());
-        let is_possible = |(resume_state, unreplicated): &(ResumeState, Runs)| {
-            resume_state.durable_cursor <= blocks
-                && unreplicated
-                    .iter()
-                    .all(|run| run.start < run.end && run.end <= blocks)
+        let is_possible = |(resume_state, unreplicated): &(ResumeState, PackedBlocks)| {
+            resume_state.durable_cursor <= blocks && unreplicated.fits(blocks)
         };
         if cutover.standbys.len() > INHERITED_BACKLOGS_MAX
             || !cutover.standbys.iter().all(is_possible)

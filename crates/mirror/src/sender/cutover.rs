@@ -1,11 +1,8 @@
 //! Gathers what the source passes on in a handoff, so that standbys need no new first pass.
 
 use tidewater_ownership::{Attempt, CopyId, MoveStats};
-use tidewater_volume::{
-    BlockRange, Checkpoint, RecoveryPoint, ResumeState, Runs, Volume, block_count,
-};
+use tidewater_volume::{Checkpoint, PackedBlocks, RecoveryPoint, ResumeState, Volume, block_count};
 
-use crate::protocol::packed_runs;
 use crate::protocol::wire::FRAME_BYTES_MAX;
 
 /// How much of the cutover message's frame the standbys' backlogs may take. That is over 2.7 million
@@ -22,7 +19,7 @@ pub struct StandbySeed {
 }
 
 /// For each standby, where its stream resumes and which blocks it lacks.
-pub type StandbyBacklogs = Vec<(ResumeState, Runs)>;
+pub type StandbyBacklogs = Vec<(ResumeState, PackedBlocks)>;
 
 /// An order to a stream to send the cutover message. It is made while the source's gate is closed
 /// and drained.
@@ -61,25 +58,8 @@ pub fn export_standby_state(
         .filter(|peer_tracker| peer_tracker.peer() != destination)
     {
         let backlog = peer_tracker.backlog();
-        // No run takes less than two bytes.
-        let runs_max = bytes_left / 2;
-        let mut unreplicated: Runs = backlog
-            .unreplicated_in(BlockRange::new(0, blocks))
-            .take(runs_max + 1)
-            .collect();
-        let is_whole = unreplicated.len() <= runs_max;
-        // The list consists of a few sorted parts, which this sort only has to merge.
-        unreplicated.sort_by_key(|run| run.start);
-        unreplicated.dedup_by(|next, run| {
-            let touches = next.start <= run.end;
-            if touches {
-                run.end = run.end.max(next.end);
-            }
-            touches
-        });
-        let bytes = packed_runs::encoded_bytes(&unreplicated);
-        if is_whole && bytes <= bytes_left {
-            bytes_left -= bytes;
+        if let Some(unreplicated) = backlog.unreplicated(bytes_left) {
+            bytes_left -= unreplicated.len_bytes();
             standbys.push((backlog.resume_state(), unreplicated));
         } else {
             tracing::warn!(
@@ -96,7 +76,7 @@ pub fn export_standby_state(
             durable_cursor: blocks,
             ..ResumeState::new(copy, lineage, false)
         };
-        standbys.push((resume_state, Runs::new()));
+        standbys.push((resume_state, PackedBlocks::default()));
         let point = RecoveryPoint {
             position,
             taken_at: unix_millis,

@@ -18,10 +18,10 @@ pub struct Limits {
     pub mirror_queue_bytes: u64,
     /// The intent log grows by this much at least. Growing waits for the file system's journal.
     pub log_step_bytes: u64,
-    /// The intent log may outgrow twice its snapshot by this much.
+    /// The intent log is compacted once this much follows its snapshot, unless the snapshot is huge.
     pub log_slack_bytes: u64,
     /// Snapshots and checkpoints go into the intent log in slices of this many blocks. A record ends
-    /// once it has an eighth as many runs.
+    /// once it has a quarter as many bytes.
     pub slice_blocks: u64,
     /// A standby's journal is synced once this much of it is unsynced.
     pub unsynced_bytes: u64,

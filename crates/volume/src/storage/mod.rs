@@ -40,7 +40,7 @@ pub(crate) use slot::LazySlot;
 pub use slot::Slot;
 
 /// Files that this version wrote carry this number, and no others are read.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 /// Without a map of a file's extents, a range up to this long is searched for holes block by block.
 /// It covers any data that a standby is sent in one write, and takes 256 quick system calls at most.

@@ -126,6 +126,11 @@ impl Writer {
         self.append_encoded(&[], &[])
     }
 
+    /// Returns the file, and how much of it is durable.
+    pub(crate) fn durable_part(&self) -> (Arc<dyn File>, u64) {
+        (Arc::clone(&self.file), self.durable)
+    }
+
     /// Keeps zeroes written ahead of the records. Syncing a write into those changes no metadata,
     /// so it doesn't wait for the file system's journal.
     pub fn prepare(&mut self, step_bytes_min: u64) -> io::Result<()> {

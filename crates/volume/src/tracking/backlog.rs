@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
+use tidewater_bitmap::Packer;
 use tidewater_ownership::{CopyId, Sequence};
 
 use super::mirror_queue::MirrorQueue;
 use super::rewrites::Rewrites;
 use crate::storage::Limits;
-use crate::units::{BlockBitmap, BlockRange, BlockSet, Runs};
+use crate::units::{BlockBitmap, BlockRange, BlockSet, PackedBlocks, in_memory};
 use crate::write_op::WriteOp;
 
 /// What the intent log keeps of a backlog, apart from its blocks, so that a stream can resume.
@@ -60,15 +61,25 @@ struct PendingCheckpoint {
     number: u64,
     blocks: BlockSet,
     scan_cursor: u64,
+    /// The checkpoint has been completed for the blocks before this one.
+    completed_until: u64,
 }
 
-/// What a completed checkpoint changes in the intent log. The blocks in `forget` stop being
-/// unreplicated, and then those in `keep` are marked as unreplicated again.
+impl PendingCheckpoint {
+    /// Returns the runs in `blocks` for which the checkpoint has yet to be completed.
+    fn uncompleted_in(&self, blocks: BlockRange) -> impl Iterator<Item = BlockRange> {
+        let start = blocks.start.max(self.completed_until);
+        self.blocks.overlapping(BlockRange::new(start, blocks.end))
+    }
+}
+
+/// What one part of a completed checkpoint changes in the intent log. The blocks in `forget` stop
+/// being unreplicated, and then those in `keep` are marked as unreplicated again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CheckpointDelta {
     pub resume_state: ResumeState,
-    pub forget: Runs,
-    pub keep: Runs,
+    pub forget: PackedBlocks,
+    pub keep: PackedBlocks,
 }
 
 /// The blocks and writes that one peer may still lack.
@@ -271,13 +282,20 @@ impl Backlog {
     /// Goes back to marking writes as dirty. The blocks of the writes that are still queued become
     /// dirty.
     pub fn stop_mirroring(&mut self) {
-        for write in self
-            .mirror_queue
-            .take()
-            .iter_mut()
-            .flat_map(MirrorQueue::take)
-        {
+        let Some(mut queue) = self.mirror_queue.take() else {
+            return;
+        };
+        // The next checkpoint must cover every block that the first pass has passed since the last.
+        let newest = self.pending_checkpoints.back();
+        let covered_until = newest.map_or(self.resume_state.durable_cursor, |checkpoint| {
+            checkpoint.scan_cursor
+        });
+        for write in queue.take() {
             self.mark(write.blocks());
+            // A stalled standby's queue overflows again and again, and no checkpoint empties `sent`.
+            if let Some(blocks) = write.blocks().before(covered_until) {
+                self.sent.remove(blocks);
+            }
         }
     }
 
@@ -368,6 +386,7 @@ impl Backlog {
             number,
             blocks,
             scan_cursor: self.scan_cursor,
+            completed_until: 0,
         });
     }
 
@@ -379,21 +398,16 @@ impl Backlog {
         self.scan_cursor = self.resume_state.durable_cursor;
         self.dirty
             .clear(BlockRange::new(self.scan_cursor, self.blocks));
-        let pending_checkpoints = std::mem::take(&mut self.pending_checkpoints)
-            .into_iter()
-            .map(|checkpoint| checkpoint.blocks);
-        for blocks in pending_checkpoints.chain([std::mem::take(&mut self.sent)]) {
-            blocks.iter().for_each(|run| self.mark(run));
-        }
+        self.in_flight_in(BlockRange::new(0, self.scan_cursor))
+            .for_each(|run| self.dirty.set(run));
+        self.pending_checkpoints.clear();
+        self.sent = BlockSet::default();
     }
 
     /// Extends the disk to `blocks`. The new blocks are past the scan cursor, so they will be
     /// copied. No stream may be running.
     pub(crate) fn grow(&mut self, blocks: u64) {
-        let smaller = std::mem::replace(&mut self.dirty, BlockBitmap::new(blocks));
-        smaller
-            .runs(BlockRange::new(0, self.blocks))
-            .for_each(|run| self.dirty.set(run));
+        self.dirty.grow(blocks);
         self.blocks = blocks;
     }
 
@@ -438,62 +452,93 @@ impl Backlog {
         }
     }
 
-    /// Records that the peer has made checkpoint `number` durable. Returns what must be added to
-    /// the intent log, which is nothing if there is no such checkpoint.
+    /// Completes one part of the checkpoints up to `number`, which the peer has made durable, and
+    /// returns what must be added to the intent log. Returns `None` once no part is left.
     ///
-    /// One checkpoint can leave more unreplicated runs than fit in a log record, so they are
-    /// returned in parts, in the order of their blocks. A power cut may keep only the first few
-    /// parts. Each part therefore moves the durable cursor only over the blocks that it and the
-    /// earlier parts account for.
-    pub(crate) fn complete_checkpoint(&mut self, number: u64) -> Vec<CheckpointDelta> {
-        let old_cursor = self.resume_state.durable_cursor;
-        let mut forget = BlockSet::default();
-        while let Some(checkpoint) = self
+    /// A checkpoint can concern millions of runs, so it is completed in parts of bounded size, in the
+    /// order of its blocks. Anything may happen between two parts, even a power cut. Each part
+    /// therefore moves the durable cursor only over the blocks that it and the earlier parts account
+    /// for.
+    pub(crate) fn complete_checkpoint(&mut self, number: u64) -> Option<CheckpointDelta> {
+        let mut checkpoint = self
             .pending_checkpoints
-            .pop_front_if(|checkpoint| checkpoint.number <= number)
+            .pop_front_if(|checkpoint| checkpoint.number <= number)?;
+        let (mut forget, mut keep) = (Packer::for_speed(), Packer::for_speed());
+        let mut slices = checkpoint
+            .uncompleted_in(self.dirty.whole_disk())
+            .flat_map(|run| run.pieces(self.slice_blocks));
+        while forget.len_bytes() + keep.len_bytes() <= self.record_bytes()
+            && let Some(slice) = slices.next()
         {
-            checkpoint.blocks.iter().for_each(|run| forget.insert(run));
-            self.resume_state.durable_checkpoint = checkpoint.number;
-            self.resume_state.durable_cursor = checkpoint.scan_cursor;
+            forget.push(slice.numbers());
+            self.pack_unreplicated_in(slice, &mut keep);
         }
-        if self.resume_state.durable_checkpoint != number {
-            return Vec::new();
+        let next_block = slices.next().map(|slice| slice.start);
+        drop(slices);
+
+        let resume_state = &mut self.resume_state;
+        resume_state.durable_checkpoint = checkpoint.number;
+        resume_state.durable_cursor = (next_block.unwrap_or(u64::MAX))
+            .clamp(resume_state.durable_cursor, checkpoint.scan_cursor);
+        if let Some(block) = next_block {
+            checkpoint.completed_until = block;
+            self.pending_checkpoints.push_front(checkpoint);
         }
-        let new_part = || CheckpointDelta {
+        Some(CheckpointDelta {
             resume_state: self.resume_state,
-            forget: Runs::new(),
-            keep: Runs::new(),
-        };
-        let mut parts = Vec::new();
-        let mut part = new_part();
-        for slice in forget.iter().flat_map(|run| run.pieces(self.slice_blocks)) {
-            if (part.forget.len() + part.keep.len()) as u64 > self.slice_blocks / 8 {
-                part.resume_state.durable_cursor = slice
-                    .start
-                    .max(old_cursor)
-                    .min(self.resume_state.durable_cursor);
-                parts.push(std::mem::replace(&mut part, new_part()));
-            }
-            part.keep.extend(self.unreplicated_in(slice));
-            match part.forget.last_mut() {
-                Some(last) if last.end == slice.start => last.end = slice.end,
-                _ => part.forget.push(slice),
-            }
-        }
-        parts.push(part);
-        parts
+            forget: PackedBlocks(forget.finish()),
+            keep: PackedBlocks(keep.finish()),
+        })
     }
 
-    /// Returns the runs in `blocks` that the peer may lack, apart from those past the scan cursor.
-    /// They come in no particular order, and may overlap.
-    pub fn unreplicated_in(&self, blocks: BlockRange) -> impl Iterator<Item = BlockRange> {
-        let in_flight = self
-            .pending_checkpoints
+    /// Returns about one log record's worth of the blocks at the start of `blocks` that the peer may
+    /// lack, and removes the range that they stand for from `blocks`.
+    pub(crate) fn snapshot_part(&self, blocks: &mut BlockRange) -> PackedBlocks {
+        self.pack_up_to(self.record_bytes(), blocks, Packer::for_speed())
+    }
+
+    /// Returns all the blocks that the peer may lack, apart from those past the scan cursor, unless
+    /// they take more than `bytes_max`.
+    pub fn unreplicated(&self, bytes_max: usize) -> Option<PackedBlocks> {
+        let mut blocks = BlockRange::new(0, self.blocks);
+        let packed = self.pack_up_to(bytes_max, &mut blocks, Packer::for_size());
+        (packed.len_bytes() <= bytes_max).then_some(packed)
+    }
+
+    /// Packs slices from the start of `blocks`, and stops once the result is longer than `bytes`.
+    fn pack_up_to(
+        &self,
+        bytes: usize,
+        blocks: &mut BlockRange,
+        mut packer: Packer,
+    ) -> PackedBlocks {
+        let mut slices = blocks.pieces(self.slice_blocks);
+        while packer.len_bytes() <= bytes
+            && let Some(slice) = slices.next()
+        {
+            self.pack_unreplicated_in(slice, &mut packer);
+            blocks.start = slice.end;
+        }
+        PackedBlocks(packer.finish())
+    }
+
+    fn pack_unreplicated_in(&self, blocks: BlockRange, packer: &mut Packer) {
+        self.dirty.pack(blocks, packer);
+        self.in_flight_in(blocks)
+            .for_each(|run| packer.push(run.numbers()));
+    }
+
+    /// Returns the runs in `blocks` that have been sent or queued since the last completed checkpoint.
+    fn in_flight_in(&self, blocks: BlockRange) -> impl Iterator<Item = BlockRange> {
+        self.pending_checkpoints
             .iter()
-            .map(|checkpoint| &checkpoint.blocks)
-            .chain([&self.sent]);
-        let dirty = self.dirty.runs(blocks);
-        dirty.chain(in_flight.flat_map(move |set| set.overlapping(blocks)))
+            .flat_map(move |checkpoint| checkpoint.uncompleted_in(blocks))
+            .chain(self.sent.overlapping(blocks))
+    }
+
+    /// See [`Limits::slice_blocks`].
+    fn record_bytes(&self) -> usize {
+        in_memory(self.slice_blocks / 4)
     }
 
     fn assert_queue_is_empty(&self) {

@@ -1,13 +1,19 @@
 //! The intent log: the durable record of the blocks that each peer may lack.
 //!
-//! The log starts with a snapshot of the backlogs, and goes on with the changes since then. When it
-//! has grown long, a successor is written beside it, a slice at a time so that no guest waits, and
-//! then takes its place.
+//! The log starts with a *snapshot* of the backlogs, which is at most a bitmap for each peer. The *tail*
+//! that follows has the changes since then. When the tail has grown long, a *successor* is written
+//! beside the log, and then takes its place. That is a *compaction*.
+//!
+//! A successor's snapshot is written while batches and checkpoints go on, so its parts are of different
+//! ages. Its tail makes up for that, because it has every entry since the compaction began. An entry
+//! either marks blocks or says exactly which of some blocks are marked, so it does no harm to replay
+//! one that the snapshot already reflects.
 
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, Sequence};
 
@@ -16,9 +22,14 @@ use super::peer_tracker::PeerTracker;
 use crate::crash;
 use crate::error::VolumeError;
 use crate::state::StateFile;
-use crate::storage::{Directory, Writer, reuse_or_create};
-use crate::units::{BlockRange, Runs};
+use crate::storage::{Directory, File, Writer, reuse_or_create};
+use crate::units::{BlockRange, PackedBlocks, Runs};
 use crate::write_op::WriteOp;
+
+/// The tail may grow to this fraction of the snapshot, if that is more than
+/// [`crate::storage::Limits::log_slack_bytes`]. Replaying such a tail takes about as long as reading the
+/// snapshot does.
+const SNAPSHOT_BYTES_PER_TAIL_BYTE: u64 = 16;
 
 /// One record of the intent log. The order of the variants is part of the stored format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,13 +46,12 @@ pub(crate) enum Entry {
     /// Gives a peer a new backlog, in place of any that it had.
     PeerTracker {
         resume_state: ResumeState,
-        unreplicated: Runs,
+        unreplicated: PackedBlocks,
     },
-    /// Adds runs to a peer's backlog. The snapshot at the start of a log consists of these.
-    Unreplicated { peer: CopyId, runs: Runs },
-    /// A peer has made a checkpoint durable.
+    /// Adds blocks to a peer's backlog. The snapshot at the start of a log consists of these.
+    Unreplicated { peer: CopyId, blocks: PackedBlocks },
+    /// A peer has made a checkpoint durable. A large one takes several entries.
     CheckpointCompleted(CheckpointDelta),
-
     /// A peer is no longer tracked.
     Dropped { peer: CopyId },
 }
@@ -68,21 +78,44 @@ pub(crate) struct IntentLog {
     staging_salt: u64,
     /// `None` after an error, because nothing may be appended to what a failed sync leaves behind.
     current: Option<Writer>,
-    /// The length of the current log when it took over.
+    /// Where the current log's tail starts.
     snapshot_bytes: u64,
-    successor: Option<Successor>,
+    successor: Option<Arc<Successor>>,
 }
 
-/// A shorter log that is being written. It gets every new entry too.
+/// A shorter log that is being written. It is shared, so that it can be written without the lock that
+/// guards the [`IntentLog`].
 #[derive(Debug)]
-struct Successor {
-    writer: Writer,
+pub(crate) struct Successor {
+    directory: Arc<dyn Directory>,
     salt: u64,
     /// The successor lacks the batches up to this one, so it can take over only once they are
     /// durable in the image.
-    sequence: Sequence,
-    /// The peers whose backlogs are still to be copied, each with the block to go on from.
-    left: Vec<(Arc<PeerTracker>, u64)>,
+    pub sequence: Sequence,
+    /// The entries that the current log has had since the successor began, and that are not yet in its
+    /// file. This lock is never held over I/O.
+    tail: Mutex<Vec<Entry>>,
+    /// Held while the file is written. It is `None` once the successor has taken over, has failed or
+    /// has been abandoned, so that it never touches a file which another log may be using.
+    draft: Mutex<Option<Draft>>,
+}
+
+/// How far a successor's file has got.
+#[derive(Debug)]
+struct Draft {
+    /// `None` until the first write.
+    writer: Option<Writer>,
+    /// The entries that start the file, until they have been written.
+    head: Vec<Entry>,
+    /// The peers whose backlogs are still to be copied, each with the blocks that are left.
+    left: Vec<(Arc<PeerTracker>, BlockRange)>,
+    snapshot_bytes: u64,
+}
+
+/// A log that has been replaced. Dropping it frees its file, which can take milliseconds.
+#[derive(Debug)]
+pub(crate) struct Predecessor {
+    _writer: Option<Writer>,
 }
 
 impl IntentLog {
@@ -109,25 +142,16 @@ impl IntentLog {
         self.current.is_none()
     }
 
-    /// Whether the image must be synced now rather than at the next interval. That is so if a
-    /// shorter log is waiting for the sync while the current one grows out of the host's reserve.
-    pub(crate) fn is_sync_urgent(&self, synced: Option<Sequence>) -> bool {
-        let is_waiting = |successor: &Successor| synced < Some(successor.sequence);
-        self.successor.as_ref().is_some_and(is_waiting) && !self.directory.reserve().is_whole()
-    }
-
     /// Makes `entries` durable.
     pub(crate) fn record(&mut self, entries: &[Entry]) -> io::Result<()> {
         let mut writer = self.current.take().ok_or(VolumeError::IntentLogBroken)?;
         append(&mut writer, entries)?;
-        self.prepare(&mut writer)?;
+        prepare(&mut writer, &*self.directory)?;
         writer.sync()?;
         self.current = Some(writer);
-        self.successor.take_if(|successor| {
-            append(&mut successor.writer, entries)
-                .inspect_err(|error| tracing::warn!(%error, "cannot shorten the intent log"))
-                .is_err()
-        });
+        if let Some(successor) = &self.successor {
+            successor.tail.lock().extend_from_slice(entries);
+        }
         Ok(())
     }
 
@@ -139,150 +163,176 @@ impl IntentLog {
         sequence: Sequence,
         synced: bool,
     ) -> io::Result<()> {
-        self.successor = None;
-        let mut successor = self.begin(peer_trackers, sequence)?;
-        while !successor.left.is_empty() {
-            successor.copy_slice(self.directory.limits().slice_blocks)?;
-        }
-        self.switch_to(successor, synced.then_some(sequence))
+        self.begin_successor(peer_trackers, sequence, synced)?;
+        self.switch_to_successor().map(drop)
     }
 
-    /// Takes one step towards a shorter log, if one is due. Call this between batches.
-    pub(crate) fn compact(
-        &mut self,
-        peer_trackers: &[Arc<PeerTracker>],
-        sequence: Sequence,
-        synced: Option<Sequence>,
-    ) -> io::Result<()> {
-        let length = self.current.as_ref().map_or(0, Writer::length);
-        let mut successor = match self.successor.take() {
-            Some(successor) => successor,
-            None if length > 2 * self.snapshot_bytes + self.slack_bytes() => {
-                self.begin(peer_trackers, sequence)?
-            }
-            None => return Ok(()),
-        };
-        successor.left.retain(|(peer_tracker, _)| {
-            peer_trackers
-                .iter()
-                .any(|live| Arc::ptr_eq(live, peer_tracker))
-        });
-        successor.copy_slice(self.directory.limits().slice_blocks)?;
-        if successor.left.is_empty() && synced >= Some(successor.sequence) {
-            return self.switch_to(successor, synced);
-        }
-        self.successor = Some(successor);
-        Ok(())
-    }
-
-    /// Writing zeroes ahead only makes syncs faster, so it is not worth space from the reserve.
-    fn prepare(&self, writer: &mut Writer) -> io::Result<()> {
-        if !self.directory.reserve().is_whole() {
-            return Ok(());
-        }
-        writer.prepare(self.directory.limits().log_step_bytes)
-    }
-
-    /// How far the log may outgrow twice its snapshot. On a full file system it grows out of the
-    /// host's reserve, so it is kept as short as is practical.
-    fn slack_bytes(&self) -> u64 {
+    /// Whether the tail is so long that a successor should be begun, or one has been.
+    pub(crate) fn needs_compaction(&self) -> bool {
         let limits = self.directory.limits();
-        if self.directory.reserve().is_whole() {
-            limits.log_slack_bytes
-        } else {
-            limits.log_slack_bytes.min(limits.log_step_bytes / 4)
-        }
-    }
-
-    /// Starts a successor in the file that the current log does not use.
-    fn begin(
-        &self,
-        peer_trackers: &[Arc<PeerTracker>],
-        sequence: Sequence,
-    ) -> io::Result<Successor> {
-        let odd = self.state.get().intents.is_some_and(|salt| salt % 2 == 0);
-        let salt = self.directory.salt()? << 1 | u64::from(odd);
-        let mut writer = Writer::new(reuse_or_create(&*self.directory, &file_name(salt))?, salt);
-        writer.set_reserve(Some(self.directory.reserve()));
-        append(
-            &mut writer,
-            &[Entry::Begin {
-                staging_salt: self.staging_salt,
-                sequence,
-            }],
-        )?;
-        for peer_tracker in peer_trackers {
-            let resume_state = peer_tracker.backlog().resume_state();
-            append(
-                &mut writer,
-                &[Entry::PeerTracker {
-                    resume_state,
-                    unreplicated: Runs::new(),
-                }],
-            )?;
-        }
-        let left = peer_trackers
-            .iter()
-            .map(|peer_tracker| (Arc::clone(peer_tracker), 0))
-            .collect();
-        Ok(Successor {
-            writer,
-            salt,
-            sequence,
-            left,
+        // On a full file system the log grows out of the host's reserve.
+        let slack_bytes = match self.directory.reserve().is_whole() {
+            true => limits.log_slack_bytes,
+            false => limits.log_slack_bytes.min(limits.log_step_bytes / 4),
+        };
+        let tail_bytes_max = slack_bytes.max(self.snapshot_bytes / SNAPSHOT_BYTES_PER_TAIL_BYTE);
+        self.current.as_ref().is_some_and(|writer| {
+            self.successor.is_some() || writer.length() > self.snapshot_bytes + tail_bytes_max
         })
     }
 
-    /// Makes `successor` durable, and then makes it the current log.
-    fn switch_to(&mut self, successor: Successor, synced: Option<Sequence>) -> io::Result<()> {
-        let Successor {
-            mut writer, salt, ..
-        } = successor;
-        append(
-            &mut writer,
-            synced.map(|sequence| Entry::Synced { sequence }).as_slice(),
-        )?;
-        self.prepare(&mut writer)?;
-        writer.sync()?;
-        self.directory.sync()?;
+    /// Returns the successor that is being written, if there is one.
+    pub(crate) fn successor(&self) -> Option<&Arc<Successor>> {
+        self.successor.as_ref()
+    }
+
+    /// Begins a successor, in place of any other. Call this when batch `sequence` is the last in the log
+    /// and in the backlogs. `synced` says whether the image will be durable up to that batch before the
+    /// successor takes over. This writes nothing.
+    pub(crate) fn begin_successor(
+        &mut self,
+        peer_trackers: &[Arc<PeerTracker>],
+        sequence: Sequence,
+        synced: bool,
+    ) -> io::Result<Arc<Successor>> {
+        self.abandon_successor();
+        let odd = self.state.get().intents.is_some_and(|salt| salt % 2 == 0);
+        let mut draft = Draft {
+            writer: None,
+            head: vec![Entry::Begin {
+                staging_salt: self.staging_salt,
+                sequence,
+            }],
+            left: Vec::new(),
+            snapshot_bytes: 0,
+        };
+        draft
+            .head
+            .extend(synced.then_some(Entry::Synced { sequence }));
+        for peer_tracker in peer_trackers {
+            let resume_state = peer_tracker.backlog().resume_state();
+            draft.head.push(Entry::PeerTracker {
+                resume_state,
+                unreplicated: PackedBlocks::default(),
+            });
+            let blocks = BlockRange::new(0, resume_state.durable_cursor);
+            draft.left.push((Arc::clone(peer_tracker), blocks));
+        }
+        let successor = Arc::new(Successor {
+            directory: Arc::clone(&self.directory),
+            salt: self.directory.salt()? << 1 | u64::from(odd),
+            sequence,
+            tail: Mutex::default(),
+            draft: Mutex::new(Some(draft)),
+        });
+        Ok(Arc::clone(self.successor.insert(successor)))
+    }
+
+    /// Gives the successor up, if there is one. Once this returns, its file is written no more.
+    pub(crate) fn abandon_successor(&mut self) {
+        if let Some(successor) = self.successor.take() {
+            *successor.draft.lock() = None;
+        }
+    }
+
+    /// Writes whatever the successor still lacks, and makes it the current log.
+    pub(crate) fn switch_to_successor(&mut self) -> io::Result<Predecessor> {
+        let successor = self.successor.take().ok_or(VolumeError::IntentLogBroken)?;
+        let draft = successor.draft.lock().take();
+        let mut draft = draft.ok_or(VolumeError::IntentLogBroken)?;
+        successor.write(&mut draft, u64::MAX)?;
         crash::point("log-before-switch");
         // If this fails, either log may be the one that counts, so neither can take entries.
-        self.current = None;
+        let predecessor = Predecessor {
+            _writer: self.current.take(),
+        };
+        let salt = successor.salt;
         self.state.update(|state| state.intents = Some(salt))?;
-        self.snapshot_bytes = writer.length();
-        self.current = Some(writer);
+        self.snapshot_bytes = draft.snapshot_bytes;
+        self.current = draft.writer;
         // On a full file system the old log stays, so that the next one can have its blocks.
         if self.directory.reserve().is_whole()
             && let Err(error) = self.directory.remove(&file_name(salt ^ 1))
         {
             tracing::warn!(%error, "cannot remove the old intent log, which will be ignored");
         }
-        Ok(())
+        Ok(predecessor)
+    }
+
+    /// Returns the current log's file and how much of it is durable, for [`evict`].
+    pub(crate) fn durable_part(&self) -> Option<(Arc<dyn File>, u64)> {
+        self.current.as_ref().map(Writer::durable_part)
     }
 }
 
 impl Successor {
-    /// Copies about one log record's worth of one peer's backlog.
-    fn copy_slice(&mut self, slice_blocks: u64) -> io::Result<()> {
-        let Some((peer_tracker, from)) = self.left.last_mut() else {
-            return Ok(());
+    /// Durably writes the next part of the snapshot, and after its last part the tail so far. Returns
+    /// whether any of the snapshot is left. After an error the successor must be abandoned.
+    pub(crate) fn write_some(&self) -> io::Result<bool> {
+        let mut slot = self.draft.lock();
+        let Some(mut draft) = slot.take() else {
+            return Ok(false);
         };
-        let backlog = peer_tracker.backlog();
-        let end = backlog.unscanned().start;
-        let mut runs = Runs::new();
-        while *from < end && runs.len() as u64 <= slice_blocks / 8 {
-            let slice = BlockRange::new(*from, end.min(*from + slice_blocks));
-            *from = slice.end;
-            runs.extend(backlog.unreplicated_in(slice));
+        // By default this is 1 MiB, which a guest's request may have to wait behind in the drive.
+        let step_bytes = 8 * self.directory.limits().slice_blocks;
+        self.write(&mut draft, step_bytes)?;
+        if let Some(writer) = &draft.writer {
+            evict(writer.durable_part());
         }
-        let peer = peer_tracker.peer();
-        let done = *from >= end;
-        drop(backlog);
-        if done {
-            self.left.pop();
-        }
-        append(&mut self.writer, &[Entry::Unreplicated { peer, runs }])
+        Ok(!slot.insert(draft).left.is_empty())
     }
+
+    /// Like [`Successor::write_some`], with about `bytes` of the snapshot.
+    fn write(&self, draft: &mut Draft, bytes: u64) -> io::Result<()> {
+        let writer = match &mut draft.writer {
+            Some(writer) => writer,
+            None => draft.writer.insert(self.create_file()?),
+        };
+        let length_before = writer.length();
+        append(writer, &std::mem::take(&mut draft.head))?;
+        while writer.length() - length_before < bytes
+            && let Some((peer_tracker, rest)) = draft.left.last_mut()
+        {
+            let peer = peer_tracker.peer();
+            let blocks = peer_tracker.backlog().snapshot_part(rest);
+            writer.append(&Entry::Unreplicated { peer, blocks }, &[])?;
+            draft.left.pop_if(|(_, rest)| rest.is_empty());
+        }
+        if draft.left.is_empty() {
+            if draft.snapshot_bytes == 0 {
+                draft.snapshot_bytes = writer.length();
+            }
+            let tail = std::mem::take(&mut *self.tail.lock());
+            append(writer, &tail)?;
+            prepare(writer, &*self.directory)?;
+        }
+        if writer.length() > length_before {
+            writer.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Starts the file that the current log does not use.
+    fn create_file(&self) -> io::Result<Writer> {
+        let file = reuse_or_create(&*self.directory, &file_name(self.salt))?;
+        self.directory.sync()?;
+        let mut writer = Writer::new(file, self.salt);
+        writer.set_reserve(Some(self.directory.reserve()));
+        Ok(writer)
+    }
+}
+
+/// Drops the durable part of a log from the page cache, since only recovery reads it.
+pub(crate) fn evict((file, durable_bytes): (Arc<dyn File>, u64)) {
+    file.evict(0..durable_bytes);
+}
+
+/// Writing zeroes ahead only makes syncs faster, so it is not worth space from the reserve.
+fn prepare(writer: &mut Writer, directory: &dyn Directory) -> io::Result<()> {
+    if !directory.reserve().is_whole() {
+        return Ok(());
+    }
+    writer.prepare(directory.limits().log_step_bytes)
 }
 
 fn append(writer: &mut Writer, entries: &[Entry]) -> io::Result<()> {

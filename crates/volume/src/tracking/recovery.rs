@@ -14,7 +14,7 @@ use crate::error::Corruption;
 use crate::image::Image;
 use crate::state::{COUNT_MAX, StateFile};
 use crate::storage::{Directory, Reader, sync_and_evict};
-use crate::units::{BlockBitmap, BlockRange, Runs, block_count};
+use crate::units::{BlockBitmap, PackedBlocks, Runs, block_count};
 use crate::write_op::WriteOp;
 
 /// The state of tracking after recovery. The image is durable, and holds every batch up to
@@ -182,7 +182,7 @@ impl Replay {
             Entry::Batch { sequence, runs } => {
                 self.peer_trackers
                     .values()
-                    .for_each(|recovered| mark_unreplicated(recovered, &runs));
+                    .for_each(|recovered| recovered.mark(&runs));
                 self.sequence = sequence;
                 self.last_batch = Some(runs.clone());
                 self.unsynced.push_back((sequence, runs));
@@ -200,14 +200,14 @@ impl Replay {
                     resume_state,
                     unreplicated: BlockBitmap::new(self.blocks),
                 };
-                mark_unreplicated(&recovered, &unreplicated);
+                recovered.mark_packed(&unreplicated);
                 self.peer_trackers.insert(resume_state.peer, recovered);
             }
-            Entry::Unreplicated { peer, runs } => self
+            Entry::Unreplicated { peer, blocks } => self
                 .peer_trackers
                 .get(&peer)
                 .into_iter()
-                .for_each(|recovered| mark_unreplicated(recovered, &runs)),
+                .for_each(|recovered| recovered.mark_packed(&blocks)),
             Entry::CheckpointCompleted(delta) => {
                 let Some(recovered) = self.peer_trackers.get_mut(&delta.resume_state.peer) else {
                     return;
@@ -215,8 +215,8 @@ impl Replay {
                 recovered.resume_state = delta.resume_state;
                 recovered.resume_state.durable_cursor =
                     recovered.resume_state.durable_cursor.min(self.blocks);
-                clip(&delta.forget, self.blocks).for_each(|run| recovered.unreplicated.clear(run));
-                mark_unreplicated(recovered, &delta.keep);
+                (delta.forget.runs()).for_each(|run| recovered.unreplicated.clear(run));
+                recovered.mark_packed(&delta.keep);
             }
             Entry::Dropped { peer } => {
                 self.peer_trackers.remove(&peer);
@@ -228,7 +228,7 @@ impl Replay {
         for recovered in self.peer_trackers.values_mut() {
             self.unsynced
                 .iter()
-                .for_each(|(_, runs)| mark_unreplicated(recovered, runs));
+                .for_each(|(_, runs)| recovered.mark(runs));
 
             if !self.ever_synced {
                 // Writes from before tracking began may have been sent and then lost, unrecorded.
@@ -246,13 +246,18 @@ impl Replay {
     }
 }
 
-/// Marks the parts of `runs` that lie before the peer's durable cursor. Later blocks are
-/// unreplicated anyway, and the checkpoint that moves the cursor past them lists those that still
-/// are.
-fn mark_unreplicated(peer: &RecoveredPeer, runs: &Runs) {
-    clip(runs, peer.resume_state.durable_cursor).for_each(|run| peer.unreplicated.set(run));
-}
+impl RecoveredPeer {
+    /// Marks the parts of `runs` that lie before the durable cursor. Later blocks are unreplicated
+    /// anyway, and the checkpoint that moves the cursor past them lists those that still are.
+    fn mark(&self, runs: &Runs) {
+        runs.iter()
+            .filter_map(|run| run.before(self.resume_state.durable_cursor))
+            .for_each(|run| self.unreplicated.set(run));
+    }
 
-fn clip(runs: &Runs, end: u64) -> impl Iterator<Item = BlockRange> {
-    runs.iter().filter_map(move |run| run.before(end))
+    /// Like [`RecoveredPeer::mark`].
+    fn mark_packed(&self, blocks: &PackedBlocks) {
+        self.unreplicated
+            .set_packed(blocks, self.resume_state.durable_cursor);
+    }
 }

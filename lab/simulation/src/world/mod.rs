@@ -21,7 +21,7 @@ use tidewater_device::{Reply, Request, SECTOR_BYTES};
 use tidewater_mirror::{Error, SendAllowance, VerifyAction, VerifyMode};
 use tidewater_ownership::{Change, CopyId, DiskRecord, Event, Mode, Position, Requester};
 use tidewater_volume::storage::{Directory, Limits};
-use tidewater_volume::{BLOCK_BYTES, BlockRange, ByteRange, Staged, Volume, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, ByteRange, Staged, Volume, WriteOp};
 
 pub use self::rollback::Snapshot;
 use crate::agent::Agent;
@@ -310,9 +310,8 @@ impl World {
                 .outbound
                 .peer_tracker()
                 .backlog()
-                .unreplicated_in(BlockRange::new(0, u64::MAX))
-                .count()
-                == 0;
+                .unreplicated(0)
+                .is_some();
             if lacks_nothing && stream.outbound.is_caught_up() && !stream.is_verifying {
                 self.check_standby();
                 let found = self.peers[peer as usize].image();

@@ -1,4 +1,5 @@
-//! The tracker's two background threads. One applies staged batches, and the other syncs the image.
+//! The tracker's two background threads. One applies staged batches, and the other syncs the image
+//! and compacts the intent log.
 
 use std::io;
 use std::sync::{Arc, Weak};
@@ -129,9 +130,12 @@ impl Tracker {
                 return;
             }
             due = Instant::now() + SYNC_INTERVAL;
+            // A shorter intent log can take over only after a sync that follows its beginning.
+            self.compact();
             if let Err(error) = self.sync_image().and_then(|()| self.record_sync()) {
                 tracing::warn!(%error, "cannot sync the image");
             }
+            self.compact();
             let mut shared = self.shared.lock();
             if shared.synced == Some(shared.applied) {
                 shared.has_syncer = false;

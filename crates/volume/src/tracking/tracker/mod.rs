@@ -3,6 +3,7 @@
 mod admission;
 mod background;
 mod commits;
+mod compaction;
 mod start;
 
 use std::io;
@@ -28,7 +29,7 @@ use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::StateFile;
 use crate::storage::Directory;
-use crate::units::{BLOCK_BYTES, BlockBitmap, ByteRange, Runs, block_count};
+use crate::units::{BLOCK_BYTES, BlockBitmap, ByteRange, PackedBlocks, block_count};
 use crate::write_op::WriteOp;
 
 /// Writes that wait for room in the staging log are woken each time this much has reached the image.
@@ -42,7 +43,7 @@ const ROOM_STEP_BYTES: u64 = 128 << 10;
 /// [`Tracker::reset_peer_tracker`], and report progress with [`Tracker::complete_checkpoint`].
 ///
 /// No write reaches the image or a backlog before a log durably lists its blocks. Locks
-/// are taken in this order: `log`, a backlog, `admission`, the reserve's, `shared`.
+/// are taken in this order: `log`, its successor's, a backlog, `admission`, the reserve's, `shared`.
 #[derive(Debug)]
 pub struct Tracker {
     directory: Arc<dyn Directory>,
@@ -119,14 +120,15 @@ impl Tracker {
     }
 
     /// Durably gives `resume_state.peer` a new backlog, in place of any that it had. The backlog
-    /// holds the `unreplicated` runs and every block from the durable cursor on.
+    /// holds the `unreplicated` blocks and every block from the durable cursor on.
     pub fn reset_peer_tracker(
         &self,
         resume_state: ResumeState,
-        unreplicated: Runs,
+        unreplicated: impl Into<PackedBlocks>,
     ) -> io::Result<Arc<PeerTracker>> {
         let dirty = BlockBitmap::new(block_count(self.image.size_bytes()));
-        unreplicated.iter().for_each(|run| dirty.set(*run));
+        let unreplicated = unreplicated.into();
+        dirty.set_packed(&unreplicated, resume_state.durable_cursor);
         let mut log = self.log.lock();
         self.finish_batch(&mut log)?;
         self.record(
@@ -177,20 +179,28 @@ impl Tracker {
         peer_tracker: &Arc<PeerTracker>,
         number: u64,
     ) -> io::Result<()> {
-        let mut log = self.log.lock();
-        // A batch that is logged but not in the backlog would be forgotten with the rest.
-        self.finish_batch(&mut log)?;
-        let is_live = self
-            .peer_tracker(peer_tracker.peer())
-            .is_some_and(|live| Arc::ptr_eq(&live, peer_tracker));
-        let deltas = peer_tracker.backlog().complete_checkpoint(number);
-        if deltas.is_empty() || !is_live {
-            return Ok(());
+        // The lock is released after each part, so that batches can go on.
+        loop {
+            let mut log = self.log.lock();
+            // A batch that is logged but not in the backlog would be forgotten with the rest.
+            self.finish_batch(&mut log)?;
+            let is_live = self
+                .peer_tracker(peer_tracker.peer())
+                .is_some_and(|live| Arc::ptr_eq(&live, peer_tracker));
+            let Some(delta) = peer_tracker.backlog().complete_checkpoint(number) else {
+                return Ok(());
+            };
+            if is_live {
+                crash::point("checkpoint-before-settle");
+                self.record(&mut log, Entry::CheckpointCompleted(delta))?;
+                crash::point("checkpoint-after-settle");
+            }
+            if log.intents.needs_compaction() {
+                self.sync_soon();
+            }
+            drop(log);
+            self.compact_if_urgent();
         }
-        crash::point("checkpoint-before-settle");
-        self.record_all(&mut log, deltas.into_iter().map(Entry::CheckpointCompleted))?;
-        crash::point("checkpoint-after-settle");
-        Ok(())
     }
 
     /// Returns the disk's position once batch `sequence` has been applied.
@@ -254,6 +264,8 @@ impl Tracker {
                 break;
             };
             self.apply_staged_batch(&mut log, &batch)?;
+            drop(log);
+            self.compact_if_urgent();
         }
         Ok(())
     }
@@ -298,11 +310,7 @@ impl Tracker {
     /// This also closes the commit log.
     pub fn record_sync(&self) -> io::Result<()> {
         let mut log = self.log.lock();
-        if log.commits.is_open {
-            self.close_commit_log(&mut log)?;
-            // While every batch is committed, this is the only chance to shorten the intent log.
-            self.compact(&mut log, &self.peer_trackers(), self.applied_sequence())?;
-        }
+        self.close_commit_log(&mut log)?;
         let synced = self.shared.lock().synced;
         match synced.filter(|_| synced > log.synced) {
             Some(sequence) => self.record(&mut log, Entry::Synced { sequence }),
@@ -379,28 +387,7 @@ impl Tracker {
         shared.applied = sequence;
         drop(shared);
         self.sync_soon();
-        if let Err(error) = self.compact(log, &peer_trackers, sequence) {
-            tracing::warn!(%error, "cannot shorten the intent log");
-        }
         Ok(())
-    }
-
-    /// Takes one step towards a shorter intent log. Call this when batch `applied` has just been
-    /// applied.
-    fn compact(
-        &self,
-        log: &mut Log,
-        peer_trackers: &[Arc<PeerTracker>],
-        applied: Sequence,
-    ) -> io::Result<()> {
-        if !log.commits.intents.is_empty() {
-            return Ok(());
-        }
-        let synced = || self.shared.lock().synced;
-        if log.intents.is_sync_urgent(synced()) {
-            self.sync_image()?;
-        }
-        log.intents.compact(peer_trackers, applied, synced())
     }
 
     fn record(&self, log: &mut Log, entry: Entry) -> io::Result<()> {
@@ -460,7 +447,8 @@ impl Tracker {
 
     /// Ends the background threads. Once this returns, the tracker writes nothing more.
     pub(crate) fn halt(&self) {
-        let _log = self.log.lock();
+        let mut log = self.log.lock();
+        log.intents.abandon_successor();
         self.shared.lock().halted = true;
         self.apply_due.notify_all();
         self.progress.notify_waiters();
