@@ -85,6 +85,10 @@ pub struct DiskRecord {
     pub attachments: Attachments,
     /// The disk's tombstone. The record stays until every host has deleted and released its copy.
     pub deleted: bool,
+    /// Set while the owner is written off, if `epoch` and the owner's host are not the last that the
+    /// disk is known to have had. See [`DiskRecord::last_known_owner`].
+    #[serde(default)]
+    pub known_owner: Option<(Epoch, HostName)>,
 }
 
 /// The data that a disk's first copy starts with.
@@ -315,6 +319,7 @@ impl DiskRecord {
             attached: Vec::new(),
             attachments: Attachments::default(),
             deleted: false,
+            known_owner: None,
         }
     }
 
@@ -392,6 +397,17 @@ impl DiskRecord {
     /// not exist.
     pub fn is_written_off(&self) -> bool {
         self.owner_since > self.epoch
+    }
+
+    /// Returns the last epoch that a host is known to have won, and that host. If no host is known
+    /// to have owned the disk, the epoch is 0, which nobody ever wins.
+    ///
+    /// This is what operators are shown. It decides nothing.
+    pub fn last_known_owner(&self) -> (Epoch, &HostName) {
+        match &self.known_owner {
+            Some((epoch, host)) => (*epoch, host),
+            None => (self.epoch, &self.owner.host),
+        }
     }
 
     /// Returns whether `host` may send requests to the owner without a guest's certificate.

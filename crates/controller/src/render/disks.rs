@@ -2,7 +2,7 @@
 
 use tidewater_api::agent::{CopyState, IMAGE_FILE, copy_directory};
 use tidewater_api::{CopyRole, Disk, DiskCopy};
-use tidewater_ownership::{CopyLocation, DiskRecord, Epoch, HostName, KeepReason, Retired, Role};
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName, KeepReason, Role};
 
 use super::standbys::standby;
 use crate::cluster::Cluster;
@@ -59,31 +59,20 @@ pub(crate) fn disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     }
 }
 
-/// A record that was rebuilt from the hosts' reports knows neither its epoch nor its owner's host,
-/// until a roll call has found the owner. This returns such a record with the last that are known.
-/// If no copy that has owned the disk is left, it has epoch 0, which no host ever wins.
+/// The epoch and the owner's host of a written-off disk may be placeholders, or out of date. This
+/// returns such a record with the last that the record knows of, or that a host now reports.
 fn with_last_known_owner(cluster: &Cluster, record: &DiskRecord) -> Option<DiskRecord> {
-    let copies = reported_copies(cluster, record.id).filter(|_| record.is_written_off());
-    let owners = copies.map(|(location, copy)| (copy.epochs.won, &location.host));
-    let (epoch, host) = match owners.max().filter(|(won, _)| *won >= record.epoch) {
-        Some(owner) => owner,
-        None if has_invented_owner(record) => (Epoch::UNINITIALIZED, &record.owner.host),
-        None => return None,
-    };
+    if !record.is_written_off() {
+        return None;
+    }
+    let stored = record.last_known_owner();
+    let copies = reported_copies(cluster, record.id);
+    let reported = copies.map(|(location, copy)| (copy.epochs.won, &location.host));
+    let later = reported.max().filter(|(won, _)| *won > stored.0);
+    let (epoch, host) = later.unwrap_or(stored);
     let mut corrected = record.clone();
     (corrected.epoch, corrected.owner.host) = (epoch, host.clone());
     Some(corrected)
-}
-
-/// Whether the record has the first epoch only to say that the disk exists, so that the host which
-/// it names may never have owned the disk. A true owner that was written off is kept as diverged.
-fn has_invented_owner(record: &DiskRecord) -> bool {
-    let is_true_owner = |retired: &Retired| {
-        retired.kept == Some(KeepReason::Diverged) && retired.location.host == record.owner.host
-    };
-    record.is_written_off()
-        && record.epoch == Epoch::UNINITIALIZED.next()
-        && !record.retired.iter().any(is_true_owner)
 }
 
 /// One of a disk's copies as the API shows it, or `None` if the copy is not listed because it holds

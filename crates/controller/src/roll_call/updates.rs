@@ -2,8 +2,8 @@
 
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
-    CopyLocation, DiskId, DiskName, DiskRecord, Epoch, KeepReason, Origin, Outcome, Position,
-    Retired, RollCall,
+    CopyLocation, DiskId, DiskName, DiskRecord, KeepReason, Origin, Outcome, Position, Retired,
+    RollCall,
 };
 
 use super::{has_proof, reported_copies};
@@ -80,8 +80,6 @@ pub(crate) fn record_unknown_disk(cluster: &Cluster, disk: DiskId) -> Option<Reg
     })?;
     let owner = new_copy_on(&location.host);
     let mut record = DiskRecord::new(disk, copy.name.clone(), 0, Origin::Zeroes, owner);
-    record.epoch = Epoch::UNINITIALIZED.next();
-    record.owner_since = record.epoch.next();
     let mut update = cluster.new_update().expect(&disk, tombstone);
     if let Some(tombstone) = tombstone {
         // The deletion was not meant for this copy, so the deleted record comes back to keep it.
@@ -102,6 +100,7 @@ pub(crate) fn record_unknown_disk(cluster: &Cluster, disk: DiskId) -> Option<Reg
         let update = update.delete::<Tombstone>(&disk);
         return Some(update.replace(&disk, None, &record));
     }
+    record.mark_owner_unknown();
     let is_proven = reported_copies(cluster, disk).any(|(at, copy)| has_proof(cluster, at, copy));
     match cluster.catalog.named(&copy.name) {
         None => {}

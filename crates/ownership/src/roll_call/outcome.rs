@@ -21,7 +21,9 @@ impl DiskRecord {
         } else if self.epoch == Epoch::UNINITIALIZED && !self.is_in_doubt(call) {
             None
         } else {
-            self.apply_verdict(&mut next, call)
+            let wait = self.apply_verdict(&mut next, call);
+            next.remember_last_owner(call);
+            wait
         };
         Settlement {
             record: (next != *self).then(|| self.succeeded_by(next, call)),
@@ -88,7 +90,8 @@ impl DiskRecord {
                 next.confirm(call);
             } else {
                 // The disk may have been created and moved since, so it must not be created again.
-                next.write_off(call);
+                next.owner.copy = (call.new_copy_id)();
+                next.mark_owner_unknown();
             }
             return None;
         }
@@ -292,6 +295,7 @@ impl DiskRecord {
         self.rebuilding.take_if(|location| location == new);
         let never_existed = self.is_written_off();
         let old = std::mem::replace(&mut self.owner, new.clone());
+        self.known_owner = None;
         let may_have_last_writes = match call.answer(&old) {
             Some(answer) => !answer.is_stale(),
             None => !call.has_answered(&old.host) || call.unreadable.contains(&old),
@@ -302,11 +306,28 @@ impl DiskRecord {
         }
     }
 
-    /// Replaces the owner with a copy that does not exist, so that the disk is never created anew.
-    fn write_off(&mut self, call: &RollCall) {
-        self.owner.copy = (call.new_copy_id)();
+    /// Says that the disk may exist, although no host is known to have owned it. The owner must be
+    /// a copy that does not exist. The record gets the first epoch, so that the disk is never
+    /// created anew.
+    pub fn mark_owner_unknown(&mut self) {
         self.jump_to(Epoch::UNINITIALIZED.next());
         self.owner_since = self.epoch.next();
+        self.known_owner = Some((Epoch::UNINITIALIZED, self.owner.host.clone()));
+    }
+
+    /// Stores the last owner that has answered for a written-off disk, because that copy may be gone
+    /// by the next roll call. A record that is not settled must not change.
+    fn remember_last_owner(&mut self, call: &RollCall) {
+        if !self.is_written_off() || self.generation != call.generation {
+            return;
+        }
+        let answers = call.answers.iter();
+        let last = answers.map(|answer| (answer.epochs.won, &answer.location.host));
+        if let Some((epoch, host)) = last.max()
+            && epoch > self.last_known_owner().0
+        {
+            self.known_owner = Some((epoch, host.clone()));
+        }
     }
 
     fn jump_to(&mut self, epoch: Epoch) {

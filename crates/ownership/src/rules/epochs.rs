@@ -98,6 +98,7 @@ impl DiskRecord {
         if lost_writes {
             self.no_loss_since = self.epoch;
         }
+        self.known_owner = None;
         self.provisional = None;
         self.approved = None;
         self.clear_in_sync();
