@@ -19,6 +19,7 @@ macro_rules! on_both_registries {
 
 mod access;
 mod agent;
+mod attachments;
 mod batches;
 mod browser;
 mod claims;
@@ -28,6 +29,7 @@ mod disks;
 mod evacuations;
 mod failover;
 mod hostile;
+mod lost_owners;
 mod monitoring;
 mod moves;
 mod restores;

@@ -3,16 +3,17 @@
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use tidewater_api::{AttachOptions, Attachment, Disk, ProblemKind};
-use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
+use tidewater_api::{AttachOptions, Attachment, Disk};
+use tidewater_ownership::{AttachmentNumber, Change, DiskId, DiskName, DiskRecord, HostName};
 use utoipa_axum::routes;
 
 use crate::cluster::Cluster;
 use crate::controller::Caller;
 use crate::decide;
-use crate::failure::{ApiError, ApiResult};
+use crate::failure::ApiError;
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::render;
+use crate::store::Versioned;
 
 pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(attach_disk, detach_disk))
@@ -33,45 +34,57 @@ async fn attach_disk(
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.host_entry(&host)?;
         decide::expect_up(cluster, &host)?;
+        let record = cluster.record(&disk)?;
         let edit = cluster.new_update().expect(&host, Some(entry));
-        let attach = Change::Attach(host.clone(), mode);
-        Ok((
-            decide::revise_within(cluster, edit, cluster.record(&disk)?, &[attach], None)?,
-            (),
-        ))
+        let attach = [Change::Attach(host.clone(), mode)];
+        let edit = decide::revise_within(cluster, edit, record, &attach, None)?;
+        let after = record.apply(&attach[0], 0).map_err(ApiError::conflict)?;
+        let made = after.record.attachments.on(&host);
+        let made = made.expect("a host that is attached has an attachment");
+        Ok((edit, (record.id, made.number)))
     });
-    decision.await?;
-    let is_decided = |cluster: &Cluster| {
-        let outcome = ready_attachment(cluster, &disk, &host);
-        !outcome.is_err_and(|failure| failure.0.kind == ProblemKind::Unavailable)
+    let made = decision.await?;
+    // The change may have fenced a guest, so no failure from here on is a refusal.
+    let ready = |cluster: &Cluster| {
+        ready_attachment(cluster, &disk, &host, made).map_err(ApiError::unavailable)
     };
-    controller.wait_at_most(REPORT_TIMEOUT, is_decided).await;
-    controller.read(|cluster| ready_attachment(cluster, &disk, &host).map(Json))
+    controller
+        .wait_at_most(REPORT_TIMEOUT, |cluster| ready(cluster).is_ok())
+        .await;
+    controller.read(ready).map(Json)
 }
 
-/// The attachment to `host`, once a guest can rely on it. Until then the failure is "unavailable".
-fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> ApiResult<Attachment> {
-    let record = cluster.record(disk)?;
+/// The attachment that a request has made, once a guest can rely on it. Otherwise this says why no
+/// guest can.
+fn ready_attachment(
+    cluster: &Cluster,
+    disk: &DiskName,
+    host: &HostName,
+    (id, number): (DiskId, AttachmentNumber),
+) -> Result<Attachment, String> {
+    let is_current = |record: &&Versioned<DiskRecord>| {
+        let newest = record.attachments.on(host);
+        newest.is_some_and(|newest| newest.number == number)
+    };
+    let record = cluster.catalog.disks.get(&id).filter(is_current);
+    let record = record.ok_or_else(|| {
+        format!(
+            "{disk} was attached to {host}, and any guest which that has fenced stays fenced. But \
+             the attachment has since been ended or replaced, so do not use it. `tidewater disk \
+             show {disk}` says which host may write now"
+        )
+    })?;
     let attachments = &record.attachments;
-    let number = attachments
-        .on(host)
-        .map(|attachment| attachment.number)
-        .ok_or_else(|| {
-            ApiError::conflict(format!(
-                "the attachment to {host} was fenced or detached meanwhile"
-            ))
-        })?;
     let socket = cluster
         .host_status(host)
         .filter(|status| status.attachments.get(disk) == Some(&number))
         .and_then(|status| status.sockets.get(disk).cloned())
-        .ok_or_else(|| ApiError::unavailable(format!("{host} has yet to make the socket")))?
+        .ok_or_else(|| format!("{host} has yet to make the socket"))?
         .map_err(|why| {
-            // This is no refusal: the attachment is in the record, and may have fenced a guest.
-            ApiError::unavailable(format!(
+            format!(
                 "{disk} is attached to {host}, but {host} {why}. It keeps trying; check its \
                  --vhost-dir, and run this command again"
-            ))
+            )
         })?;
     // The destination of a live migration fences nobody until its first write. Until then the owner
     // need only know which guest writes now, and that the new number has been issued. Otherwise a
@@ -87,19 +100,20 @@ fn ready_attachment(cluster: &Cluster, disk: &DiskName, host: &HostName) -> ApiR
     };
     if !is_confirmed {
         let owner = &record.owner.host;
-        return Err(ApiError::unavailable(format!(
+        return Err(format!(
             "{disk} is attached to {host}, but its owner {owner} has not confirmed that, so another \
              guest may still write. Start the agent on {owner} or promote the standby, and run \
              this command again"
-        )));
+        ));
     }
+    let entry = cluster.host_entry(host).map_err(|why| why.to_string())?;
     let nbd_export = format!("follow/{disk}@{}/{number}", record.write_session());
     Ok(Attachment {
         disk: disk.clone(),
         host: host.clone(),
         socket,
         nbd_uri: render::uri(cluster, host, &nbd_export),
-        nbd_address: cluster.host_entry(host)?.registration.nbd_address.clone(),
+        nbd_address: entry.registration.nbd_address.clone(),
         nbd_export,
         nbd_tls: cluster.uses_tls,
     })

@@ -1,0 +1,66 @@
+//! Tests of an `attach` that another operator overtakes after it has changed the record.
+
+use reqwest::{Method, StatusCode};
+use tidewater_ownership::AttachmentNumber;
+use tokio::task::JoinHandle;
+
+use crate::cluster::{Cluster, name, until};
+
+on_both_registries! {
+    an_attach_that_is_fenced_before_its_response_is_not_refused,
+    an_attach_whose_disk_is_deleted_before_its_response_is_not_refused,
+    an_attach_does_not_respond_with_a_later_attachment_of_its_host,
+}
+
+/// Starts an `attach`, and returns once it has made the attachment `number`. A scripted agent makes
+/// no socket by itself, so the request then waits.
+async fn attach(cluster: &Cluster, host_and_mode: &str, number: u32) -> JoinHandle<StatusCode> {
+    let path = format!("/v1/disks/db/attachments/{host_and_mode}");
+    let request = cluster.request(Method::PUT, &path);
+    let response = tokio::spawn(async { request.send().await.unwrap().status() });
+    let number = AttachmentNumber(number);
+    until(async || {
+        let attachments = cluster.record("db").await.attachments;
+        attachments.has_issued(number).then_some(())
+    })
+    .await;
+    response
+}
+
+/// Attaches a disk to `ash`, and starts the `attach` to `birch` that fences that guest.
+async fn fence_a_guest(cluster: &Cluster) -> JoinHandle<StatusCode> {
+    cluster.create("db", "ash").await;
+    attach(cluster, "ash", 1).await;
+    attach(cluster, "birch?mode=force", 2).await
+}
+
+async fn an_attach_that_is_fenced_before_its_response_is_not_refused(cluster: Cluster) {
+    let overtaken = fence_a_guest(&cluster).await;
+    attach(&cluster, "beech?mode=force", 3).await;
+    assert_eq!(overtaken.await.unwrap(), StatusCode::SERVICE_UNAVAILABLE);
+}
+
+async fn an_attach_whose_disk_is_deleted_before_its_response_is_not_refused(cluster: Cluster) {
+    let overtaken = fence_a_guest(&cluster).await;
+    let delete = cluster.request(Method::DELETE, "/v1/disks/db?force=true");
+    assert_eq!(delete.send().await.unwrap().status(), StatusCode::OK);
+    assert_eq!(overtaken.await.unwrap(), StatusCode::SERVICE_UNAVAILABLE);
+}
+
+async fn an_attach_does_not_respond_with_a_later_attachment_of_its_host(cluster: Cluster) {
+    let overtaken = fence_a_guest(&cluster).await;
+    attach(&cluster, "beech?mode=migrating", 3).await;
+    let migration = attach(&cluster, "birch?mode=migrating", 4).await;
+
+    let record = cluster.record("db").await;
+    cluster.agents["birch"].script(|report| {
+        report.attachments.insert(name("db"), AttachmentNumber(4));
+        report.sockets.insert(name("db"), Ok("/db.sock".into()));
+    });
+    let owner = cluster.agents["ash"].edit(record.owner.copy, |copy| {
+        copy.attachments = record.attachments.clone();
+    });
+    owner.await;
+    assert_eq!(migration.await.unwrap(), StatusCode::OK);
+    assert_eq!(overtaken.await.unwrap(), StatusCode::SERVICE_UNAVAILABLE);
+}
