@@ -2,7 +2,7 @@
 
 use std::{fs, net::SocketAddr, path::Path, process::Command};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 use crate::{
     cli::Cli,
@@ -11,6 +11,24 @@ use crate::{
     process::Run,
     wait::{TIMEOUT, wait_for},
 };
+
+/// One line of `etcdctl member list`.
+struct ListedMember {
+    id: String,
+    peer_url: String,
+}
+
+impl ListedMember {
+    fn parse(line: &str) -> Result<Self> {
+        match line.split(',').map(str::trim).collect::<Vec<_>>()[..] {
+            [id, _status, _name, peer_url, ..] => Ok(Self {
+                id: id.into(),
+                peer_url: peer_url.into(),
+            }),
+            _ => bail!("etcdctl has listed a member as `{line}`"),
+        }
+    }
+}
 
 /// The port of a controller that only the rig knows of.
 const READER_PORT: u16 = 17404;
@@ -102,10 +120,8 @@ impl Cluster {
 
     /// Returns the ids of etcd's members, as the member `name` knows them.
     pub fn etcd_members_known_to(&self, name: &str) -> Result<Vec<String>> {
-        let mut etcdctl = self.etcdctl([self.node(name)])?;
-        let list = etcdctl.args(["member", "list"]).run()?;
-        let ids = list.lines().filter_map(|line| line.split_once(','));
-        Ok(ids.map(|(id, _)| id.into()).collect())
+        let members = self.list_etcd_members([self.node(name)])?;
+        Ok(members.into_iter().map(|member| member.id).collect())
     }
 
     /// Replaces an etcd member as its operator would, and waits until it serves. A member that has
@@ -113,17 +129,15 @@ impl Cluster {
     pub fn replace_etcd_member(&self, name: &str) -> Result<()> {
         let member = self.node(name);
         let peer_url = format!("http://{}", member.etcd_peer_address());
-        let ask_the_others = |arguments: &[&str]| {
-            let others = self
-                .with_role(Role::Etcd)
-                .filter(|other| other.name() != name);
-            self.etcdctl(others)?.args(arguments).run()
+        let others = || {
+            self.with_role(Role::Etcd)
+                .filter(|other| other.name() != name)
         };
-        // Each line of the list begins with a member's id, and contains the URL for its peers.
+        let ask_the_others = |arguments: &[&str]| self.etcdctl(others())?.args(arguments).run();
         let listed_id = || -> Result<Option<String>> {
-            let list = ask_the_others(&["member", "list"])?;
-            let line = list.lines().find(|line| line.contains(&peer_url));
-            Ok(line.and_then(|line| Some(line.split_once(',')?.0.into())))
+            let mut members = self.list_etcd_members(others())?.into_iter();
+            let listed = members.find(|listed| listed.peer_url == peer_url);
+            Ok(listed.map(|listed| listed.id))
         };
         member.wipe()?;
         wait_for("etcd to remove a member", TIMEOUT, || {
@@ -146,6 +160,15 @@ impl Cluster {
             ensure!(self.is_etcd_member_healthy(name), "it does not answer");
             Ok(())
         })
+    }
+
+    /// Returns etcd's members, as one of `asked` knows them.
+    fn list_etcd_members<'a>(
+        &self,
+        asked: impl IntoIterator<Item = &'a Node>,
+    ) -> Result<Vec<ListedMember>> {
+        let list = self.etcdctl(asked)?.args(["member", "list"]).run()?;
+        list.lines().map(ListedMember::parse).collect()
     }
 
     fn etcdctl<'a>(&self, members: impl IntoIterator<Item = &'a Node>) -> Result<Command> {
