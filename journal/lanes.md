@@ -27,6 +27,13 @@ Only the last was built. Its cost is that one slow lane holds up the whole strea
 5. Lanes open once a stream sends 16 MiB in 50 ms, and close after 2 s below that rate, when everything on them has been acknowledged. An
    idle standby therefore has one connection and one thread, and the number of streams with lanes is bounded by the link's rate.
 
+## Lanes under faults
+
+The torture rig's disks hold 4 MiB, so its streams never reached 2.7 Gb/s, and no fault had ever met a lane. Larger moves would have needed 16 MiB in
+50 ms from devices that are served through FUSE, and would have put only bulk copy on lanes. So the rate is a setting of the agent, `--lanes-above`,
+which also suits a path on which one connection is slow. A payload that reaches that rate by itself counts as large. At a very low rate every guest's write
+therefore travels on a lane, between the recovery points, checkpoints and cutovers on the stream's own connection. The rig gives each host another rate.
+
 ## Checkpoints
 
 A crash may cost 128 MiB or half a second of the link, whichever is more. Scaling the limit by a measured rate would overshoot whenever

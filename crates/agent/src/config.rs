@@ -40,6 +40,10 @@ pub struct Config {
     /// What its link can send, such as 25Gbit
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub uplink: Option<u64>,
+    /// The rate above which a copy to another host uses three more connections. Lower it if one
+    /// connection cannot reach it, as on a long or lossy path [default: 2.7Gbit]
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    pub lanes_above: Option<u64>,
     /// Space to set aside under --data, so that a full host can be evacuated [default: in
     /// proportion to the disks that it owns]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]

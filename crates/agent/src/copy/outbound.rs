@@ -196,6 +196,7 @@ impl Streams {
             // Standbys are seeded after every move, and one after another.
             rank: job.map_or(replica.copy.0 | 1 << 63, |job| job.rank),
             must_converge: job.is_some(),
+            lanes_above_bytes_per_second: self.copy.context.config.lanes_above,
         }
     }
 

@@ -41,6 +41,8 @@ pub struct MirrorConfig {
     pub rank: u64,
     /// Whether a handoff is wanted.
     pub must_converge: bool,
+    /// The rate above which a new stream opens lanes, if the operator has set one.
+    pub lanes_above_bytes_per_second: Option<u64>,
 }
 
 /// The state of the stream, for tasks that wait for it to change.

@@ -15,14 +15,16 @@ use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::sleep;
 
+use crate::pacing::bytes_in;
 use crate::protocol::lane::{LANES, LaneId, StreamId};
 use crate::protocol::message::{Frame, Message};
 use crate::protocol::wire::FrameWriter;
 
-/// A smaller payload is sent sooner by the stream's own thread than by waking another.
+/// A smaller payload is sent sooner by the stream's own thread than by waking another. It still
+/// counts as large if it is enough by itself to make the stream fast.
 const PAYLOAD_BYTES_MIN: u64 = 64 << 10;
-/// A stream is fast if it sends this much in large payloads within [`FAST_PERIOD`]. That is 2.7
-/// Gb/s, or about a quarter of what one connection can carry.
+/// By default a stream is fast if it sends this much in large payloads within [`FAST_PERIOD`]. That
+/// is 2.7 Gb/s, or about a quarter of what one connection can carry.
 const FAST_BYTES: u64 = 16 << 20;
 const FAST_PERIOD: Duration = Duration::from_millis(50);
 /// Lanes are closed once the stream has not been fast for this long.
@@ -75,6 +77,8 @@ struct OpenLane {
 /// acknowledgement to [`Lanes::acknowledged`], while [`Lanes::maintain`] runs beside them.
 pub(super) struct Lanes {
     stream: StreamId,
+    /// The stream is fast if it sends this much in large payloads within [`FAST_PERIOD`].
+    fast_bytes: u64,
     /// The lanes that take new payloads, with the one that was used longest ago first.
     open: RefCell<Vec<OpenLane>>,
     sent_frames: Cell<u64>,
@@ -88,9 +92,12 @@ pub(super) struct Lanes {
 }
 
 impl Lanes {
-    pub(super) fn new(stream: StreamId, now: Instant) -> Self {
+    /// Lanes will open above `bytes_per_second`, or above the default rate if that is `None`.
+    pub(super) fn new(stream: StreamId, bytes_per_second: Option<u64>, now: Instant) -> Self {
+        let fast_bytes = bytes_per_second.map_or(FAST_BYTES, |rate| bytes_in(FAST_PERIOD, rate));
         Self {
             stream,
+            fast_bytes: fast_bytes.max(1),
             open: RefCell::default(),
             sent_frames: 0.into(),
             acknowledged_frames: 0.into(),
@@ -106,7 +113,7 @@ impl Lanes {
     pub(super) async fn divert(&self, frame: Frame) -> io::Result<(Frame, u64)> {
         let number = self.sent_frames.replace(self.sent_frames.get() + 1);
         let bytes = frame.payload_bytes();
-        let lane = (bytes >= PAYLOAD_BYTES_MIN).then(|| {
+        let lane = (bytes >= PAYLOAD_BYTES_MIN.min(self.fast_bytes)).then(|| {
             self.measure(bytes, Instant::now());
             self.choose()
         });
@@ -184,10 +191,11 @@ impl Lanes {
     }
 
     fn measure(&self, bytes: u64, now: Instant) {
-        let (started, sent_bytes) = self.period.get();
+        let (mut started, mut sent_bytes) = self.period.get();
         if now > started + FAST_PERIOD {
-            self.period.set((now, bytes));
-        } else if sent_bytes + bytes < FAST_BYTES {
+            (started, sent_bytes) = (now, 0);
+        }
+        if sent_bytes + bytes < self.fast_bytes {
             self.period.set((started, sent_bytes + bytes));
         } else {
             self.period.set((now, 0));
@@ -256,7 +264,7 @@ mod tests {
     ) -> io::Result<()> {
         let network = Network::default();
         let joined = network.table.open(stream(1));
-        let lanes = Lanes::new(stream(1), Instant::now());
+        let lanes = Lanes::new(stream(1), None, Instant::now());
         let testing = async {
             lanes.measure(FAST_BYTES, lanes.period.get().0);
             while lanes.open.borrow().len() < LANES.into() {

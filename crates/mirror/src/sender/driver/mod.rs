@@ -97,9 +97,11 @@ impl Mirror {
         outbound.tracker().run_in_background()?;
         self.record_hello(&hello);
 
+        let id = StreamId::of(&outbound.reader().key);
+        let lanes_above = self.mirror_config.borrow().lanes_above_bytes_per_second;
         let stream = Stream {
             mirror: self,
-            lanes: Lanes::new(StreamId::of(&outbound.reader().key), Instant::now()),
+            lanes: Lanes::new(id, lanes_above, Instant::now()),
             reads: ReadQueue::new(outbound.reader(), &self.drive),
             outbound: outbound.into(),
             budget: Budget::new(self, route),
