@@ -40,3 +40,11 @@ replaced the registry 2.5 s after that. The move appears nowhere in the history.
 For a while the checker accepted such a change, and likewise a standby that an evacuation had sent elsewhere, without being able to check the destination.
 Listing the moves just before each restore would only have narrowed the race. The rig now closes it: it stops the controllers, and then reads their store through
 one more controller, on a port that no agent knows. Both excuses are gone.
+
+## A wait for a replica that was destroyed
+
+A disk may wait for an operator if one of its replicas was destroyed while the registry had a fault. The rig first accepted any replica that the
+destroyed host had ever had, and then any from the last view before the fault onwards. That still included a replica which was added after the fault,
+and which therefore cannot be gone. The evidence must now lie between the last view before the fault and the first view after it, and a move that is
+still queued is no evidence. One excuse remains wider than the product's rule: the rig cannot see whether the owner had asked for an epoch, so it also accepts
+a wait for a replica that could not have taken the disk over.

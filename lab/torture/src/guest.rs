@@ -32,6 +32,9 @@ pub(crate) fn start_all<'scope>(
     if random.u8(..3) == 0 {
         roles.push(Guest::keep_a_deep_queue);
     }
+    if random.bool() {
+        roles.push(Guest::commit_like_a_database);
+    }
     for role in roles {
         let guest = Guest {
             harness,
@@ -170,6 +173,30 @@ impl<'a> Guest<'a> {
                     break;
                 }
                 self.submit(&mut session, actions);
+            }
+        }
+    }
+
+    /// Flushes after every write or two, and waits for each answer, as a database does with its log.
+    fn commit_like_a_database(mut self) {
+        while self.subject.is_in_use() {
+            // The rests keep the record small, and leave times in which unflushed writes pile up.
+            sleep_ms(self.random.u64(10..1500));
+            let host = self.harness.any_host(&mut self.random);
+            let Ok(mut session) =
+                Session::open(self.harness, self.subject, host, Export::Follow, TIMEOUT)
+            else {
+                continue;
+            };
+            for _ in 0..self.random.u32(10..200) {
+                let writes = (0..self.random.u8(1..=2))
+                    .map(|_| session::write(self.subject, self.sectors(), false))
+                    .collect();
+                let is_committed = self.submit(&mut session, writes)
+                    && self.submit(&mut session, vec![Action::Flush]);
+                if !is_committed || !self.subject.is_in_use() || self.is_being_detached(host) {
+                    break;
+                }
             }
         }
     }

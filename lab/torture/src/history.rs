@@ -11,7 +11,7 @@ use std::{
 
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
-use tidewater_rig::{Disk, Move};
+use tidewater_rig::{CopyRole, Disk, Move, MoveState};
 
 use crate::attachment::AttachmentCommand;
 
@@ -79,6 +79,9 @@ pub struct History {
     /// The controllers and etcd members, and the agents that share a machine with one.
     #[serde(default)]
     pub registry_hosts: BTreeSet<String>,
+    /// How many extra connections of streams were open as rounds began, summed over all rounds.
+    #[serde(default)]
+    pub lanes_seen: u64,
     /// What happened to each disk, by its name. Names are never reused.
     pub disks: BTreeMap<String, DiskHistory>,
 }
@@ -90,6 +93,39 @@ impl History {
             .iter()
             .filter(|fault| fault.kind.replaces_registry())
             .map(|fault| fault.span)
+    }
+
+    /// When the storage of `host` was last destroyed, if it ever was.
+    pub fn last_destruction(&self, host: &str) -> Option<Span> {
+        let destroys =
+            |fault: &&Fault| fault.kind.destroys_storage() && fault.node.as_deref() == Some(host);
+        self.faults.iter().rfind(destroys).map(|fault| fault.span)
+    }
+
+    /// Whether `host` may have had a replica of `disk` when its storage was last destroyed.
+    ///
+    /// Such a replica is in a view between the last one before the fault and the first one after it.
+    /// If it came and went between two views, its move was seen under way in that time.
+    pub fn had_replica_when_destroyed(&self, disk: &str, host: &str) -> bool {
+        let Some((disk, fault)) = self.disks.get(disk).zip(self.last_destruction(host)) else {
+            return false;
+        };
+        let views = || disk.views.iter().map(|seen| seen.span);
+        let before = views().filter(|view| view.end < fault.start);
+        let after = views().filter(|view| view.start > fault.end);
+        let start = before.map(|view| view.start).max().unwrap_or(0);
+        let end = after.map(|view| view.end).min().unwrap_or(NEVER);
+        let is_shown = disk.views.iter().any(|seen| {
+            let role = seen.value.copy_on(host).map(|copy| copy.role);
+            seen.span.overlaps(Span { start, end })
+                && matches!(role, Some(CopyRole::Standby | CopyRole::Incoming))
+        });
+        let is_destination = disk.moves.iter().any(|Seen { span, value: job }| {
+            let start = fault.start;
+            let has_copy = job.state != MoveState::Queued && !job.state.is_final();
+            span.overlaps(Span { start, end }) && has_copy && job.to.as_deref() == Some(host)
+        });
+        is_shown || is_destination
     }
 }
 

@@ -25,6 +25,11 @@ use crate::{
     operator::operate,
 };
 
+/// The rates above which hosts open a stream's extra connections. Guests here never reach the default,
+/// which the fourth host keeps. The first rate puts all data on those connections, the second leaves
+/// small writes on the stream's own, and at the third they keep opening and closing.
+const LANES_ABOVE: [(&str, &str); 3] = [("ash", "1KB"), ("cedar", "200KB"), ("dogwood", "3MB")];
+
 /// Where a cluster keeps its registry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Registry {
@@ -206,6 +211,7 @@ fn torture(
             let start = harness.now();
             sleep_ms(random.u64(1000..3000));
             harness.history.lock().calms.push(harness.since(start));
+            harness.history.lock().lanes_seen += open_lanes(&cluster);
             let aftermath = nemesis.round(&mut random)?;
             let revive = || {
                 cluster
@@ -254,6 +260,9 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
         .controllers(controllers)
         .tls(plan.tls)
         .file_systems(file_system, 1 << 30);
+    for (host, rate) in LANES_ABOVE {
+        builder = builder.args(host, &["--lanes-above", rate]);
+    }
     if plan.mix == Mix::Rollbacks {
         // This is the guide's layout. Names of nodes that the cluster lacks are ignored.
         builder = builder
@@ -273,6 +282,13 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
         builder = builder.adjustable_clocks();
     }
     builder.start()
+}
+
+/// Counts the extra connections that streams have open now, each of which has a thread.
+fn open_lanes(cluster: &Cluster) -> u64 {
+    let agents = cluster.with_role(Role::Agent);
+    let threads = agents.flat_map(|agent| agent.threads().unwrap_or_default());
+    threads.filter(|thread| thread.name == "send-lane").count() as u64
 }
 
 /// The controllers and etcd members, and the agents that share a machine with one.

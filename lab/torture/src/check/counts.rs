@@ -63,6 +63,14 @@ impl Counts {
                 fault.detail.starts_with("at ").into(),
             );
             counts.add(
+                "faults:at-commits",
+                fault.detail.starts_with("at batch-after-commit").into(),
+            );
+            counts.add(
+                "faults:stalled-lanes",
+                fault.detail.contains("-lane").into(),
+            );
+            counts.add(
                 "faults:late-peers",
                 fault.detail.contains("late peer").into(),
             );
@@ -79,6 +87,7 @@ impl Counts {
             counts.add("rollbacks", fault.kind.is_rollback().into());
             counts.add("power-cuts", is_cut.into());
         }
+        counts.add("lanes", history.lanes_seen);
         let restores = Restores::new(history);
         for disk in history.disks.values() {
             counts.add("disks", 1);

@@ -3,12 +3,12 @@
 use std::{sync::atomic::Ordering, time::Duration};
 
 use anyhow::{Error, Result, bail, ensure};
-use tidewater_rig::{CopyRole, Disk, MoveState, StandbyState, wait_for};
+use tidewater_rig::{Disk, MoveState, StandbyState, wait_for};
 
 use super::{Operator, TIMEOUT};
 use crate::{
     harness::{Aftermath, may_fail, sleep_ms},
-    history::{Action, Export, Fault, Order, RECOVERY, Recovery},
+    history::{Action, Export, Order, RECOVERY, Recovery},
     rivals,
     session::{self, Session},
     waits,
@@ -74,41 +74,10 @@ impl Operator<'_> {
         let Some(waiting) = &view.waiting else {
             return false;
         };
+        let history = self.harness.history.lock();
         aftermath.destroyed.iter().any(|host| {
             let reason = format!("the replica on {host} is gone");
-            waiting.reason.contains(&reason) && self.had_replica_when_destroyed(host)
-        })
-    }
-
-    /// Whether `host` may have had a replica of the disk when its storage was last destroyed.
-    fn had_replica_when_destroyed(&self, host: &String) -> bool {
-        let destroys =
-            |fault: &&Fault| fault.kind.destroys_storage() && fault.node.as_ref() == Some(host);
-        let history = self.harness.history.lock();
-        let Some(destroyed_at) = history
-            .faults
-            .iter()
-            .rfind(destroys)
-            .map(|fault| fault.span.start)
-        else {
-            return false;
-        };
-        drop(history);
-        self.harness.record(&self.subject.name, |disk| {
-            let last_before = disk
-                .views
-                .iter()
-                .rposition(|seen| seen.span.end < destroyed_at);
-            let is_shown = disk.views[last_before.unwrap_or(0)..].iter().any(|seen| {
-                let role = seen.value.copy_on(host).map(|copy| copy.role);
-                matches!(role, Some(CopyRole::Standby | CopyRole::Incoming))
-            });
-            let is_destination = disk.moves.iter().any(|seen| {
-                seen.span.end >= destroyed_at
-                    && !seen.value.state.is_final()
-                    && seen.value.to.as_ref() == Some(host)
-            });
-            is_shown || is_destination
+            waiting.reason.contains(&reason) && history.had_replica_when_destroyed(&view.name, host)
         })
     }
 
@@ -160,21 +129,12 @@ impl Operator<'_> {
         let Some((seen_at, job)) = last_seen else {
             return false;
         };
-        let destroys_a_party = |fault: &Fault| {
-            let is_party = |host: &String| *host == job.from || job.to.as_ref() == Some(host);
-            fault.kind.destroys_storage()
-                && fault.span.end > seen_at
-                && fault.node.as_ref().is_some_and(is_party)
-        };
+        let history = self.harness.history.lock();
+        let parties = job.to.iter().chain([&job.from]);
+        let mut destructions = parties.filter_map(|host| history.last_destruction(host));
         aftermath.may_have_started_cold
             && format!("{error:#}").contains(&format!("there is no move {id}"))
-            && self
-                .harness
-                .history
-                .lock()
-                .faults
-                .iter()
-                .any(destroys_a_party)
+            && destructions.any(|destruction| destruction.end > seen_at)
     }
 
     /// A disk whose owner's storage was destroyed may stay unavailable, but an alert must say so.

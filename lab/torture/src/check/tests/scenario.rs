@@ -18,7 +18,12 @@ pub(super) struct Scenario {
 impl Scenario {
     /// Adds a stale copy to the last view.
     pub(super) fn with_stale_copy(&mut self, host: &str) {
-        let copy = json!({"host": host, "role": "stale", "epoch": 0, "uri": "", "path": ""});
+        self.with_copy(host, "stale");
+    }
+
+    /// Adds a copy to the last view.
+    pub(super) fn with_copy(&mut self, host: &str, role: &str) {
+        let copy = json!({"host": host, "role": role, "epoch": 0, "uri": "", "path": ""});
         let view = self.disk().views.last_mut().unwrap();
         view.value
             .copies
