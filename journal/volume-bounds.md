@@ -1,4 +1,4 @@
-# Three bounds in the volume that did not hold
+# Four bounds in the volume that did not hold
 
 Date: 2027-01-04. Status: in force.
 
@@ -37,3 +37,11 @@ A long write is cut into edits of 1 MiB, which were slices of the request's buff
 64 MiB could hold on to 64 requests of 32 MiB, which is 2 GiB. Counting the whole request for each slice would overflow the queue after two
 writes. So the pieces of a tracked write that is longer than 1 MiB are now copied. That took the guest's thread from between 110 and 170 µs of CPU
 for each MiB to between 190 and 260. Writes of 1 MiB or less, and untracked writes, are not copied.
+
+## A stream that resumed walked the rest of the image
+
+To know how much was left, a stream that resumed its first pass counted every extent ahead of it, before it sent its first frame. That takes two system
+calls for each extent. Random writes to a tenth of a thin 2 TiB disk make about 48 million extents. The receiver waits only 60 s for a frame, so such a move
+could have failed at every try. The figure only guides planning, so it is now estimated from the first 32 extents of each of 128 slices, and is never more than
+the image's size on its file system. A slice with no more extents than that is counted exactly. Storing the figure with each checkpoint would have been
+exact, but would have changed the intent log's format and missed what the guest adds while no stream runs.

@@ -23,6 +23,11 @@ const TRIM_BLOCKS_MIN: u64 = 16;
 /// How many of a copy batch's runs are read at once. A drive needs about this many small reads to
 /// reach its rate.
 const READ_DEPTH: usize = 32;
+/// What is left of a first pass is estimated from this many equal slices, and from the first
+/// [`SAMPLED_EXTENTS`] of each. A thin disk of 2 TiB can have tens of millions of extents, and the
+/// peer would give the stream up before all were counted. Both values are judgements.
+const SAMPLED_SLICES: u64 = 128;
+const SAMPLED_EXTENTS: usize = 32;
 
 /// One peer's [`Backlog`], together with the image that its blocks are read from.
 ///
@@ -122,10 +127,25 @@ impl PeerTracker {
         if unscanned.start == 0 {
             return Ok(self.image.allocated_bytes());
         }
-        self.image
-            .data_in(self.bytes(unscanned))
-            .map(|data| data.map(|bytes| bytes.end - bytes.start))
-            .sum()
+        let slices = unscanned.pieces(unscanned.len().div_ceil(SAMPLED_SLICES).max(1));
+        let estimates = slices.map(|slice| self.estimate_data_bytes(self.bytes(slice)));
+        let estimate: u64 = estimates.sum::<io::Result<_>>()?;
+        Ok(estimate.min(self.image.allocated_bytes()))
+    }
+
+    /// Counts the data in the first extents of `slice`, and assumes that the rest is as dense.
+    fn estimate_data_bytes(&self, slice: ByteRange) -> io::Result<u64> {
+        let mut data_bytes = 0;
+        for (index, data) in self.image.data_in(slice.clone()).enumerate() {
+            let data = data?;
+            if index == SAMPLED_EXTENTS {
+                let scaled = u128::from(data_bytes) * u128::from(slice.end - slice.start);
+                let estimate = u64::try_from(scaled / u128::from(data.start - slice.start));
+                return Ok(estimate.expect("the data is no longer than the slice"));
+            }
+            data_bytes += data.end - data.start;
+        }
+        Ok(data_bytes)
     }
 
     /// Takes about `bytes_max` of data from `backlog`, which must be this peer's. The caller must

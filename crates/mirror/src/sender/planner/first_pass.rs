@@ -1,6 +1,6 @@
 //! Estimates how much data the first pass has yet to reach.
 //!
-//! Counting it would mean walking the extents of the whole image. So it is counted once, when the
+//! Counting it would mean walking the extents of the whole image. So it is sampled once, when the
 //! stream opens, and adjusted for what is copied and for what the guest adds to a thin disk.
 
 use std::time::{Duration, Instant};
