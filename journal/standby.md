@@ -60,3 +60,10 @@ That left a new leader, which knows no highest position, and an owner that repea
 | only one for a position that the standby has itself reported | a second more of lag on every busy disk |
 | one that no later report of the standby's contradicts | wrong for up to a second after an election |
 | one for the same opening of the copy, or for a position that it still has (kept) | a random number in two reports |
+
+## Damage that is found while a stream runs
+
+A standby that finds its journal or its spill damaged drops them, gives up its recovery point and its checkpoint, and is compared by hash. That was written for the
+time between streams, but three callers reach it during one: the point that seals a spill, a promotion's cutover, and a reader that opens the standby. Each carried on.
+The stream then stored a checkpoint or a point over an image that lacked acknowledged writes, and a promotion could complete with such an image. The standby now
+remembers that it has dropped writes, and refuses every point, checkpoint and cutover until a new stream begins.

@@ -106,6 +106,9 @@ pub enum VolumeError {
     /// A step of the replica failed, and the replica has not been reloaded since.
     #[error("the copy is recovering from an earlier error")]
     Recovering,
+    /// A standby has dropped damaged files, which held writes of the stream that is running.
+    #[error("the standby's staged writes were damaged, so it must be compared with the owner")]
+    StagingDropped,
     /// A replica's write would use up the free space that its host must keep.
     #[error("No space left for this copy; it carries on once its host has room")]
     NoHeadroom {
@@ -163,6 +166,7 @@ impl VolumeError {
             | Self::CheckpointInsidePoint
             | Self::PointTooLarge { .. }
             | Self::Recovering
+            | Self::StagingDropped
             | Self::ValueTooLarge { .. }
             | Self::Encoding(_)
             | Self::NoRandomness(_) => io::ErrorKind::Other,

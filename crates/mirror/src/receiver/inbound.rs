@@ -298,13 +298,13 @@ impl Inbound {
             return Err(ProtocolError::InvalidStandbyBacklogs.into());
         }
         let replica = self.volume.replica();
+        replica.reset_to_last_point()?;
         if replica
             .point()
             .is_some_and(|point| point.position != cutover.checkpoint.position)
         {
             return Err(ProtocolError::CutoverWithoutLastPoint.into());
         }
-        replica.reset_to_last_point()?;
         replica.save(cutover.checkpoint)?;
         crash::point("destination-after-sync");
 

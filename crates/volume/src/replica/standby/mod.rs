@@ -5,6 +5,7 @@ mod reload;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -49,6 +50,9 @@ pub struct Replica {
     inner: Mutex<Inner>,
     /// Separate from `inner`, so that a report never waits while writes are applied to the image.
     points: Mutex<Points>,
+    /// Set when damaged staging has been dropped, until the next stream begins. A stream that is
+    /// running has had those writes acknowledged, and would never send them again.
+    has_dropped_damage: AtomicBool,
     /// An older image of the disk, from which this copy may read matching blocks. It is never
     /// written.
     seed: Mutex<Option<Arc<Image>>>,
@@ -109,9 +113,10 @@ impl Replica {
                 unchecked_bytes_left: 0,
             }),
             points: Mutex::default(),
+            has_dropped_damage: false.into(),
             seed: Mutex::default(),
         };
-        replica.reset_to_last_point()?;
+        replica.begin_stream()?;
         Ok(replica)
     }
 
@@ -152,7 +157,11 @@ impl Replica {
     pub fn begin_stream(&self) -> io::Result<()> {
         let is_far_ahead = |inner: &Inner| matches!(&inner.area, StagingArea::Journal(journal) if journal.is_far_ahead());
         if !is_far_ahead(&self.inner.lock()) {
-            return self.reset_to_last_point();
+            self.reset_to_last_point()?;
+            // A reader that is dropping damage now must have finished before the stream begins.
+            let _folder = self.folder.lock();
+            self.has_dropped_damage.store(false, SeqCst);
+            return Ok(());
         }
         self.run_step(|inner| {
             let journal = self.journal(inner)?;
@@ -378,7 +387,7 @@ impl Replica {
         if has_sealed_spill {
             self.reset_to_last_point()?;
         }
-        Ok(())
+        self.expect_no_damage()
     }
 
     /// Makes everything that was received before this call durable, and stores `checkpoint`. A copy
@@ -387,6 +396,7 @@ impl Replica {
         let store = |state: &mut State| state.checkpoint = Some(checkpoint);
         crash::point("checkpoint-before-sync");
         if self.point().is_none() {
+            self.expect_no_damage()?;
             self.image.sync()?;
             crash::point("checkpoint-after-sync");
             return self.state.update(store);
@@ -454,6 +464,14 @@ impl Replica {
         self.state
             .update(|state| state.checkpoint = Some(checkpoint))?;
         self.store_point(point, Staging::Nothing)
+    }
+
+    /// Fails if writes of the running stream have been lost to damage.
+    fn expect_no_damage(&self) -> io::Result<()> {
+        match self.has_dropped_damage.load(SeqCst) {
+            true => Err(VolumeError::StagingDropped.into()),
+            false => Ok(()),
+        }
     }
 
     /// Runs one step of the stream. After an error, every step fails until

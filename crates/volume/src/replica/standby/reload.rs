@@ -3,6 +3,7 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 
 use super::{Folder, Inner, Points, Replica, StagingArea};
 use crate::replica::journal::{JOURNAL_FILES, Journal};
@@ -25,6 +26,7 @@ impl Replica {
             Ok((applied, area)) => (applied.or(point), area),
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, "a standby's staging is damaged; it will be compared by hash");
+                self.has_dropped_damage.store(true, SeqCst);
                 let is_untouched = matches!(
                     staging,
                     Staging::Spill {

@@ -1,0 +1,125 @@
+//! Damage to a standby's staged writes that is found while its stream is running.
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_mirror::{Content, CutoverMessage, Inbound, Message, Span, Step};
+use tidewater_ownership::{CopyId, Epoch, MoveId, Position, Sequence};
+use tidewater_simulation::{Disk, new_identity};
+use tidewater_volume::storage::Limits;
+use tidewater_volume::{BLOCK_BYTES, Checkpoint, RecoveryPoint, Volume};
+
+const SIZE_BYTES: u64 = 16 * BLOCK_BYTES;
+const CHECKPOINT: Checkpoint = Checkpoint {
+    lineage: 1,
+    number: 1,
+    position: position(1),
+};
+
+const fn position(sequence: u64) -> Position {
+    Position {
+        epoch: Epoch(1),
+        sequence: Sequence(sequence),
+    }
+}
+
+/// A standby, and the stream that it is receiving.
+struct Standby {
+    disk: Disk,
+    volume: Arc<Volume>,
+    inbound: Inbound,
+    frames: u64,
+}
+
+impl Standby {
+    /// Returns a standby at point 0, which has staged a write to the whole disk.
+    fn catching_up() -> Self {
+        let disk = Disk::new(Limits::default());
+        let volume = Volume::create(Arc::new(disk.clone()), &new_identity(CopyId(2)), SIZE_BYTES);
+        let volume = Arc::new(volume.unwrap());
+        let (inbound, _) = Inbound::open(&volume, 0).unwrap();
+        let mut standby = Self {
+            disk,
+            volume,
+            inbound,
+            frames: 0,
+        };
+        let start = Message::Start {
+            lineage: CHECKPOINT.lineage,
+            resumes: false,
+            key: [0; 32],
+            bytes_sent: 0,
+            size_bytes: SIZE_BYTES,
+        };
+        standby.apply(start, Vec::new()).unwrap();
+        standby.seal(0).unwrap();
+        standby.apply(Message::CatchUp, Vec::new()).unwrap();
+        let blocks = Message::Blocks(vec![Span {
+            bytes: 0..SIZE_BYTES,
+            content: Content::Data,
+        }]);
+        standby.apply(blocks, vec![1; 16 * 4096]).unwrap();
+        standby
+    }
+
+    fn apply(&mut self, message: Message, payload: Vec<u8>) -> io::Result<Step> {
+        self.frames += 1;
+        self.inbound.apply(message, payload.into())
+    }
+
+    fn seal(&mut self, sequence: u64) -> io::Result<Step> {
+        let point = RecoveryPoint {
+            position: position(sequence),
+            taken_at: 0,
+        };
+        let durably = true;
+        self.apply(Message::Point { point, durably }, Vec::new())
+    }
+
+    /// Checks that the standby offers nothing that it lacks, and that it takes a new stream.
+    fn assert_starts_over(&self) {
+        let (_, hello) = Inbound::open(&self.volume, 0).unwrap();
+        assert_eq!((hello.checkpoint, hello.point), (None, None));
+        Inbound::save(&self.volume, CHECKPOINT).unwrap();
+    }
+}
+
+#[test]
+fn a_point_is_not_acknowledged_if_its_spill_is_damaged() {
+    let mut standby = Standby::catching_up();
+    // Reading a staged block moves the catch-up to the spill.
+    standby.volume.replica().read(0..BLOCK_BYTES).unwrap();
+    standby.disk.damage("spill.index".as_ref(), 0);
+    standby.seal(1).unwrap_err();
+    standby.assert_starts_over();
+}
+
+#[test]
+fn a_cutover_is_refused_if_the_journal_is_damaged() {
+    let mut standby = Standby::catching_up();
+    standby.seal(1).unwrap();
+    standby.disk.damage("journal.0".as_ref(), BLOCK_BYTES);
+    let cutover = CutoverMessage {
+        id: MoveId(1),
+        frames: standby.frames,
+        checkpoint: CHECKPOINT,
+        move_stats: Default::default(),
+        standbys: Default::default(),
+    };
+    let cutover = Message::Cutover(Box::new(cutover));
+    standby.apply(cutover, Vec::new()).unwrap_err();
+    standby.assert_starts_over();
+}
+
+#[test]
+fn no_checkpoint_is_saved_once_a_reader_has_found_the_journal_damaged() {
+    let mut standby = Standby::catching_up();
+    standby.seal(1).unwrap();
+    standby.disk.damage("journal.0".as_ref(), BLOCK_BYTES);
+    // The first reader meets the damage, and the second makes the standby give up its point.
+    let replica = standby.volume.replica();
+    replica.open_snapshot(0).unwrap_err();
+    assert!(replica.open_snapshot(0).unwrap().is_none());
+    Inbound::save(&standby.volume, CHECKPOINT).unwrap_err();
+    standby.assert_starts_over();
+}
