@@ -1,4 +1,4 @@
-# Four bounds in the volume that did not hold
+# Five bounds in the volume that did not hold
 
 Date: 2027-01-04. Status: in force.
 
@@ -45,3 +45,9 @@ calls for each extent. Random writes to a tenth of a thin 2 TiB disk make about 
 could have failed at every try. The figure only guides planning, so it is now estimated from the first 32 extents of each of 128 slices, and is never more than
 the image's size on its file system. A slice with no more extents than that is counted exactly. Storing the figure with each checkpoint would have been
 exact, but would have changed the intent log's format and missed what the guest adds while no stream runs.
+
+## A standby without room read its whole catch-up at every try
+
+After any error a standby reads its journal again, twice if it holds an unfinished catch-up. A catch-up of a large disk can have hundreds of gigabytes, and is
+the likeliest thing to fill a host. The owner tries again every 0.7 s, so that host's drive would have been kept busy for as long as it was full. A refusal for lack
+of headroom changes no file, so it no longer counts as such an error. A restart of the agent still reads the catch-up twice.

@@ -116,6 +116,36 @@ fn a_catch_up_resumes_from_its_checkpoint_without_writing_into_holes() {
 }
 
 #[test]
+fn a_catch_up_that_waits_for_room_is_not_read_again_for_each_stream() {
+    let run_out_of_room = |seed| {
+        fastrand::seed(seed);
+        let (disk, volume) = catching_up();
+        let replica = volume.replica();
+        let checkpoint = Checkpoint {
+            lineage: 1,
+            number: 1,
+            position: point(1).position,
+        };
+        replica.save(checkpoint).unwrap();
+        disk.fill();
+        let refused = replica.apply_all((0..BLOCKS).map(|block| write(block, 2)).collect());
+        disk.make_room();
+        // The simulated disk admits only sometimes that it is full. Otherwise a write fails.
+        let was_foreseen = refused.unwrap_err().to_string().contains("has room");
+        was_foreseen.then_some((disk, volume))
+    };
+    let (disk, volume) = (0..64).find_map(run_out_of_room).unwrap();
+    let replica = volume.replica();
+
+    // The disk fails after fewer operations than the catch-up has records.
+    disk.arm(Fault::Error, 100);
+    replica.begin_stream().unwrap();
+    disk.heal();
+    replica.seal_point(point(1), true).unwrap();
+    assert_eq!(blocks_at_point(&volume, 1), BLOCKS);
+}
+
+#[test]
 fn a_promotion_that_is_retried_leaves_no_point_to_be_folded_over_a_guests_write() {
     for operations in 0..40 {
         let (disk, volume) = catching_up();

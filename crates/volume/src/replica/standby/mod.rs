@@ -476,13 +476,21 @@ impl Replica {
 
     /// Runs one step of the stream. After an error, every step fails until
     /// [`Replica::reset_to_last_point`] is called.
+    ///
+    /// A refusal for lack of headroom is the exception, because it leaves memory equal to the files.
+    /// A catch-up that has filled its host would otherwise be read again at every try.
     fn run_step<T>(&self, step: impl FnOnce(&mut Inner) -> io::Result<T>) -> io::Result<T> {
         let inner = &mut *self.inner.lock();
         self.image.check()?;
         if matches!(inner.area, StagingArea::Unknown) {
             return Err(VolumeError::Recovering.into());
         }
-        step(inner).inspect_err(|_| inner.area = StagingArea::Unknown)
+        step(inner).inspect_err(|error| {
+            let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+            if !matches!(cause, Some(VolumeError::NoHeadroom { .. })) {
+                inner.area = StagingArea::Unknown;
+            }
+        })
     }
 
     /// Like [`Replica::run_step`], for a step that may change a standby's image.
