@@ -12,7 +12,7 @@ use tokio::sync::MutexGuard;
 
 use crate::extents::extents;
 use crate::gate::GatePermit;
-use crate::storage::{is_out_of_space, unblock};
+use crate::storage::{block_on, is_out_of_space, unblock};
 use crate::tracking::{PIECE_BYTES_MAX, Patience, Staged, Tracker};
 use crate::units::{ByteRange, pieces, within};
 use crate::volume::Volume;
@@ -20,11 +20,9 @@ use crate::write_op::WriteOp;
 
 /// How far a guest's write has got without waiting.
 enum Started<Written> {
-    Staged,
+    Staged(Staged),
     /// The write is queued on the image.
     Queued(Written),
-    /// Some staged writes must reach the image first.
-    NoRoom,
 }
 
 impl Volume {
@@ -81,10 +79,7 @@ impl Volume {
                 }
             }
             Request::Zero { offset, length, .. } => {
-                self.run_blocking(move |volume| {
-                    volume.write_blocking(&WriteOp::Zero { offset, length })
-                })
-                .await?;
+                self.write(WriteOp::Zero { offset, length }).await?;
             }
             // A flush changes no data, so a handoff need not wait for it. The new owner syncs its
             // own image. Every other request stays inside the gate until the sync standby has
@@ -176,21 +171,8 @@ impl Volume {
     }
 
     /// Makes one write of at most 1 MiB of data, without passing the gate. It blocks.
-    pub fn write_blocking(&self, write: &WriteOp) -> io::Result<()> {
-        let mut has_lacked_space = false;
-        loop {
-            match self.try_write(write) {
-                Ok(Staged::Yes) => return Ok(()),
-                Ok(Staged::Full) => {}
-                // Applying the staged writes may free space or allocate this write's blocks, so the
-                // write gets a second try.
-                Err(error) if is_out_of_space(&error) && !has_lacked_space => {
-                    has_lacked_space = true;
-                }
-                Err(error) => return Err(error),
-            }
-            self.apply_staged()?;
-        }
+    pub fn write_blocking(self: &Arc<Self>, write: &WriteOp) -> io::Result<()> {
+        block_on(self.write(write.clone()))
     }
 
     /// Applies every write made so far to the image. It blocks.
@@ -200,15 +182,15 @@ impl Volume {
     }
 
     /// Makes every write made so far durable, and returns a sequence that covers those writes.
-    async fn flush_for_guest(self: &Arc<Self>) -> io::Result<Sequence> {
+    pub async fn flush_for_guest(self: &Arc<Self>) -> io::Result<Sequence> {
         let writes = self.writes.load(Ordering::Acquire);
-        let Some(tracker) = self.tracker().filter(|tracker| tracker.is_in_background()) else {
+        let Some(tracker) = self.tracker() else {
             let flush =
                 move |volume: &Self| volume.flush().and_then(|()| volume.mark_flush(writes));
             return self.run_blocking(flush).await;
         };
         let wait = self.io_wait.begin();
-        tracker.flush_in_background().await?;
+        tracker.flush().await?;
         drop(wait);
         self.flushed_since_bump.store(true, Ordering::Release);
         if self.sync_acks().standby().is_none() {
@@ -221,7 +203,7 @@ impl Volume {
     /// Makes every write made so far durable. It blocks.
     pub fn flush(&self) -> io::Result<()> {
         match self.tracker() {
-            Some(tracker) => tracker.flush()?,
+            Some(tracker) => block_on(tracker.flush())?,
             // No replica has these writes, so the sync counter can wait for the next report.
             None => self.image().sync_data_only()?,
         }
@@ -256,36 +238,58 @@ impl Volume {
         copy.freeze()
     }
 
-    /// Makes `write`, which has data, on this thread if possible and otherwise on a blocking one.
-    async fn write(self: &Arc<Self>, write: WriteOp) -> io::Result<()> {
-        let outcome = loop {
+    /// Makes one write of at most 1 MiB of data, without passing the gate. It does so on this thread
+    /// if possible, and otherwise on a blocking one.
+    pub async fn write(self: &Arc<Self>, write: WriteOp) -> io::Result<()> {
+        let mut must_block = write.data().is_none();
+        let mut has_lacked_space = false;
+        loop {
             let tracker = self.tracker();
             let progress = tracker.as_deref().map(Tracker::progress);
-            match self.start_write(&write) {
-                Ok(Started::Staged) => return Ok(()),
-                Ok(Started::Queued(written)) => {
-                    let _wait = self.io_wait.begin();
-                    break written.await.map(|()| self.count_write(&write));
-                }
-                Ok(Started::NoRoom) => match tracker.as_deref().zip(progress) {
-                    Some((tracker, progress))
-                        if tracker.is_in_background() && tracker.request_apply() =>
-                    {
-                        let _wait = self.io_wait.begin();
-                        progress.await;
-                    }
-                    _ => break Err(io::ErrorKind::WouldBlock.into()),
-                },
-                Err(error) => break Err(error),
-            }
-        };
-        match outcome {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock || is_out_of_space(&error) => {
-                self.run_blocking(move |volume| volume.write_blocking(&write))
+            let staged = if must_block {
+                let write = write.clone();
+                self.run_blocking(move |volume| volume.try_write(&write))
                     .await
+            } else {
+                self.write_on_this_thread(&write).await
+            };
+            let _wait = match staged {
+                Ok(Staged::Yes) => return Ok(()),
+                _ => self.io_wait.begin(),
+            };
+            match (staged, tracker.as_ref().zip(progress)) {
+                (Ok(_), Some((tracker, progress))) => tracker.make_room(progress).await?,
+                // Tracking has begun meanwhile.
+                (Ok(_), None) => {}
+                (Err(error), _)
+                    if !must_block
+                        && (error.kind() == io::ErrorKind::WouldBlock
+                            || is_out_of_space(&error)) =>
+                {
+                    must_block = true;
+                }
+                // Applying the staged writes may free space or allocate this write's blocks, so the
+                // write gets a second try.
+                (Err(error), tracker) if is_out_of_space(&error) && !has_lacked_space => {
+                    has_lacked_space = true;
+                    if let Some((tracker, _)) = tracker {
+                        tracker.make_all_room().await?;
+                    }
+                }
+                (Err(error), _) => return Err(error),
             }
-            outcome => outcome,
         }
+    }
+
+    async fn write_on_this_thread(&self, write: &WriteOp) -> io::Result<Staged> {
+        let written = match self.start_write(write)? {
+            Started::Staged(staged) => return Ok(staged),
+            Started::Queued(written) => written,
+        };
+        let _wait = self.io_wait.begin();
+        written.await?;
+        self.count_write(write);
+        Ok(Staged::Yes)
     }
 
     /// Stages `write`, or queues it on the image. Fails with `WouldBlock` where that needs a lock
@@ -306,13 +310,11 @@ impl Volume {
                 self.image().submit_write(write.bytes().start, parts),
             ));
         };
-        Ok(match tracker.stage(write, Patience::None)? {
-            Staged::Full => Started::NoRoom,
-            Staged::Yes => {
-                self.count_write(write);
-                Started::Staged
-            }
-        })
+        let staged = tracker.stage(write, Patience::None)?;
+        if staged == Staged::Yes {
+            self.count_write(write);
+        }
+        Ok(Started::Staged(staged))
     }
 
     /// Reads the image, and lays the staged writes over the result. It passes no gate, so a guest's

@@ -14,16 +14,16 @@ use crate::error::VolumeError;
 use crate::heat_map::WriteHeatMap;
 use crate::state::{Cache, StateFile};
 use crate::storage::{
-    Completion, File, Operation, Reservation, Reserve, block_on, data_in, is_out_of_space,
+    Completion, File, Operation, Reservation, Reserve, block_on, data_in, is_out_of_space, unblock,
 };
 use crate::sync_counter::SyncCounter;
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory};
 use crate::write_op::{WriteOp, net_effect};
 
-/// How many of one group's writes the device is given at once. A drive needs about this many small
-/// writes to reach its rate.
-const WRITE_DEPTH: usize = 32;
-/// How many of one group's reads the device is given at once, for the same reason.
+/// How many of one group's writes the device is given at once. An idle drive needs about 32 small
+/// writes to reach its rate. Beside a move's reads each takes 0.5 ms, so 75,000 a second need more.
+const WRITE_DEPTH: usize = 64;
+/// How many of one group's reads the device is given at once. A drive needs about this many.
 const READ_DEPTH: usize = 32;
 /// The most data that is in flight for one group of writes, which is what a read may queue behind.
 const WRITE_DEPTH_BYTES: u64 = 4 << 20;
@@ -216,8 +216,8 @@ impl Image {
     }
 
     /// Waits until every write that was queued has ended, so that the next sync covers it.
-    pub(crate) fn drain(&self) -> io::Result<()> {
-        block_on(Arc::clone(&self.file).submit(Operation::Drain))?;
+    pub(crate) async fn drained(&self) -> io::Result<()> {
+        Arc::clone(&self.file).submit(Operation::Drain).await?;
         self.write_count.fetch_add(1, Ordering::Release);
         Ok(())
     }
@@ -240,60 +240,75 @@ impl Image {
     /// No write is put over a later one, even for a moment. After an error any of them may have
     /// landed.
     pub(crate) fn apply_all(&self, writes: &[WriteOp]) -> io::Result<()> {
-        self.apply_all_with(writes, |write| self.apply(write), |_| {})
+        let (data, trims) = net_data_and_trims(writes);
+        trims.iter().try_for_each(|trim| self.apply(trim))?;
+        let without_space = block_on(self.write_at_depth(&data, |_| {}))?;
+        without_space.iter().try_for_each(|write| self.apply(write))
     }
 
-    /// Like [`Image::apply_all`], for writes that must not fail for lack of space. `on_written` is
-    /// told the size of each part of the data that has landed.
-    pub(crate) fn apply_all_from_reserve(
-        &self,
+    /// Like [`Image::apply_all`], for writes that must not fail for lack of space.
+    pub(crate) fn apply_all_from_reserve(self: &Arc<Self>, writes: &[WriteOp]) -> io::Result<()> {
+        block_on(self.write_from_reserve(writes, |_| {}))
+    }
+
+    /// Like [`Image::apply_all_from_reserve`], but it does not block. `on_written` is told the size of
+    /// each part of the data that has landed.
+    pub(crate) async fn write_from_reserve(
+        self: &Arc<Self>,
         writes: &[WriteOp],
         on_written: impl FnMut(u64),
     ) -> io::Result<()> {
-        self.apply_all_with(writes, |write| self.apply_from_reserve(write), on_written)
+        let (data, trims) = net_data_and_trims(writes);
+        self.apply_each_from_reserve(trims).await?;
+        let without_space = self.write_at_depth(&data, on_written).await?;
+        self.apply_each_from_reserve(without_space).await
     }
 
-    /// `apply_alone` makes the trims, and tries again each write that has found no space.
-    fn apply_all_with(
-        &self,
-        writes: &[WriteOp],
-        apply_alone: impl Fn(&WriteOp) -> io::Result<()>,
-        mut on_written: impl FnMut(u64),
-    ) -> io::Result<()> {
-        let (data, trims): (Vec<_>, Vec<_>) = net_effect(writes)
-            .into_iter()
-            .partition(|write| matches!(write, WriteOp::Data { .. }));
-        trims.iter().try_for_each(&apply_alone)?;
+    async fn apply_each_from_reserve(self: &Arc<Self>, writes: Vec<WriteOp>) -> io::Result<()> {
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let image = Arc::clone(self);
+        unblock(move || (writes.iter()).try_for_each(|write| image.apply_from_reserve(write))).await
+    }
 
-        let mut runs = adjacent_runs(&data).peekable();
+    /// Writes `data`, many writes at once, and returns those that have found no space.
+    async fn write_at_depth(
+        &self,
+        data: &[WriteOp],
+        mut on_written: impl FnMut(u64),
+    ) -> io::Result<Vec<WriteOp>> {
+        assert!(
+            data.is_sorted_by(|write, next| write.bytes().end <= next.bytes().start),
+            "overlapping writes are never in flight together"
+        );
+        let mut runs = adjacent_runs(data).peekable();
         let mut without_space = Vec::new();
         let mut result = Ok(());
-        block_on(async {
-            let mut in_flight = FuturesUnordered::new();
-            let mut bytes_in_flight = 0;
-            loop {
-                while let Some((run, bytes)) = runs.next_if(|_| {
-                    result.is_ok()
-                        && in_flight.len() < WRITE_DEPTH
-                        && bytes_in_flight < WRITE_DEPTH_BYTES
-                }) {
-                    let parts = run.iter().filter_map(WriteOp::data).cloned().collect();
-                    let written = self.submit_write(run[0].bytes().start, parts);
-                    in_flight.push(async move { (run, bytes, written.await) });
-                    bytes_in_flight += bytes;
-                }
-                let Some((run, bytes, written)) = in_flight.next().await else {
-                    break;
-                };
-                bytes_in_flight -= bytes;
-                match written {
-                    Ok(()) => on_written(bytes),
-                    Err(error) if is_out_of_space(&error) => without_space.extend(run),
-                    Err(error) => result = Err(error),
-                }
+        let mut in_flight = FuturesUnordered::new();
+        let mut bytes_in_flight = 0;
+        loop {
+            while let Some((run, bytes)) = runs.next_if(|_| {
+                result.is_ok()
+                    && in_flight.len() < WRITE_DEPTH
+                    && bytes_in_flight < WRITE_DEPTH_BYTES
+            }) {
+                let parts = run.iter().filter_map(WriteOp::data).cloned().collect();
+                let written = self.submit_write(run[0].bytes().start, parts);
+                in_flight.push(async move { (run, bytes, written.await) });
+                bytes_in_flight += bytes;
             }
-        });
-        result.and_then(|()| without_space.into_iter().try_for_each(apply_alone))
+            let Some((run, bytes, written)) = in_flight.next().await else {
+                break;
+            };
+            bytes_in_flight -= bytes;
+            match written {
+                Ok(()) => on_written(bytes),
+                Err(error) if is_out_of_space(&error) => without_space.extend_from_slice(run),
+                Err(error) => result = Err(error),
+            }
+        }
+        result.map(|()| without_space)
     }
 
     /// Applies a write that must not fail for lack of space. That is one that has been
@@ -445,6 +460,12 @@ impl Image {
             Err(VolumeError::Failed { failure }.into())
         })
     }
+}
+
+/// Returns the net effect of `writes`, as sorted data and sorted trims.
+fn net_data_and_trims(writes: &[WriteOp]) -> (Vec<WriteOp>, Vec<WriteOp>) {
+    let is_data = |write: &WriteOp| matches!(write, WriteOp::Data { .. });
+    net_effect(writes).into_iter().partition(is_data)
 }
 
 /// Groups `writes`, which are sorted data, into runs that can each be one write. Each comes with its

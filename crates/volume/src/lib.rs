@@ -45,7 +45,9 @@ pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint};
 pub use storage::{block_on, unblock};
 pub use sync_ack::{StandbyProgress, SyncAckWaiter};
 pub use tidewater_device::Buffer;
-pub use tracking::{Backlog, Backpressure, CopyBatch, PeerTracker, ResumeState, Staged, Tracker};
+pub use tracking::{
+    Backlog, Backpressure, CopyBatch, PeerTracker, ResumeState, Staged, Tracker, TrackerTask,
+};
 pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };

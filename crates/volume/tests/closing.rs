@@ -10,9 +10,9 @@ use tidewater_volume::storage::LocalDirectory;
 use tidewater_volume::{Volume, WriteOp};
 
 /// Returns an owner of epoch 1 that was closed with a write that no report has covered yet.
-fn closed_owner(folder: &Path) -> Volume {
+fn closed_owner(folder: &Path) -> Arc<Volume> {
     let directory = Arc::new(LocalDirectory(folder.into()));
-    let volume = Volume::create(directory, &common::identity(), 1 << 20).unwrap();
+    let volume = Arc::new(Volume::create(directory, &common::identity(), 1 << 20).unwrap());
     volume.persist_epochs(won(1)).unwrap();
     volume.write_blocking(&WriteOp::zero(0..4096)).unwrap();
     volume.close().unwrap();

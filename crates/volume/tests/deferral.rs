@@ -12,7 +12,7 @@ const PEER: CopyId = CopyId(2);
 const BLOCKS: u64 = 512;
 const HOT: BlockRange = BlockRange::new(100, 104);
 
-fn write(volume: &Volume, blocks: BlockRange) {
+fn write(volume: &Arc<Volume>, blocks: BlockRange) {
     let data = vec![7; blocks.len_bytes().try_into().unwrap()].into();
     volume
         .write_blocking(&WriteOp::Data {
@@ -27,8 +27,9 @@ fn write(volume: &Volume, blocks: BlockRange) {
 fn deferred_blocks_outlast_a_checkpoint_and_a_crash() {
     let folder = tempfile::tempdir().unwrap();
     let directory = Arc::new(LocalDirectory(folder.path().into()));
-    let volume =
-        Volume::create(directory.clone(), &common::identity(), BLOCKS * BLOCK_BYTES).unwrap();
+    let volume = Arc::new(
+        Volume::create(directory.clone(), &common::identity(), BLOCKS * BLOCK_BYTES).unwrap(),
+    );
     // Written before the tracking, so that only the deferral can have recorded them.
     for block in HOT.numbers().cycle().take(100) {
         write(&volume, BlockRange::single(block));

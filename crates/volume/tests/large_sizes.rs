@@ -65,7 +65,7 @@ fn scanned(blocks: u64) -> ResumeState {
     }
 }
 
-fn trim(volume: &Volume, block: u64) {
+fn trim(volume: &Arc<Volume>, block: u64) {
     let bytes = block * BLOCK_BYTES..(block + 1) * BLOCK_BYTES;
     volume.write_blocking(&WriteOp::zero(bytes)).unwrap();
 }

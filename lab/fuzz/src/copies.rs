@@ -59,13 +59,11 @@ impl Copy {
         fastrand::seed(0);
         let disk = Disk::default();
         let volume = Volume::create(Arc::new(disk.clone()), &new_identity(CopyId(1)), SIZE_BYTES)?;
+        let volume = Arc::new(volume);
         [1, 60, 127]
             .into_iter()
             .try_for_each(|sector| volume.write_blocking(&data(sector)))?;
-        Ok(Self {
-            disk,
-            volume: Arc::new(volume),
-        })
+        Ok(Self { disk, volume })
     }
 
     /// It has a peer that is part of the way, a batch that is applied, and one that is staged.

@@ -15,7 +15,7 @@ use crate::disk::{Fault, IMAGE, interleaved};
 use crate::host::{random_fault, refill};
 use crate::stream::Stream;
 use crate::tolerate;
-use crate::world::{HOSTS, PEERS, Peer, World};
+use crate::world::{HOSTS, PEERS, Peer, World, run_tracker_task};
 
 /// How many steps a history takes while the faults last. This is a judgement, and was raised from
 /// 600 when about a ninth of the steps went to the agents and the registry.
@@ -30,6 +30,7 @@ enum Action {
     Commits,
     Read,
     ApplyStaged,
+    RunTrackerTask,
     SyncImage,
     BumpSequence,
     Forget,
@@ -139,6 +140,11 @@ pub fn explore_growth() {
     explore_with(&[Action::Grow; 4]);
 }
 
+/// Like [`explore`], with the tracker's task running now and then, so that batches overlap.
+pub fn explore_pipelining() {
+    explore_with(&[Action::RunTrackerTask; 16]);
+}
+
 /// Runs one random history, and then reverts the owner's device to an earlier moment of it.
 pub fn explore_owner_rollback() {
     let (world, actions) = random_world(&[Action::BumpSequence; 12]);
@@ -215,6 +221,7 @@ fn take_steps(shared: &Rc<RefCell<World>>, actions: &[Action], steps: usize) {
         trace!("{action:?}, peer {peer:?}, host {host:?}");
         match action {
             Action::ApplyStaged => apply_staged_amid_streams(shared),
+            Action::RunTrackerTask => run_tracker_task(shared),
             Action::ReadCopyBatch => read_amid_writes(shared, peer),
             _ => shared.borrow_mut().act(action, peer, host),
         }
@@ -362,7 +369,9 @@ impl World {
                 replica.promised = Position::default();
             }
             Action::Damage => self.damage(host),
-            Action::ApplyStaged | Action::ReadCopyBatch => unreachable!("these are interleaved"),
+            Action::ApplyStaged | Action::RunTrackerTask | Action::ReadCopyBatch => {
+                unreachable!("these are interleaved")
+            }
         }
     }
 
@@ -382,7 +391,7 @@ impl World {
 
     /// Takes one small step of a stream. None of these locks the intent log, so they can run while
     /// staged writes are being applied.
-    fn step(&mut self, peer: Peer) {
+    pub(crate) fn step(&mut self, peer: Peer) {
         match fastrand::u8(..8) {
             0 => self.hash_step(peer),
             1 => self.verify(peer),

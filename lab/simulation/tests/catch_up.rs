@@ -172,6 +172,7 @@ fn a_promotion_that_is_retried_leaves_no_point_to_be_folded_over_a_guests_write(
             continue;
         }
         first_try.or_else(|_| replica.become_owner()).unwrap();
+        let volume = Arc::new(volume);
         volume.write_blocking(&write(0, 7)).unwrap();
         volume.flush().unwrap();
         disk.crash(Fault::Kill);

@@ -21,7 +21,7 @@ struct Move {
     checkpoints: usize,
 }
 
-fn write(volume: &Volume, bytes: ByteRange) {
+fn write(volume: &Arc<Volume>, bytes: ByteRange) {
     for piece in pieces(bytes, MIB) {
         let data = vec![1; usize::try_from(piece.end - piece.start).unwrap()];
         volume

@@ -1,12 +1,17 @@
 //! Random histories. `TIDEWATER_SEEDS=0..1000000` runs more of them.
 
 use tidewater_simulation::{
-    explore, explore_failover, explore_growth, explore_owner_rollback, seeds,
+    explore, explore_failover, explore_growth, explore_owner_rollback, explore_pipelining, seeds,
 };
 
 #[test]
 fn every_promise_holds_through_random_faults() {
     seeds(0..3000, explore);
+}
+
+#[test]
+fn every_promise_holds_while_batches_overlap() {
+    seeds(0..1500, explore_pipelining);
 }
 
 #[test]

@@ -11,44 +11,44 @@ use tidewater_volume::{Volume, WriteOp};
 
 const SIZE_BYTES: u64 = 1 << 16;
 
-fn create() -> (Disk, Volume) {
+fn create() -> (Disk, Arc<Volume>) {
     let disk = Disk::default();
     disk.separate_image();
     let identity = new_identity(CopyId(1));
-    let volume = Volume::create(Arc::new(disk.clone()), &identity, SIZE_BYTES).unwrap();
+    let volume = Arc::new(Volume::create(Arc::new(disk.clone()), &identity, SIZE_BYTES).unwrap());
     (disk, volume)
 }
 
-fn open(disk: &Disk) -> io::Result<Volume> {
-    Volume::open(Arc::new(disk.clone())).map(|volume| volume.expect("the copy exists"))
+fn open(disk: &Disk) -> io::Result<Arc<Volume>> {
+    Volume::open(Arc::new(disk.clone())).map(|volume| Arc::new(volume.expect("the copy exists")))
 }
 
-fn revert(disk: &Disk, snapshot: ImageSnapshot) -> Volume {
+fn revert(disk: &Disk, snapshot: ImageSnapshot) -> Arc<Volume> {
     disk.revert_image(snapshot);
     disk.restart();
     open(disk).unwrap()
 }
 
-fn write(volume: &Volume, value: u8) -> io::Result<()> {
+fn write(volume: &Arc<Volume>, value: u8) -> io::Result<()> {
     volume.write_blocking(&WriteOp::Data {
         offset: 0,
         data: vec![value; 512].into(),
     })
 }
 
-fn write_and_flush(volume: &Volume, value: u8) -> io::Result<()> {
+fn write_and_flush(volume: &Arc<Volume>, value: u8) -> io::Result<()> {
     write(volume, value).and_then(|()| volume.flush())
 }
 
-fn read(volume: &Volume) -> u8 {
+fn read(volume: &Arc<Volume>) -> u8 {
     volume.image().read(0..512).unwrap()[0]
 }
 
-fn track(volume: &Volume) -> io::Result<()> {
+fn track(volume: &Arc<Volume>) -> io::Result<()> {
     volume.track(|_| Ok(()))
 }
 
-fn is_quarantined(volume: &Volume) -> bool {
+fn is_quarantined(volume: &Arc<Volume>) -> bool {
     volume.epochs().validity == Validity::Quarantined
 }
 
@@ -60,7 +60,7 @@ fn snapshot_during(disk: &Disk, work: impl FnOnce()) -> ImageSnapshot {
     fastrand::choice(snapshots.take()).expect("the work does some I/O")
 }
 
-fn take_random_step(volume: &Volume) -> io::Result<()> {
+fn take_random_step(volume: &Arc<Volume>) -> io::Result<()> {
     match fastrand::u8(..12) {
         0 => track(volume),
         1 => volume.track_only(&[]),

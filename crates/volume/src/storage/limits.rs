@@ -6,7 +6,7 @@
 /// shrinks them, so that a few kilobytes of writes take every path that gigabytes would.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// A batch takes no more writes from this size on.
+    /// A batch takes no more writes from this size on, and twice as much may wait for the image.
     pub batch_bytes: u64,
     /// Only a batch of at most this cost goes through the commit log, where its data is written a
     /// second time.
@@ -40,7 +40,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            batch_bytes: 16 << 20,
+            batch_bytes: 4 << 20,
             commit_batch_bytes: 256 << 10,
             commit_log_bytes: 8 << 20,
             log_step_bytes: 256 << 10,

@@ -32,6 +32,7 @@ use crate::units::{BLOCK_BYTES, ByteRange};
 
 pub use limits::Limits;
 pub use local::{ImportedFile, LocalDirectory, OtherUsers};
+pub(crate) use queue::{Worker, on_blocking_thread};
 pub use queue::{block_on, has_io_uring, is_blocking, unblock};
 pub use records::{Reader, Writer};
 pub(crate) use reserve::Reservation;

@@ -74,8 +74,13 @@ impl CommitLog {
         }
     }
 
-    /// Makes a batch durable. Returns `false` if there is no room for it.
-    pub(super) fn append(&mut self, sequence: Sequence, writes: &[WriteOp]) -> io::Result<bool> {
+    /// Makes a batch durable. Returns `false` if there is no room for it. After an error, or if this is
+    /// cancelled, there is no room for any other either.
+    pub(super) async fn append(
+        &mut self,
+        sequence: Sequence,
+        writes: &[WriteOp],
+    ) -> io::Result<bool> {
         let ranges = writes.iter();
         let ranges = ranges.map(|write| (write.bytes(), !write.payload().is_empty()));
         let contents: Contents = (sequence, ranges.collect());
@@ -101,11 +106,12 @@ impl CommitLog {
         header.put_u32_le(checksum(&body[..body_bytes], offset));
 
         self.room.start = self.room.end;
-        block_on(Arc::clone(&self.file).submit(Operation::Write {
+        let write = Operation::Write {
             offset,
             parts: vec![record.freeze()],
             durably: true,
-        }))?;
+        };
+        Arc::clone(&self.file).submit(write).await?;
         self.room.start = offset + length;
         Ok(true)
     }

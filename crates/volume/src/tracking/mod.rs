@@ -18,7 +18,7 @@
 //! blocks in the image have been allocated. If neither is possible, the guest is told that there is
 //! no space.
 //!
-//! Batches are applied one at a time, so their numbers serve as the disk's sequence numbers. The
+//! Batches are logged and applied in order, so their numbers serve as the disk's sequence numbers. The
 //! boundary between two batches is an instant of the disk that respects the order of flushes.
 //! `journal/tracking.md` compares this design with the others that were tried.
 
@@ -38,4 +38,4 @@ pub use backpressure::Backpressure;
 pub use peer_tracker::{CopyBatch, PeerTracker};
 pub use staging_log::Staged;
 pub(crate) use staging_log::{PIECE_BYTES_MAX, Patience};
-pub use tracker::Tracker;
+pub use tracker::{Tracker, TrackerTask};

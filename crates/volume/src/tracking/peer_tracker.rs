@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::{Mutex, MutexGuard};
@@ -10,7 +11,7 @@ use tokio::sync::Notify;
 
 use super::backlog::Backlog;
 use crate::image::Image;
-use crate::storage::block_on;
+use crate::storage::{block_on, unblock};
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count};
 use crate::write_op::WriteOp;
 
@@ -28,6 +29,8 @@ const READ_DEPTH: usize = 32;
 /// peer would give the stream up before all were counted. Both values are judgements.
 const SAMPLED_SLICES: u64 = 128;
 const SAMPLED_EXTENTS: usize = 32;
+/// A stream's planning round takes less than this, unless it waits for the drive.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(1);
 
 /// One peer's [`Backlog`], together with the image that its blocks are read from.
 ///
@@ -99,6 +102,19 @@ impl PeerTracker {
     /// it may wait for I/O.
     pub fn backlog(&self) -> MutexGuard<'_, Backlog> {
         self.backlog.lock()
+    }
+
+    /// Changes the backlog. If a stream keeps the lock for long, another thread waits for it, so that
+    /// this one can go on with its other disks.
+    pub(crate) async fn change_backlog(
+        self: &Arc<Self>,
+        change: impl FnOnce(&mut Backlog) + Send + 'static,
+    ) {
+        if let Some(mut backlog) = self.backlog.try_lock_for(LOCK_TIMEOUT) {
+            return change(&mut backlog);
+        }
+        let this = Arc::clone(self);
+        unblock(move || change(&mut this.backlog())).await;
     }
 
     /// How much of each of `slices` equal parts of the disk is left to send, from 0 to 255.

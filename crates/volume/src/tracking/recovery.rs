@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, Sequence};
 
@@ -38,8 +39,8 @@ pub(crate) struct RecoveredPeer {
 struct Replay {
     blocks: u64,
     sequence: Sequence,
-    /// The runs of batch `sequence`, unless it is known to have been applied.
-    last_batch: Option<Runs>,
+    /// The last two batches in the log, oldest first. All earlier ones have been applied.
+    last_batches: VecDeque<(Sequence, Runs)>,
     peer_trackers: BTreeMap<CopyId, RecoveredPeer>,
     /// Batches that the image may have lost to a power cut, though a peer has them.
     unsynced: VecDeque<(Sequence, Runs)>,
@@ -52,7 +53,7 @@ struct Replay {
 /// being opened.
 pub(crate) fn replay_commits(
     directory: &dyn Directory,
-    image: &Image,
+    image: &Arc<Image>,
     state: &StateFile,
 ) -> io::Result<Vec<Entry>> {
     let Some(salt) = state.get().commits else {
@@ -70,7 +71,7 @@ pub(crate) fn replay_commits(
     {
         return Err(Corruption::StagedWriteOutsideDisk.into());
     }
-    image.apply_all_from_reserve(&writes, |_| {})?;
+    image.apply_all_from_reserve(&writes)?;
     image.sync()?;
     Ok(intents)
 }
@@ -79,7 +80,7 @@ pub(crate) fn replay_commits(
 /// the image. `commits` is the result of [`replay_commits`].
 pub(crate) fn recover(
     directory: &dyn Directory,
-    image: &Image,
+    image: &Arc<Image>,
     state: &StateFile,
     salt: u64,
     mut commits: Vec<Entry>,
@@ -127,37 +128,44 @@ pub(crate) fn recover(
         .into());
     }
 
-    let last = replay.sequence;
-    for sequence in last.through(last.plus(2)) {
+    let read_staged = |sequence| {
         let mut batch = Batch::recover(directory, staging_salt, sequence)?;
-        if batch
-            .writes
-            .iter()
-            .any(|write| write.bytes().end > image.size_bytes())
-        {
-            return Err(Corruption::StagedWriteOutsideDisk.into());
+        let writes = std::mem::take(&mut batch.writes);
+        let is_outside = |write: &WriteOp| write.bytes().end > image.size_bytes();
+        match writes.iter().any(is_outside) {
+            true => Err(io::Error::from(Corruption::StagedWriteOutsideDisk)),
+            false => Ok(writes),
         }
-        let runs: Runs = batch.writes.iter().map(WriteOp::blocks).collect();
-        if sequence == last {
-            // This is the last batch in the intent log. Nothing newer has reached the image, so
-            // applying the whole batch again is harmless, but applying only a part could undo its
-            // later writes. If any of its writes is missing from the staging log, the batch was
-            // already applied or was never flushed, so it is skipped.
-            let Some(logged) = replay.last_batch.take_if(|logged| runs.starts_with(logged)) else {
-                continue;
-            };
-            // An extra write is one that was refused, though enough of it reached the staging log's
-            // file.
-            batch.writes.truncate(logged.len());
-        } else if !runs.is_empty() {
-            let entry = Entry::Batch { sequence, runs };
+    };
+    // The last two batches in the log may be missing from the image, or may have been flushed. Nothing
+    // newer has reached the image, so applying all that followed some instant is harmless, but
+    // applying less could undo a later write. If any write of a batch is missing from the staging log,
+    // that batch and the one before it were either applied or never flushed, so both are skipped.
+    let mut logged_writes = Vec::new();
+    for (sequence, logged) in &replay.last_batches {
+        let writes = read_staged(*sequence)?;
+        let runs: Runs = writes.iter().map(WriteOp::blocks).collect();
+        if runs.starts_with(logged) {
+            // An extra write is one that was refused, though enough of it reached the file.
+            logged_writes.extend(writes.into_iter().take(logged.len()));
+        } else {
+            logged_writes.clear();
+        }
+    }
+    // A second power cut may take the staging log away. So no write may be put over a later one, even
+    // for a moment.
+    image.apply_all_from_reserve(&logged_writes)?;
+
+    let last = replay.sequence;
+    for sequence in last.next().through(last.plus(2)) {
+        let writes = read_staged(sequence)?;
+        if !writes.is_empty() {
+            let entry = Entry::batch(sequence, &writes);
             log.append(&entry, &[])?;
             log.sync()?;
             replay.step(entry);
+            image.apply_all_from_reserve(&writes)?;
         }
-        // The batch may have been flushed, and a second power cut may take the staging log away. So
-        // no write may be put over a later one, even for a moment.
-        image.apply_all_from_reserve(&batch.writes, |_| {})?;
     }
     image.sync()?;
     Ok(replay.finish())
@@ -168,7 +176,7 @@ impl Replay {
         Self {
             blocks,
             sequence,
-            last_batch: None,
+            last_batches: VecDeque::new(),
             peer_trackers: BTreeMap::new(),
             unsynced: VecDeque::new(),
             ever_synced: false,
@@ -184,7 +192,10 @@ impl Replay {
                     .values()
                     .for_each(|recovered| recovered.mark(&runs));
                 self.sequence = sequence;
-                self.last_batch = Some(runs.clone());
+                if self.last_batches.len() == 2 {
+                    self.last_batches.pop_front();
+                }
+                self.last_batches.push_back((sequence, runs.clone()));
                 self.unsynced.push_back((sequence, runs));
             }
             Entry::Synced { sequence } => {

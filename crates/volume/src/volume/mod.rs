@@ -19,7 +19,7 @@ use crate::io_wait::IoWaits;
 use crate::notes::NotesFile;
 use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
-use crate::storage::{Directory, Slot};
+use crate::storage::{Directory, Slot, block_on};
 use crate::sync_ack::SyncAckWaiter;
 use crate::tracking::{Backpressure, Tracker};
 use crate::units::block_count;
@@ -374,7 +374,7 @@ impl Volume {
                 *self.tracker.write() = Some(Arc::clone(&tracker));
                 drop(no_writes);
                 // An untracked write that is still in flight could land in what was taken for a hole.
-                self.image.drain()?;
+                block_on(self.image.drained())?;
                 // The peer is about to get writes whose flush left the counter for later.
                 self.image.raise_sync_counter()?;
                 tracker

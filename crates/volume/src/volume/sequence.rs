@@ -5,6 +5,7 @@
 //! must rise after each write and each flush, even when no batch of writes would raise it.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tidewater_ownership::Sequence;
@@ -89,7 +90,7 @@ impl Volume {
     /// the gate was closed before that was done.
     fn add_batches(
         &self,
-        tracker: &Tracker,
+        tracker: &Arc<Tracker>,
         after: impl Iterator<Item = Sequence>,
     ) -> io::Result<bool> {
         for applied in after {

@@ -81,11 +81,20 @@ async fn take_random_time() {
     } else {
         0
     };
+    spin_until(|| {
+        let is_over = turns == 0;
+        turns = turns.saturating_sub(1);
+        is_over
+    })
+    .await;
+}
+
+/// Asks to be polled again and again, until `condition` holds.
+async fn spin_until(mut condition: impl FnMut() -> bool) {
     std::future::poll_fn(|context| {
-        if turns == 0 {
+        if condition() {
             return Poll::Ready(());
         }
-        turns -= 1;
         context.waker().wake_by_ref();
         Poll::Pending
     })
@@ -94,6 +103,11 @@ async fn take_random_time() {
 
 impl File for Handle {
     fn submit(self: Arc<Self>, operation: Operation) -> Completion {
+        let mut state = self.disk.0.lock();
+        let is_held = state.holds_writes && matches!(operation, Operation::Write { .. });
+        state.held_writes += usize::from(is_held);
+        state.drains += u64::from(matches!(operation, Operation::Drain));
+        drop(state);
         Box::pin(async move {
             take_random_time().await;
             match operation {
@@ -107,12 +121,16 @@ impl File for Handle {
                     parts,
                     durably,
                 } => {
-                    self.write_at(&Vec::from_iter(parts.iter().map(|part| &part[..])), offset)?;
+                    spin_until(|| !is_held || !self.disk.0.lock().holds_writes).await;
+                    let parts = Vec::from_iter(parts.iter().map(|part| &part[..]));
+                    let written = self.write_at(&parts, offset);
+                    self.disk.0.lock().held_writes -= usize::from(is_held);
+                    written?;
                     if durably {
                         self.sync()?;
                     }
                 }
-                Operation::Drain => {}
+                Operation::Drain => spin_until(|| self.disk.0.lock().held_writes == 0).await,
             }
             Ok(Buffer::new(0))
         })

@@ -67,6 +67,11 @@ struct State {
     /// Whether the disk is still full when its host starts again.
     stays_full: bool,
     hole_searches: u64,
+    /// Whether queued writes stay in flight.
+    holds_writes: bool,
+    /// How many writes were queued while that was so, and have not ended.
+    held_writes: usize,
+    drains: u64,
 }
 
 /// One atomic change to a directory. It makes each name refer to an inode, or removes that name.
@@ -91,9 +96,9 @@ thread_local! {
 
 /// Runs `other` before each storage operation of `work`, as another thread might.
 pub fn interleaved<T>(other: impl FnMut() + 'static, work: impl FnOnce() -> T) -> T {
-    OTHER_THREAD.set(Some(Box::new(other)));
+    let outer = OTHER_THREAD.replace(Some(Box::new(other)));
     let result = work();
-    OTHER_THREAD.take();
+    OTHER_THREAD.set(outer);
     result
 }
 
@@ -192,6 +197,16 @@ impl Disk {
     /// Fails every sync of a file until [`Disk::heal`], as a device that rejects writes does.
     pub fn fail_syncs(&self) {
         self.0.lock().fails_syncs = true;
+    }
+
+    /// Keeps the writes that are queued from now on in flight, until this is called with `false`.
+    pub fn hold_writes(&self, holds_writes: bool) {
+        self.0.lock().holds_writes = holds_writes;
+    }
+
+    /// Returns how often a caller has begun to wait for the writes that are in flight.
+    pub fn drains(&self) -> u64 {
+        self.0.lock().drains
     }
 
     /// Makes room, and cancels any fault that was armed.

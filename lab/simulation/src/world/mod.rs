@@ -3,10 +3,12 @@
 //!
 //! This file has the steps of the guest and of the streams. [`driver`] and [`handoff`] run the
 //! hosts' state machines, and [`succession`] decides which host plays the owner's part.
-//! [`rollback`] and [`space`] hold the checks for reverted devices and for full ones.
+//! [`rollback`] and [`space`] hold the checks for reverted devices and for full ones, and
+//! [`pipelining`] runs the tracker's task.
 
 mod driver;
 mod handoff;
+mod pipelining;
 mod rollback;
 mod space;
 mod succession;
@@ -23,6 +25,7 @@ use tidewater_ownership::{Change, CopyId, DiskRecord, Event, Mode, Position, Req
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, ByteRange, Staged, Volume, WriteOp};
 
+pub(crate) use self::pipelining::run_tracker_task;
 pub use self::rollback::Snapshot;
 use crate::agent::Agent;
 use crate::disk::{Disk, Fault, IMAGE, index};
@@ -155,12 +158,22 @@ impl World {
     fn write_with(
         &mut self,
         write: &WriteOp,
-        make: impl FnOnce(&Volume) -> io::Result<Staged>,
+        make: impl FnOnce(&Arc<Volume>) -> io::Result<Staged>,
     ) -> Option<io::Result<Staged>> {
         if self.is_guest_paused() || self.owner.disk.is_down() {
             return None;
         }
-        let answer = Some(make(&self.owner.volume)).filter(|_| !self.owner.disk.is_down());
+        let result = make(&self.owner.volume);
+        self.note_write(write, result)
+    }
+
+    /// Records the outcome of a write. Returns the guest's reply, unless the owner crashed first.
+    fn note_write(
+        &mut self,
+        write: &WriteOp,
+        result: io::Result<Staged>,
+    ) -> Option<io::Result<Staged>> {
+        let answer = Some(result).filter(|_| !self.owner.disk.is_down());
         if matches!(answer, Some(Ok(Staged::Yes))) {
             self.guest.acknowledged(write, self.position());
         } else {
@@ -172,7 +185,11 @@ impl World {
 
     /// Flushes the disk, and returns whether the flush was acknowledged.
     pub fn flush(&mut self) -> bool {
-        let result = self.owner.volume.flush();
+        self.note_flush(self.owner.volume.flush())
+    }
+
+    /// Records the outcome of a flush, and returns whether it was acknowledged.
+    fn note_flush(&mut self, result: io::Result<()>) -> bool {
         if let Err(error) = &result {
             self.expect_reserve_to_cover(error, "a write that has been acknowledged");
         }

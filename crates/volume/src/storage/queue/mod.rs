@@ -8,6 +8,7 @@
 mod driver;
 mod ring;
 mod transfer;
+mod worker;
 
 use std::cell::Cell;
 use std::io;
@@ -21,6 +22,7 @@ use tidewater_device::Buffer;
 
 use self::ring::Ring;
 pub(super) use self::transfer::{Direction, Transfer, read_all, write_all};
+pub(crate) use self::worker::Worker;
 
 thread_local! {
     static IS_BLOCKING: Cell<bool> = const { Cell::new(false) };
@@ -94,6 +96,18 @@ pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
         // The runtime is stopping, and is about to drop this future.
         Err(_) => std::future::pending().await,
     }
+}
+
+/// Runs `work`, which makes several blocking calls, on one thread that is allowed to block. It runs
+/// to its end there even if this future is dropped.
+pub(crate) async fn on_blocking_thread<Work>(work: Work) -> Work::Output
+where
+    Work: Future<Output: Send> + Send + 'static,
+{
+    if is_blocking() {
+        return work.await;
+    }
+    unblock(move || block_on(work)).await
 }
 
 /// Makes `transfer`, and returns what it has read. Once it has been submitted, it runs to its end

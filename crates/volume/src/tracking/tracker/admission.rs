@@ -1,14 +1,17 @@
 //! Stages a guest's write, but only if the write is sure to find room in the image later.
 
 use std::io;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_ownership::Sequence;
+use tokio::sync::futures::Notified;
 
 use super::Tracker;
 use crate::error::VolumeError;
+use crate::storage::{Reservation, on_blocking_thread};
 use crate::tracking::staging_log::{Patience, Staged, StagingFiles};
 use crate::write_op::WriteOp;
-
-use tidewater_ownership::Sequence;
 
 /// How long a thread with no patience waits for another to stage its write. Copying the largest
 /// write takes less.
@@ -20,17 +23,11 @@ pub(super) struct Admission {
     files: StagingFiles,
     /// The last batch for which the free space was looked up, and whether there was plenty.
     space: Option<(Sequence, bool)>,
-    /// The last batch whose file may hold a write that was then not staged.
-    last_refused: Sequence,
 }
 
 impl Admission {
     pub(super) fn new(files: StagingFiles) -> Self {
-        Self {
-            files,
-            space: None,
-            last_refused: Sequence::ZERO,
-        }
+        Self { files, space: None }
     }
 }
 
@@ -47,67 +44,88 @@ impl Tracker {
                 .ok_or(would_block)?,
             Patience::Any => self.admission.lock(),
         };
-        let shared = self.shared.lock();
-        if let Some((kind, message)) = &shared.fault {
-            return Err(VolumeError::TrackerFault {
-                kind: *kind,
-                message: message.clone(),
-            }
-            .into());
+        let mut pipeline = self.pipeline.lock();
+        if let Some(fault) = pipeline.fault().cloned() {
+            let (kind, message) = (fault.kind, fault.message);
+            return Err(VolumeError::TrackerFault { kind, message }.into());
         }
-        if shared.staging_log.is_full() {
+        let Some(sequence) = pipeline.begin_write() else {
             return Ok(Staged::Full);
-        }
-        let sequence = shared.staging_log.open_sequence();
-        drop(shared);
+        };
+        drop(pipeline);
 
+        let appended = self.append(&mut admission, sequence, write, patience);
+        let (staged, has_sealed) = self.update(|pipeline| {
+            let staged = appended.map(|appended| {
+                appended.map_or(Staged::Full, |reservation| {
+                    pipeline.push(write.clone(), reservation, Instant::now());
+                    self.backpressure.count(write.cost_bytes());
+                    Staged::Yes
+                })
+            });
+            (staged, pipeline.end_write())
+        });
+        if has_sealed {
+            self.progress.notify_waiters();
+        }
+        staged
+    }
+
+    /// Returns a future for [`Tracker::make_room`]. Call this before the write is tried.
+    pub(crate) fn progress(&self) -> Notified<'_> {
+        self.progress.notified()
+    }
+
+    /// Waits until a write that has found the staging log full should be tried again.
+    pub(crate) async fn make_room(self: &Arc<Self>, progress: Notified<'_>) -> io::Result<()> {
+        let has_task = self.update(|pipeline| {
+            pipeline.want_room();
+            pipeline.has_task()
+        });
+        if !has_task {
+            return self.make_all_room().await;
+        }
+        progress.await;
+        Ok(())
+    }
+
+    /// Applies every staged write, on a thread that may block.
+    pub(crate) async fn make_all_room(self: &Arc<Self>) -> io::Result<()> {
+        let this = Arc::clone(self);
+        on_blocking_thread(async move { this.log_and_apply(this.newest_sequence()).await }).await
+    }
+
+    /// Secures room in the image for `write`, and appends it to the file of batch `sequence`. Returns
+    /// the write's reservation, if it has one, or `None` if earlier writes must be applied first.
+    fn append(
+        &self,
+        admission: &mut Admission,
+        sequence: Sequence,
+        write: &WriteOp,
+        patience: Patience,
+    ) -> io::Result<Option<Option<Reservation>>> {
         let mut reservation = None;
         if matches!(write, WriteOp::Data { .. }) {
-            if self.has_plenty_of_space(&mut admission, sequence)? {
+            if self.has_plenty_of_space(admission, sequence)? {
                 reservation = self.image.reserve_for(write.bytes());
             }
             if reservation.is_none() {
                 // A staged trim would free the blocks again before this write reaches them.
-                if self.shared.lock().staging_log.has_trim_in(&write.bytes()) {
-                    return Ok(Staged::Full);
+                if self.pipeline.lock().has_trim_in(&write.bytes()) {
+                    return Ok(None);
                 }
                 if patience == Patience::Any {
                     self.image.allocate(write.bytes())?;
                 } else if !self.image.has_blocks(write.bytes())? {
-                    return Err(would_block.into());
+                    return Err(io::ErrorKind::WouldBlock.into());
                 }
             }
         }
-        let appended = admission.files.append(sequence, write, patience);
-        let Ok(Some(open_bytes)) = appended else {
-            admission.last_refused = sequence;
-            return appended.map(|_| Staged::Full);
-        };
-
-        let mut shared = self.shared.lock();
-        let was_idle = shared.staging_log.waiting_since().is_none();
-        shared
-            .staging_log
-            .push(write.clone(), reservation, open_bytes);
-        self.backpressure.count(write.cost_bytes());
-        if was_idle || shared.staging_log.is_filling() {
-            self.apply_due.notify_one();
-        }
-        Ok(Staged::Yes)
+        let staged = admission.files.append(sequence, write, patience)?;
+        Ok((staged == Staged::Yes).then_some(reservation))
     }
 
-    /// Whether a write is being staged, or is staged and has yet to reach the image.
-    pub(crate) fn has_unapplied_writes(&self) -> bool {
-        self.admission.is_locked() || self.applied_sequence() < self.newest_sequence()
-    }
-
-    /// The highest sequence that recovery could find in any snapshot that has been taken so far.
-    pub(crate) fn highest_recoverable_sequence(&self) -> Sequence {
-        let admission = self.admission.lock();
-        self.newest_sequence().max(admission.last_refused)
-    }
-
-    /// Whether batch `sequence` and the one before it are likely to fit into the free space. This
+    /// Whether batch `sequence` and the ones before it are likely to fit into the free space. This
     /// is looked up once for each batch. If the space is gone when they are applied, they use the
     /// reserve.
     fn has_plenty_of_space(
@@ -118,7 +136,7 @@ impl Tracker {
         match admission.space {
             Some((batch, is_plenty)) if batch == sequence => Ok(is_plenty),
             _ => {
-                let needed_bytes = 2 * self.directory.limits().batch_bytes;
+                let needed_bytes = 8 * self.directory.limits().batch_bytes;
                 let is_plenty = self.directory.free_bytes()? >= needed_bytes;
                 admission.space = Some((sequence, is_plenty));
                 Ok(is_plenty)

@@ -1,9 +1,13 @@
 //! Decides which batches go through the commit log, and opens and closes that log.
 
 use std::io;
+use std::sync::Arc;
 
-use super::{Log, Tracker};
+use tidewater_ownership::Sequence;
+
+use super::{Logs, Tracker};
 use crate::crash;
+use crate::storage::{block_on, unblock};
 use crate::tracking::commit_log::CommitLog;
 use crate::tracking::intent_log::Entry;
 use crate::tracking::staging_log::Batch;
@@ -17,82 +21,109 @@ const FLUSHES_BEFORE_OPENING: u32 = 4;
 pub(super) struct Commits {
     /// Present once the file has been prepared, and also while the log is closed.
     log: Option<CommitLog>,
-    pub is_open: bool,
+    is_open: bool,
     small_flushes: u32,
     /// The intents of the batches that only the commit log has. They go into the intent log ahead
     /// of its next entry, so that it has everything in order.
     pub intents: Vec<Entry>,
 }
 
+impl Commits {
+    pub(super) fn is_open(&self) -> bool {
+        self.is_open
+    }
+}
+
 impl Tracker {
-    /// Makes `batch` durable in the commit log, if that is worthwhile. Otherwise this closes the
-    /// commit log and returns `false`, and the caller must record the batch's intent.
-    pub(super) fn try_commit(&self, log: &mut Log, batch: &Batch) -> io::Result<bool> {
+    /// Commits the batches up to `wanted`, for as long as the commit log is open and takes them.
+    ///
+    /// This never blocks, so a guest's flush does it on its own thread. If it is cancelled, the
+    /// commit log counts as full, and is closed before the batch is logged again.
+    pub(super) async fn commit_through(&self, wanted: Sequence) -> io::Result<()> {
+        let logs = &mut *self.logs.lock().await;
+        while logs.commits.is_open
+            && let Some(batch) = self.seal(logs, wanted).await?
+            && self.wants_commit(logs, &batch)
+            && self.commit(logs, &batch).await?
+        {}
+        Ok(())
+    }
+
+    /// Counts `batch`, and returns whether it should go through the commit log.
+    pub(super) fn wants_commit(&self, logs: &mut Logs, batch: &Batch) -> bool {
         let is_small = batch.cost_bytes() <= self.directory.limits().commit_batch_bytes;
-        let is_flushed = self.shared.lock().flush_wanted >= batch.sequence;
-        let commits = &mut log.commits;
+        let is_flushed = self.pipeline.lock().is_flush_waiting_for(batch.sequence);
+        let commits = &mut logs.commits;
         commits.small_flushes = match is_small {
             true => commits.small_flushes.saturating_add(is_flushed.into()),
             false => 0,
         };
         // The log's file must not take space from the host's reserve. An image on a volume of its own
         // must hold every flushed write itself, because that volume can be snapshotted alone.
-        let is_wanted = commits.small_flushes >= FLUSHES_BEFORE_OPENING
+        commits.small_flushes >= FLUSHES_BEFORE_OPENING
+            && (commits.is_open || is_flushed)
             && !self.image.has_sync_counter()
-            && !log.intents.is_broken()
-            && self.directory.reserve().is_whole();
-        if is_wanted && (commits.is_open || is_flushed) {
-            match self.commit(commits, batch) {
-                Ok(true) => return Ok(true),
-                Ok(false) => {}
-                Err(error) => {
-                    tracing::debug!(%error, "cannot use the commit log");
-                    commits.small_flushes = 0;
-                }
-            }
-        }
-        self.close_commit_log(log).map(|()| false)
+            && !logs.intents.is_broken()
+            && self.directory.reserve().is_whole()
     }
 
-    fn commit(&self, commits: &mut Commits, batch: &Batch) -> io::Result<bool> {
-        if !commits.is_open {
-            let salt = self.directory.salt()?;
-            commits.log = Some(match commits.log.take() {
-                Some(log) => log.restart(salt),
-                None => CommitLog::create(&*self.directory, salt)?,
-            });
-            self.sync_image()?;
-            commits.is_open = true;
-            self.state.update(|state| state.commits = Some(salt))?;
-        }
-        let log = commits.log.as_mut().expect("an open log has a file");
-        // A durable write that fails is a failed sync, which may have cost the image earlier commits.
-        // They are put back when the copy is opened anew.
-        let appended = log.append(batch.sequence, &batch.writes);
-        if !appended.inspect_err(|error| self.image.fail(error))? {
-            return Ok(false);
+    /// Makes `batch` durable in the commit log, which must be open. Returns `false` if that is full.
+    pub(super) async fn commit(&self, logs: &mut Logs, batch: &Batch) -> io::Result<bool> {
+        self.check_running()?;
+        self.image.check()?;
+        let log = logs.commits.log.as_mut().expect("an open log has a file");
+        match log.append(batch.sequence, &batch.writes).await {
+            Ok(true) => {}
+            Ok(false) => return Ok(false),
+            // A durable write that fails is a failed sync, which may have cost the image earlier
+            // commits. They are put back when the copy is opened anew.
+            Err(error) => {
+                let image = Arc::clone(&self.image);
+                return unblock(move || Err(error).inspect_err(|error| image.fail(error))).await;
+            }
         }
         crash::point("batch-after-commit");
-        commits.intents.push(batch.intent());
-        let mut shared = self.shared.lock();
-        shared.durable = Some(batch.sequence);
-        drop(shared);
-        self.progress.notify_waiters();
+        logs.commits.intents.push(batch.intent());
+        self.update(|pipeline| pipeline.note_logged(batch.sequence, true));
         Ok(true)
     }
 
+    /// Opens the commit log and commits `batch`, and returns whether that has worked. It blocks.
+    pub(super) fn open_and_commit(&self, logs: &mut Logs, batch: &Batch) -> bool {
+        let opened = self.open_commit_log(&mut logs.commits);
+        let committed = opened.and_then(|()| block_on(self.commit(logs, batch)));
+        committed.unwrap_or_else(|error| {
+            tracing::debug!(%error, "cannot use the commit log");
+            logs.commits.small_flushes = 0;
+            false
+        })
+    }
+
+    fn open_commit_log(&self, commits: &mut Commits) -> io::Result<()> {
+        self.check_running()?;
+        self.assert_between_batches();
+        let salt = self.directory.salt()?;
+        commits.log = Some(match commits.log.take() {
+            Some(log) => log.restart(salt),
+            None => CommitLog::create(&*self.directory, salt)?,
+        });
+        self.sync_image()?;
+        commits.is_open = true;
+        self.state.update(|state| state.commits = Some(salt))
+    }
+
     /// Makes the image and the intent log durable up to the last commit, so that the commit log is no
-    /// longer needed.
-    pub(super) fn close_commit_log(&self, log: &mut Log) -> io::Result<()> {
-        if !log.commits.is_open {
+    /// longer needed. It blocks.
+    pub(super) fn close_commit_log(&self, logs: &mut Logs) -> io::Result<()> {
+        if !logs.commits.is_open {
             return Ok(());
         }
-        self.finish_batch(log)?;
+        self.assert_between_batches();
         self.sync_image()?;
-        self.record_all(log, [])?;
+        self.record(logs, [])?;
         crash::point("commits-before-close");
         self.state.update(|state| state.commits = None)?;
-        log.commits.is_open = false;
+        logs.commits.is_open = false;
         Ok(())
     }
 }

@@ -1,15 +1,15 @@
 //! Creates a tracker, either afresh or from the logs that an earlier run left.
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::time::Instant;
 
-use parking_lot::{Condvar, Mutex};
-use tidewater_ownership::Sequence;
 use tokio::sync::Notify;
 
 use super::admission::Admission;
 use super::commits::Commits;
-use super::{Log, Shared, Tracker, remove_files};
+use super::pipeline::Pipeline;
+use super::{Logs, Tracker, remove_files};
 use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::state::{Cache, StateFile};
@@ -19,7 +19,7 @@ use crate::tracking::backpressure::Backpressure;
 use crate::tracking::intent_log::IntentLog;
 use crate::tracking::peer_tracker::PeerTracker;
 use crate::tracking::recovery::{Recovered, recover, replay_commits};
-use crate::tracking::staging_log::{StagingFiles, StagingLog};
+use crate::tracking::staging_log::StagingFiles;
 
 /// A copy whose intent log is damaged cannot know its sequence number. It adds this to the stored
 /// one, which takes it well past any number that it can have reached.
@@ -120,36 +120,25 @@ impl Tracker {
         let staging_files = StagingFiles::create(&**directory, staging_salt, sequence)?;
         let mut intents = IntentLog::new(directory, state, staging_salt);
         intents.rewrite(&peer_trackers, sequence, is_synced)?;
-        let synced = is_synced.then_some(sequence);
-        let shared = Shared {
-            staging_log: StagingLog::new(sequence, directory.limits().batch_bytes),
-            peer_trackers,
-            applied: sequence,
-            synced,
-            durable: synced,
-            flush_wanted: Sequence::ZERO,
-            fault: None,
-            is_apply_requested: false,
-            has_syncer: false,
-            halted: false,
+        let batch_bytes = directory.limits().batch_bytes;
+        let pipeline = Pipeline::new(sequence, cost_bytes, is_synced, batch_bytes, Instant::now());
+        let logs = Logs {
+            intents,
+            commits: Commits::default(),
+            synced: pipeline.synced(),
         };
         Ok(Arc::new(Self {
             directory: Arc::clone(directory),
             state: Arc::clone(state),
             image: Arc::clone(image),
             backpressure: Arc::clone(backpressure),
+            pipeline: pipeline.into(),
+            peer_trackers: peer_trackers.into(),
             admission: Admission::new(staging_files).into(),
-            shared: shared.into(),
-            log: Mutex::new(Log {
-                intents,
-                commits: Commits::default(),
-                logged: sequence,
-                synced,
-                cost_bytes,
-            }),
-            apply_due: Condvar::new(),
+            logs: Arc::new(logs.into()),
+            applying: ().into(),
+            due: Notify::new(),
             progress: Notify::new(),
-            this: OnceLock::new(),
         }))
     }
 }

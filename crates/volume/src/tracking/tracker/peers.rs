@@ -1,0 +1,92 @@
+//! Adds and drops the peers' backlogs, and records their checkpoints. All of it blocks.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tidewater_ownership::CopyId;
+
+use super::Tracker;
+use crate::crash;
+use crate::storage::block_on;
+use crate::tracking::backlog::{AppliedBatch, Backlog, ResumeState};
+use crate::tracking::intent_log::Entry;
+use crate::tracking::peer_tracker::PeerTracker;
+use crate::units::{BlockBitmap, PackedBlocks, block_count};
+
+impl Tracker {
+    /// Durably gives `resume_state.peer` a new backlog, in place of any that it had. The backlog
+    /// holds the `unreplicated` blocks and every block from the durable cursor on.
+    pub fn reset_peer_tracker(
+        &self,
+        resume_state: ResumeState,
+        unreplicated: impl Into<PackedBlocks>,
+    ) -> io::Result<Arc<PeerTracker>> {
+        let dirty = BlockBitmap::new(block_count(self.image.size_bytes()));
+        let unreplicated = unreplicated.into();
+        dirty.set_packed(&unreplicated, resume_state.durable_cursor);
+        let mut logs = block_on(self.lock_logs_between_batches())?;
+        let entry = Entry::PeerTracker {
+            resume_state,
+            unreplicated,
+        };
+        self.record(&mut logs, [entry])?;
+        let applied = self.update(|pipeline| AppliedBatch {
+            sequence: pipeline.applied(),
+            cost_bytes: pipeline.applied_cost_bytes(),
+        });
+        let backlog = Backlog::new(resume_state, dirty, applied, self.directory.limits());
+        let peer_tracker = PeerTracker::new(backlog, &self.image);
+        let mut peer_trackers = self.peer_trackers.lock();
+        peer_trackers.retain(|old| old.peer() != resume_state.peer);
+        peer_trackers.push(Arc::clone(&peer_tracker));
+        Ok(peer_tracker)
+    }
+
+    /// Drops the tracker of every peer that is not in `kept`, and returns how many are left.
+    pub fn retain_peer_trackers(&self, kept: &[CopyId]) -> io::Result<usize> {
+        for peer in self
+            .peer_trackers()
+            .iter()
+            .map(|peer_tracker| peer_tracker.peer())
+            .filter(|peer| !kept.contains(peer))
+        {
+            let mut logs = block_on(self.lock_logs());
+            self.record(&mut logs, [Entry::Dropped { peer }])?;
+            self.peer_trackers
+                .lock()
+                .retain(|peer_tracker| peer_tracker.peer() != peer);
+        }
+        Ok(self.peer_trackers.lock().len())
+    }
+
+    /// Records durably that the peer has made checkpoint `number` durable, so that the blocks which
+    /// the checkpoint covers are not sent again.
+    pub fn complete_checkpoint(
+        self: &Arc<Self>,
+        peer_tracker: &Arc<PeerTracker>,
+        number: u64,
+    ) -> io::Result<()> {
+        // The logs are released after each part, so that batches can go on.
+        loop {
+            // A batch that is logged but not in the backlog would be forgotten with the rest.
+            let mut logs = block_on(self.lock_logs_between_batches())?;
+            let is_live = self
+                .peer_tracker(peer_tracker.peer())
+                .is_some_and(|live| Arc::ptr_eq(&live, peer_tracker));
+            let Some(delta) = peer_tracker.backlog().complete_checkpoint(number) else {
+                return Ok(());
+            };
+            if is_live {
+                crash::point("checkpoint-before-settle");
+                self.record(&mut logs, [Entry::CheckpointCompleted(delta)])?;
+                crash::point("checkpoint-after-settle");
+            }
+            if logs.intents.needs_compaction() {
+                self.update(|pipeline| pipeline.want_sync(Instant::now()));
+            }
+            drop(logs);
+            block_on(self.compact_if_urgent());
+        }
+    }
+}

@@ -1,0 +1,513 @@
+//! Knows how far each batch has got, and decides which stage is due. Nothing here does I/O.
+//!
+//! ```text
+//! open ──seal──▶ sealed ──Log──▶ logged ──Apply──▶ applied ──Sync──▶ synced
+//! ```
+//!
+//! Batches take each step in order, but the three stages overlap. One batch takes new writes while
+//! the one before it is logged, and the one before that is written to the image.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_ownership::Sequence;
+
+use crate::storage::Reservation;
+use crate::tracking::staging_log::{Batch, STAGING_FILES, is_memory_short};
+use crate::units::{ByteRange, overlap};
+use crate::write_op::WriteOp;
+
+/// How long a write that nobody waits for stays staged, so that later writes can share its sync of
+/// the intent log. The value is a judgement, and was not measured.
+const BATCH_DELAY: Duration = Duration::from_millis(5);
+/// How long the image may hold unsynced writes, which are sent again after a crash.
+/// `journal/data-path.md` measures the stalls at this interval, but records no comparison with
+/// another.
+const SYNC_INTERVAL: Duration = Duration::from_millis(2200);
+/// The pause after a batch could not be logged or applied.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// One of the steps of a batch that need I/O.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// Seals a batch, and makes it durable in the commit log or its blocks in the intent log.
+    Log,
+    /// Writes the logged batches to the image, and records them in the backlogs.
+    Apply,
+    /// Syncs the image, and shortens the logs.
+    Sync,
+}
+
+const STAGES: [Stage; 3] = [Stage::Apply, Stage::Log, Stage::Sync];
+
+/// When a stage should start. An earlier time compares as less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Due {
+    Now,
+    At(Instant),
+    Never,
+}
+
+/// The answer to a request for the next batch to log.
+#[derive(Debug)]
+pub(super) enum Sealing {
+    Sealed(Arc<Batch>),
+    /// A write is being staged. The batch will be sealed when that has ended.
+    AfterWrite,
+    /// The next batch needs the staging file of this one, which must be applied first.
+    AfterApplying(Sequence),
+}
+
+/// Why a stage has failed.
+#[derive(Clone, Debug)]
+pub(super) struct Fault {
+    pub kind: io::ErrorKind,
+    pub message: String,
+}
+
+/// What the tracker's task is doing.
+#[derive(Debug)]
+struct Schedule {
+    /// For each [`Stage`], the earliest time at which it may start. That is never while it runs.
+    not_before: [Due; 3],
+    /// When the task will next look at the pipeline without being woken.
+    wakes: Due,
+}
+
+/// The batches that are not in the image yet, and the sequence number that each stage has reached.
+#[derive(Debug)]
+pub(super) struct Pipeline {
+    batch_bytes_max: u64,
+    open: Batch,
+    /// Whether a write is between [`Pipeline::begin_write`] and [`Pipeline::end_write`].
+    is_writing: bool,
+    /// Whether the open batch is to be sealed as soon as that write has ended.
+    is_seal_due: bool,
+    /// The newest batch whose staging file may hold a write, even one that was refused.
+    touched: Sequence,
+    /// The batches that take no more writes, oldest first.
+    sealed: VecDeque<Arc<Batch>>,
+    /// The sum of their [`Batch::work_bytes`].
+    sealed_bytes: u64,
+    /// How much of that the running [`Stage::Apply`] has written.
+    landed_bytes: u64,
+
+    logged: Sequence,
+    applied: Sequence,
+    /// The value of `Backpressure::written` up to the last batch that was applied.
+    applied_cost_bytes: u64,
+    /// The newest batch that is durable in the image. It is `None` until the first sync.
+    synced: Option<Sequence>,
+    /// The newest batch that is durable, in the image or in the commit log.
+    durable: Option<Sequence>,
+
+    /// The newest batch that a flush has waited for.
+    flush_wanted: Sequence,
+    /// The newest batch that somebody has waited to see in the image.
+    apply_wanted: Sequence,
+    /// Since when there has been work for [`Stage::Sync`].
+    unsynced_since: Option<Instant>,
+    /// The failures of [`Stage::Log`] and [`Stage::Apply`], each until a retry succeeds.
+    faults: [Option<Fault>; 2],
+    /// Present while the tracker has a task.
+    schedule: Option<Schedule>,
+    is_halted: bool,
+}
+
+impl Pipeline {
+    /// Returns an empty pipeline, whose first batch follows `applied`. `is_synced` says whether the
+    /// image is durable.
+    pub(super) fn new(
+        applied: Sequence,
+        applied_cost_bytes: u64,
+        is_synced: bool,
+        batch_bytes_max: u64,
+        now: Instant,
+    ) -> Self {
+        let synced = is_synced.then_some(applied);
+        Self {
+            batch_bytes_max,
+            open: Batch::new(applied.next()),
+            is_writing: false,
+            is_seal_due: false,
+            touched: applied,
+            sealed: VecDeque::new(),
+            sealed_bytes: 0,
+            landed_bytes: 0,
+            logged: applied,
+            applied,
+            applied_cost_bytes,
+            synced,
+            durable: synced,
+            flush_wanted: Sequence::ZERO,
+            apply_wanted: Sequence::ZERO,
+            unsynced_since: Some(now),
+            faults: [None, None],
+            schedule: None,
+            is_halted: false,
+        }
+    }
+
+    /// Returns the number of the batch that holds the newest write.
+    pub(super) fn newest(&self) -> Sequence {
+        Sequence(self.open.sequence.0 - u64::from(self.open.since.is_none()))
+    }
+
+    /// Returns the highest number that recovery could find in any snapshot of the files so far.
+    pub(super) fn highest_recoverable(&self) -> Sequence {
+        self.newest().max(self.touched)
+    }
+
+    pub(super) fn logged(&self) -> Sequence {
+        self.logged
+    }
+
+    pub(super) fn applied(&self) -> Sequence {
+        self.applied
+    }
+
+    pub(super) fn applied_cost_bytes(&self) -> u64 {
+        self.applied_cost_bytes
+    }
+
+    pub(super) fn synced(&self) -> Option<Sequence> {
+        self.synced
+    }
+
+    pub(super) fn is_durable(&self, sequence: Sequence) -> bool {
+        self.durable >= Some(sequence)
+    }
+
+    pub(super) fn is_flush_waiting_for(&self, sequence: Sequence) -> bool {
+        self.flush_wanted >= sequence
+    }
+
+    pub(super) fn is_halted(&self) -> bool {
+        self.is_halted
+    }
+
+    /// Whether a task will start the stages that are due.
+    pub(super) fn has_task(&self) -> bool {
+        self.schedule.is_some() && !self.is_halted
+    }
+
+    /// Returns why new writes must be refused, if they must.
+    pub(super) fn fault(&self) -> Option<&Fault> {
+        self.faults.iter().flatten().next()
+    }
+
+    /// Whether a write is being staged, or is staged and has yet to reach the image.
+    pub(super) fn has_unapplied_writes(&self) -> bool {
+        self.is_writing || self.applied < self.newest()
+    }
+
+    /// Returns when the oldest write that is not in the image arrived.
+    pub(super) fn waiting_since(&self) -> Option<Instant> {
+        self.batches().next()?.since
+    }
+
+    /// Whether a trim that is not in the image yet touches `bytes`.
+    pub(super) fn has_trim_in(&self, bytes: &ByteRange) -> bool {
+        self.batches().any(|batch| batch.has_trim_in(bytes))
+    }
+
+    /// Returns the staged writes that touch `bytes`, oldest first.
+    pub(super) fn writes_in(&self, bytes: &ByteRange) -> Vec<WriteOp> {
+        let writes = self.batches().flat_map(|batch| &batch.writes);
+        writes
+            .filter(|write| overlap(&write.bytes(), bytes).is_some())
+            .cloned()
+            .collect()
+    }
+
+    fn batches(&self) -> impl Iterator<Item = &Batch> {
+        self.sealed.iter().map(Arc::as_ref).chain([&self.open])
+    }
+
+    /// Whether `work_bytes` are worth a stage of their own. By default that is 1.5 MiB, which takes a
+    /// drive longer to write than the next batch's intent does.
+    fn is_large(&self, work_bytes: u64) -> bool {
+        work_bytes >= self.batch_bytes_max * 3 / 8
+    }
+
+    /// Returns the number of the batch that the next write will join, or `None` if some staged writes
+    /// must reach the image first. After a number, the caller must call [`Pipeline::end_write`].
+    ///
+    /// Room is made as each write lands, and not a batch at a time. A guest that is faster than the
+    /// device is therefore slowed evenly, and a flush never has much to wait for.
+    pub(super) fn begin_write(&mut self) -> Option<Sequence> {
+        assert!(!self.is_writing, "writes are staged one at a time");
+        let unwritten_bytes = self.sealed_bytes.saturating_sub(self.landed_bytes);
+        let is_full = self.open.work_bytes() >= self.batch_bytes_max
+            || unwritten_bytes + self.open.work_bytes() >= 2 * self.batch_bytes_max
+            || (is_memory_short() && self.is_large(self.open.work_bytes()));
+        if is_full {
+            return None;
+        }
+        self.is_writing = true;
+        self.touched = self.open.sequence;
+        Some(self.open.sequence)
+    }
+
+    /// Adds the write that has been begun to the open batch.
+    pub(super) fn push(&mut self, write: WriteOp, reservation: Option<Reservation>, now: Instant) {
+        assert!(self.is_writing, "a write joins the batch that it began in");
+        self.open.since.get_or_insert(now);
+        self.open.push(write, reservation);
+    }
+
+    /// Ends a write, whether or not it was staged. Returns whether that has sealed a batch.
+    pub(super) fn end_write(&mut self) -> bool {
+        self.is_writing = false;
+        let is_seal_due = std::mem::take(&mut self.is_seal_due);
+        if is_seal_due {
+            self.seal_open_batch();
+        }
+        is_seal_due
+    }
+
+    /// Makes sure that there will be a batch after `sequence`, even if it gets no write.
+    pub(super) fn require_batch_after(&mut self, sequence: Sequence, now: Instant) {
+        if !self.is_halted && self.newest() <= sequence {
+            self.open.since.get_or_insert(now);
+        }
+    }
+
+    /// Records that a flush waits for the newest batch, and returns that batch's number.
+    pub(super) fn want_flush(&mut self) -> Sequence {
+        self.flush_wanted = self.newest();
+        self.flush_wanted
+    }
+
+    /// Records that somebody waits for every staged write to reach the image.
+    pub(super) fn want_applied(&mut self) {
+        self.apply_wanted = self.newest();
+    }
+
+    /// Records that a write waits for room. The open batch is left to grow while others make that room.
+    pub(super) fn want_room(&mut self) {
+        let last_sealed = self.sealed.back().map(|batch| batch.sequence);
+        self.apply_wanted = self.apply_wanted.max(last_sealed.unwrap_or(self.newest()));
+    }
+
+    /// Records that there is work for [`Stage::Sync`].
+    pub(super) fn want_sync(&mut self, now: Instant) {
+        self.unsynced_since.get_or_insert(now);
+    }
+
+    fn first_unlogged(&self) -> Option<&Arc<Batch>> {
+        let logged_count = usize::try_from(self.logged.0 - self.applied.0).ok()?;
+        self.sealed.get(logged_count)
+    }
+
+    /// Returns the batch that still needs the staging file which the next open batch would take.
+    /// Recovery relies on this: only the last two batches in the intent log can be missing from the
+    /// image.
+    fn holder_of_next_file(&self) -> Option<Sequence> {
+        let next = self.open.sequence.next();
+        let holder = Sequence(next.0.checked_sub(STAGING_FILES.len() as u64)?);
+        (holder > self.applied && !self.is_durable(holder)).then_some(holder)
+    }
+
+    /// Returns the oldest batch that is not logged, and seals it if necessary. There must be one.
+    pub(super) fn seal(&mut self) -> Sealing {
+        assert!(self.logged < self.newest(), "there is a batch to log");
+        if let Some(batch) = self.first_unlogged() {
+            Sealing::Sealed(Arc::clone(batch))
+        } else if let Some(holder) = self.holder_of_next_file() {
+            Sealing::AfterApplying(holder)
+        } else if self.is_writing {
+            self.is_seal_due = true;
+            Sealing::AfterWrite
+        } else {
+            Sealing::Sealed(self.seal_open_batch())
+        }
+    }
+
+    fn seal_open_batch(&mut self) -> Arc<Batch> {
+        let next = Batch::new(self.open.sequence.next());
+        let batch = Arc::new(std::mem::replace(&mut self.open, next));
+        self.sealed_bytes += batch.work_bytes();
+        self.sealed.push_back(Arc::clone(&batch));
+        batch
+    }
+
+    /// Records that a log durably has batch `sequence`. If it `is_committed`, the log has its data too.
+    pub(super) fn note_logged(&mut self, sequence: Sequence, is_committed: bool) {
+        assert_eq!(sequence, self.logged.next(), "batches are logged in order");
+        self.logged = sequence;
+        if is_committed {
+            self.durable = Some(sequence);
+        }
+        self.faults[Stage::Log as usize] = None;
+    }
+
+    /// Returns the batches that may be written to the image. No write may precede its intent, so those
+    /// are the logged ones.
+    pub(super) fn logged_batches(&self) -> Vec<Arc<Batch>> {
+        let is_logged = |batch: &&Arc<Batch>| batch.sequence <= self.logged;
+        self.sealed.iter().take_while(is_logged).cloned().collect()
+    }
+
+    /// Records that `bytes` more of the batches that are being applied have reached the image.
+    pub(super) fn note_landed(&mut self, bytes: u64) {
+        self.landed_bytes += bytes;
+    }
+
+    /// Drops the batches up to `sequence`, which are in the image and in the backlogs.
+    pub(super) fn note_applied(&mut self, sequence: Sequence, now: Instant) {
+        assert!(sequence <= self.logged, "no write precedes its intent");
+        while let Some(batch) = self.sealed.pop_front_if(|batch| batch.sequence <= sequence) {
+            self.sealed_bytes -= batch.work_bytes();
+            self.applied_cost_bytes += batch.cost_bytes();
+        }
+        self.applied = sequence;
+        self.landed_bytes = 0;
+        self.faults[Stage::Apply as usize] = None;
+        self.want_sync(now);
+    }
+
+    /// Records that the image is durable up to batch `sequence`.
+    pub(super) fn note_synced(&mut self, sequence: Sequence) {
+        assert!(
+            sequence <= self.applied,
+            "a sync covers only applied batches"
+        );
+        self.synced = self.synced.max(Some(sequence));
+        self.durable = self.durable.max(self.synced);
+    }
+
+    /// Records that batch `sequence` could not be logged, unless another attempt has succeeded since.
+    pub(super) fn fail_log(&mut self, sequence: Sequence, error: &io::Error) {
+        if sequence > self.logged {
+            self.faults[Stage::Log as usize] = Some(Fault::of(error));
+        }
+    }
+
+    /// Records that the logged batches could not be applied.
+    pub(super) fn fail_apply(&mut self, error: &io::Error) {
+        self.landed_bytes = 0;
+        self.faults[Stage::Apply as usize] = Some(Fault::of(error));
+    }
+
+    /// Makes sure that no stage is due ever again.
+    pub(super) fn halt(&mut self) {
+        self.is_halted = true;
+    }
+
+    /// Records that a task runs the stages from now on. Returns `false` if one does already.
+    pub(super) fn attach_task(&mut self) -> bool {
+        let is_first = self.schedule.is_none();
+        self.schedule.get_or_insert(Schedule {
+            not_before: [Due::Now; 3],
+            wakes: Due::Now,
+        });
+        is_first
+    }
+
+    pub(super) fn detach_task(&mut self) {
+        self.schedule = None;
+    }
+
+    /// Returns a stage that the task must start now, with the batch that it is to reach.
+    pub(super) fn start_stage(&mut self, now: Instant) -> Option<(Stage, Sequence)> {
+        let stage = (STAGES.into_iter()).find(|stage| self.due(*stage) <= Due::At(now))?;
+        self.schedule.as_mut()?.not_before[stage as usize] = Due::Never;
+        let sequence = match stage {
+            Stage::Log => self.logged.next(),
+            Stage::Apply => self.logged,
+            Stage::Sync => {
+                self.unsynced_since = None;
+                self.applied
+            }
+        };
+        Some((stage, sequence))
+    }
+
+    /// Records the end of a stage that the task has started.
+    pub(super) fn end_stage(&mut self, stage: Stage, has_succeeded: bool, now: Instant) {
+        let not_before = match stage {
+            _ if has_succeeded => Due::Now,
+            Stage::Log | Stage::Apply => Due::At(now + RETRY_INTERVAL),
+            Stage::Sync => {
+                self.want_sync(now);
+                Due::At(now + SYNC_INTERVAL)
+            }
+        };
+        if let Some(schedule) = &mut self.schedule {
+            schedule.not_before[stage as usize] = not_before;
+        }
+    }
+
+    /// Returns until when the task may sleep, now that it has started every stage that is due.
+    pub(super) fn sleep(&mut self) -> Option<Instant> {
+        let due = self.next_due();
+        self.schedule.as_mut()?.wakes = due;
+        match due {
+            Due::At(deadline) => Some(deadline),
+            Due::Now | Due::Never => None,
+        }
+    }
+
+    /// Whether the task must be woken, because a stage is due before it would wake by itself.
+    pub(super) fn must_wake_task(&mut self) -> bool {
+        let due = self.next_due();
+        let schedule = self.schedule.as_mut();
+        let late = schedule.filter(|schedule| due < schedule.wakes);
+        late.map(|schedule| schedule.wakes = Due::Now).is_some()
+    }
+
+    fn next_due(&self) -> Due {
+        STAGES
+            .map(|stage| self.due(stage))
+            .into_iter()
+            .fold(Due::Never, Due::min)
+    }
+
+    fn due(&self, stage: Stage) -> Due {
+        let Some(schedule) = self.schedule.as_ref().filter(|_| !self.is_halted) else {
+            return Due::Never;
+        };
+        let due = match stage {
+            Stage::Log => match self.first_unlogged() {
+                Some(batch) => self.due_for(batch, batch.work_bytes()),
+                None if self.holder_of_next_file().is_some() => Due::Never,
+                None => self.due_for(&self.open, self.open.work_bytes()),
+            },
+            // Committed batches are in no hurry, so they gather here and are written together.
+            Stage::Apply => match self.sealed.front() {
+                Some(batch) if batch.sequence <= self.logged => {
+                    self.due_for(batch, self.sealed_bytes)
+                }
+                _ => Due::Never,
+            },
+            Stage::Sync => {
+                (self.unsynced_since).map_or(Due::Never, |since| Due::At(since + SYNC_INTERVAL))
+            }
+        };
+        due.max(schedule.not_before[stage as usize])
+    }
+
+    /// Returns when a stage is due whose oldest batch is `batch`, and that has `work_bytes` to do.
+    fn due_for(&self, batch: &Batch, work_bytes: u64) -> Due {
+        match batch.since {
+            None => Due::Never,
+            Some(_) if batch.sequence <= self.apply_wanted || self.is_large(work_bytes) => Due::Now,
+            Some(since) => Due::At(since + BATCH_DELAY),
+        }
+    }
+}
+
+impl Fault {
+    fn of(error: &io::Error) -> Self {
+        Self {
+            kind: error.kind(),
+            message: error.to_string(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,88 @@
+use super::*;
+
+const MIB: u64 = 1 << 20;
+
+/// Returns an empty pipeline with a task, whose batches hold up to 4 MiB.
+fn with_task(now: Instant) -> Pipeline {
+    let mut pipeline = Pipeline::new(Sequence::ZERO, 0, true, 4 * MIB, now);
+    pipeline.attach_task();
+    pipeline
+}
+
+/// Stages `count` writes of one block each.
+fn write(pipeline: &mut Pipeline, count: u64, now: Instant) {
+    for _ in 0..count {
+        pipeline.begin_write().unwrap();
+        pipeline.push(WriteOp::zero(0..4096), None, now);
+        pipeline.end_write();
+    }
+}
+
+fn log(pipeline: &mut Pipeline, is_committed: bool) {
+    let Sealing::Sealed(batch) = pipeline.seal() else {
+        panic!("the batch cannot be sealed")
+    };
+    pipeline.note_logged(batch.sequence, is_committed);
+}
+
+#[test]
+fn the_next_batch_is_logged_while_the_last_is_applied_but_no_third() {
+    let now = Instant::now();
+    let mut pipeline = with_task(now);
+    write(&mut pipeline, 400, now);
+    log(&mut pipeline, false);
+    write(&mut pipeline, 400, now);
+    assert_eq!(pipeline.start_stage(now), Some((Stage::Apply, Sequence(1))));
+    assert_eq!(pipeline.start_stage(now), Some((Stage::Log, Sequence(2))));
+
+    log(&mut pipeline, false);
+    pipeline.end_stage(Stage::Log, true, now);
+    write(&mut pipeline, 400, now);
+    assert_eq!(pipeline.start_stage(now), None);
+    pipeline.note_applied(Sequence(1), now);
+    assert_eq!(pipeline.start_stage(now), Some((Stage::Log, Sequence(3))));
+}
+
+#[test]
+fn a_guest_that_commits_wakes_the_task_once_for_many_batches() {
+    let now = Instant::now();
+    let mut pipeline = with_task(now);
+    pipeline.sleep();
+    write(&mut pipeline, 1, now);
+    assert!(pipeline.must_wake_task());
+    assert_eq!(pipeline.sleep(), Some(now + BATCH_DELAY));
+    for _ in 0..20 {
+        pipeline.want_flush();
+        log(&mut pipeline, true);
+        write(&mut pipeline, 1, now);
+        assert!(!pipeline.must_wake_task());
+    }
+    let started = pipeline.start_stage(now + BATCH_DELAY);
+    assert_eq!(started, Some((Stage::Apply, Sequence(20))));
+}
+
+#[test]
+fn a_batch_is_not_sealed_in_the_middle_of_a_write() {
+    let now = Instant::now();
+    let mut pipeline = with_task(now);
+    write(&mut pipeline, 1, now);
+    pipeline.begin_write().unwrap();
+    assert!(matches!(pipeline.seal(), Sealing::AfterWrite));
+    pipeline.push(WriteOp::zero(0..512), None, now);
+    assert!(pipeline.end_write());
+    assert!(matches!(pipeline.seal(), Sealing::Sealed(batch) if batch.writes.len() == 2));
+}
+
+#[test]
+fn logging_a_batch_does_not_clear_the_fault_of_the_image() {
+    let now = Instant::now();
+    let mut pipeline = with_task(now);
+    write(&mut pipeline, 1, now);
+    log(&mut pipeline, false);
+    write(&mut pipeline, 1, now);
+    pipeline.fail_apply(&io::ErrorKind::Other.into());
+    log(&mut pipeline, false);
+    assert!(pipeline.fault().is_some());
+    pipeline.note_applied(Sequence(2), now);
+    assert!(pipeline.fault().is_none());
+}
