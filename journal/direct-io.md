@@ -20,7 +20,7 @@ The simulation implements the same call, and completes the operations of a batch
 | Is an untracked write staged? | No. It is acknowledged when the device has it, so a disk with no replica has nothing to recover. | Acknowledging from memory is faster at depth 1, but all 40,000 disks would need a staging log and its recovery. It was not built. |
 | Where are tracked writes staged? | In the same unsynced files as before. | Shared memory saves a copy. But it does not outlive a container, and an agent keeps everything under `--data`. |
 | What orders overlapping operations? | A lock on ranges, which the ring's table holds until the kernel has finished. | A lock in the caller would be released when its future is dropped, while the write is still in flight. |
-| What about a write that is smaller than the device's block? | It goes through the page cache, and is synced at once. The same path serves a file system without direct I/O. | Our own read-modify-write would be faster on drives with 4 KiB sectors, and is more code for a rare case. |
+| What about a write that is smaller than the device's block? | The rest of its blocks is read under the write's lock, and they are written whole. | At first it went through the page cache, with a sync each. That is still done in the last block of a file that ends inside it, and on a file system without direct I/O. |
 | What stops a killed agent's late write? | Its successor waits for a lock on the very descriptor that the ring writes through. | A lock on the directory is released before the ring's writes have ended. |
 
 The ring's driver does not poll. The servers do, briefly and only for a busy guest: see [serving](serving.md).

@@ -12,7 +12,7 @@ use tokio::sync::MutexGuard;
 
 use crate::extents::extents;
 use crate::gate::GatePermit;
-use crate::storage::{block_on, is_out_of_space, unblock};
+use crate::storage::{block_on, is_out_of_space, on_blocking_thread};
 use crate::tracking::{PIECE_BYTES_MAX, Patience, Staged, Tracker};
 use crate::units::{ByteRange, pieces, within};
 use crate::volume::Volume;
@@ -185,9 +185,7 @@ impl Volume {
     pub async fn flush_for_guest(self: &Arc<Self>) -> io::Result<Sequence> {
         let writes = self.writes.load(Ordering::Acquire);
         let Some(tracker) = self.tracker() else {
-            let flush =
-                move |volume: &Self| volume.flush().and_then(|()| volume.mark_flush(writes));
-            return self.run_blocking(flush).await;
+            return self.flush_on_thread(writes).await;
         };
         let wait = self.io_wait.begin();
         tracker.flush().await?;
@@ -198,6 +196,26 @@ impl Volume {
         }
         self.run_blocking(move |volume| volume.mark_flush(writes))
             .await
+    }
+
+    /// Like [`Volume::flush_for_guest`], for a disk that was not tracked when the flush came.
+    async fn flush_on_thread(self: &Arc<Self>, writes: u64) -> io::Result<Sequence> {
+        // Only without a tracker is every acknowledged write among those that the image has counted.
+        let in_image = (self.tracker().is_none()).then(|| self.image().write_count());
+        let _wait = self.io_wait.begin();
+        let share = self.thread_shares.for_flush().await;
+        if in_image.is_some_and(|count| self.image().has_synced(count)) && self.tracker().is_none()
+        {
+            self.image().check()?;
+            self.flushed_since_bump.store(true, Ordering::Release);
+            return Ok(Sequence::ZERO);
+        }
+        let volume = Arc::clone(self);
+        on_blocking_thread(async move {
+            let _share = share;
+            volume.flush().and_then(|()| volume.mark_flush(writes))
+        })
+        .await
     }
 
     /// Makes every write made so far durable. It blocks.
@@ -350,6 +368,11 @@ impl Volume {
     ) -> T {
         let volume = Arc::clone(self);
         let _wait = self.io_wait.begin();
-        unblock(move || work(&volume)).await
+        let share = self.thread_shares.for_other_work().await;
+        on_blocking_thread(async move {
+            let _share = share;
+            work(&volume)
+        })
+        .await
     }
 }

@@ -403,6 +403,11 @@ impl Image {
         self.sync_and_raise(None)
     }
 
+    /// Whether the writes up to this [`Image::write_count`] are known to be durable. It never waits.
+    pub(crate) fn has_synced(&self, write_count: u64) -> bool {
+        (self.synced.try_lock()).is_some_and(|synced| *synced >= write_count)
+    }
+
     /// Makes sure that a rollback of any finished write would be noticed. This does nothing to an
     /// image without a sync counter.
     pub(crate) fn raise_sync_counter(&self) -> io::Result<()> {

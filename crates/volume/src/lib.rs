@@ -31,6 +31,7 @@ mod state;
 pub mod storage;
 mod sync_ack;
 mod sync_counter;
+mod thread_shares;
 mod tracking;
 mod units;
 mod volume;

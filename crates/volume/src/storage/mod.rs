@@ -32,8 +32,8 @@ use crate::units::{BLOCK_BYTES, ByteRange};
 
 pub use limits::Limits;
 pub use local::{ImportedFile, LocalDirectory, OtherUsers};
+pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, unblock};
 pub(crate) use queue::{Worker, on_blocking_thread};
-pub use queue::{block_on, has_io_uring, is_blocking, unblock};
 pub use records::{Reader, Writer};
 pub(crate) use reserve::Reservation;
 pub use reserve::{RESERVE_FILE, Reserve, WithReserve};

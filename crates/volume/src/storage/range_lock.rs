@@ -42,6 +42,8 @@ pub(crate) enum Access {
 pub(crate) struct RangeGuard {
     lock: Arc<RangeLock>,
     ticket: u64,
+    /// Whether nothing conflicted with the request when it joined the queue, as is usual.
+    was_free: bool,
 }
 
 impl RangeLock {
@@ -59,6 +61,7 @@ impl RangeLock {
         RangeGuard {
             lock: Arc::clone(self),
             ticket,
+            was_free: !table.must_wait(ticket),
         }
     }
 }
@@ -83,6 +86,9 @@ impl Table {
 impl RangeGuard {
     /// Waits until every earlier request that conflicts with this one has ended.
     pub(crate) async fn granted(&self) {
+        if self.was_free {
+            return;
+        }
         loop {
             let released = self.lock.released.notified();
             if !self.lock.table.lock().must_wait(self.ticket) {

@@ -21,6 +21,7 @@ use crate::replica::Replica;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
 use crate::storage::{Directory, Slot, block_on};
 use crate::sync_ack::SyncAckWaiter;
+use crate::thread_shares::ThreadShares;
 use crate::tracking::{Backpressure, Tracker};
 use crate::units::block_count;
 use crate::write_op::WriteOp;
@@ -83,6 +84,7 @@ pub struct Volume {
     written_bytes: AtomicU64,
     pub(crate) flushes: AtomicU64,
     pub(crate) io_wait: IoWaits,
+    pub(crate) thread_shares: ThreadShares,
 }
 
 /// What guests have asked of a copy since it was opened.
@@ -184,6 +186,7 @@ impl Volume {
             written_bytes: 0.into(),
             flushes: 0.into(),
             io_wait: IoWaits::default(),
+            thread_shares: ThreadShares::default(),
         }))
     }
 

@@ -1,6 +1,6 @@
 //! The descriptor through which a file's queued reads and writes go, past the page cache.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -10,15 +10,16 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use tidewater_device::{Buffer, SECTOR_BYTES};
 
 use super::imported::byte_lock;
 use crate::error::VolumeError;
-use crate::storage::queue::{Direction, Transfer};
-use crate::storage::range_lock::{Access, RangeLock};
-use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
+use crate::storage::queue::{self, Direction, Helpers, Transfer};
+use crate::storage::range_lock::{Access, RangeGuard, RangeLock};
+use crate::units::{BLOCK_BYTES, ByteRange, in_memory, within};
 
 /// The byte that a process locks while it may write to a file. It lies past any that QEMU or
 /// [`super::imported`] uses.
@@ -31,6 +32,9 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 /// predecessor's descriptor, so its writes queue behind any that are still in flight.
 static OPEN: Mutex<BTreeMap<(u64, u64), Weak<Direct>>> = Mutex::new(BTreeMap::new());
 
+/// The devices whose lack of direct I/O has been logged. An imported image may be on any.
+static WITHOUT_DIRECT_IO: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+
 /// A file that is open for direct I/O, or for the nearest that its file system allows.
 #[derive(Debug)]
 pub(super) struct Direct {
@@ -42,6 +46,7 @@ pub(super) struct Direct {
     /// What the addresses of buffers must be multiples of.
     memory_alignment: usize,
     pub range_lock: Arc<RangeLock>,
+    pub helpers: Helpers,
     is_claimed: AtomicBool,
 }
 
@@ -71,12 +76,18 @@ impl Direct {
                     let memory_bytes = status.stx_dio_mem_align.into();
                     (status.stx_dio_offset_align.into(), memory_bytes)
                 });
-        let direct = match rustix::fs::open(path, flags, Mode::empty()) {
+        let direct = match rustix::fs::open(&path, flags, Mode::empty()) {
             Ok(direct) => Some(direct).filter(|_| (1..=BLOCK_BYTES).contains(&block_bytes)),
             Err(rustix::io::Errno::INVAL | rustix::io::Errno::NOENT) => None,
             Err(error) => return Err(error.into()),
         };
         let is_direct = direct.is_some();
+        let device = plain.metadata()?.dev();
+        if !is_direct && WITHOUT_DIRECT_IO.lock().insert(device) {
+            let file = fs::read_link(&path).unwrap_or_default();
+            let file = file.display();
+            tracing::warn!(%file, "a file system has no direct I/O, so every write there is synced");
+        }
         let if_direct = |bytes: u64| if is_direct { bytes } else { 1 };
         Ok(Self {
             file: Arc::new(direct.map_or_else(|| plain.try_clone(), |file| Ok(file.into()))?),
@@ -84,6 +95,7 @@ impl Direct {
             block_bytes: if_direct(block_bytes).max(SECTOR_BYTES),
             memory_alignment: in_memory(if_direct(memory_bytes).max(1)),
             range_lock: Arc::default(),
+            helpers: Helpers::of(device)?,
             is_claimed: false.into(),
         })
     }
@@ -116,55 +128,110 @@ impl Direct {
         bytes.start - bytes.start % self.block_bytes..bytes.end.next_multiple_of(self.block_bytes)
     }
 
-    /// Queues a read of the device's blocks that hold `bytes`.
-    pub(super) fn read(&self, bytes: &ByteRange) -> Transfer {
-        let blocks = self.widen(bytes);
-        let length = in_memory(blocks.end - blocks.start);
+    /// Joins the queue for the device's blocks that hold `bytes`.
+    pub(super) fn lock(&self, bytes: &ByteRange, access: Access) -> RangeGuard {
+        self.range_lock.enqueue(self.widen(bytes), access)
+    }
+
+    /// Returns a read of `blocks`, which must be whole blocks of the device.
+    pub(super) fn read(&self, blocks: &ByteRange, guard: Option<RangeGuard>) -> Transfer {
         Transfer {
             file: Arc::clone(&self.file),
             offset: blocks.start,
-            direction: Direction::Read(Buffer::aligned(length, self.memory_alignment)),
-            guard: Some(self.range_lock.enqueue(blocks, Access::Read)),
+            direction: Direction::Read(self.buffer_for(blocks)),
+            guard,
         }
     }
 
-    /// Queues a write of `parts` to `bytes`.
-    ///
-    /// A write that the device cannot take directly goes through the page cache, by way of `plain`,
-    /// and is synced at once. No page then changes while it is written back, which could tear a
-    /// sector, and a failure is reported to the write that caused it.
+    fn buffer_for(&self, blocks: &ByteRange) -> Buffer {
+        Buffer::aligned(in_memory(blocks.end - blocks.start), self.memory_alignment)
+    }
+
+    /// Returns a write of `parts` to `bytes`, which must be whole blocks of the device.
     pub(super) fn write(
         &self,
-        plain: &Arc<fs::File>,
         bytes: &ByteRange,
         mut parts: Vec<Bytes>,
         durably: bool,
+        guard: RangeGuard,
     ) -> Transfer {
-        let blocks = self.widen(bytes);
-        let is_whole = blocks == *bytes;
         let is_aligned = |part: &Bytes| {
             part.as_ptr().addr().is_multiple_of(self.memory_alignment)
                 && (part.len() as u64).is_multiple_of(self.block_bytes)
         };
-        if is_whole && !parts.iter().all(is_aligned) {
-            let length = in_memory(bytes.end - bytes.start);
-            let mut joined = Buffer::aligned(length, self.memory_alignment);
-            let mut filled = 0;
-            for part in parts {
-                joined[filled..filled + part.len()].copy_from_slice(&part);
-                filled += part.len();
-            }
+        if !parts.iter().all(is_aligned) {
+            let mut joined = self.buffer_for(bytes);
+            concatenate(&parts, &mut joined);
             parts = vec![joined.freeze()];
         }
-        let is_cached = !is_whole || !self.is_direct;
+        let durably = durably || !self.is_direct;
         Transfer {
-            file: Arc::clone(if is_whole { &self.file } else { plain }),
+            file: Arc::clone(&self.file),
             offset: bytes.start,
-            direction: Direction::Write {
-                parts,
-                durably: durably || is_cached,
-            },
-            guard: Some(self.range_lock.enqueue(blocks, Access::Write)),
+            direction: Direction::Write { parts, durably },
+            guard: Some(guard),
+        }
+    }
+
+    /// Like [`Direct::write`], for `bytes` that begin or end inside a block of the device. It reads
+    /// the rest of those blocks, so `guard` must have been granted.
+    ///
+    /// A file whose own end is inside the last block must not grow. Such a write goes through the page
+    /// cache, by way of `plain`, and is synced at once, as every write is without direct I/O. No page
+    /// then changes while it is written back, which could tear a sector, and a failure is reported to
+    /// the write that caused it.
+    pub(super) async fn write_in_part(
+        &self,
+        plain: &Arc<fs::File>,
+        bytes: &ByteRange,
+        parts: Vec<Bytes>,
+        durably: bool,
+        guard: RangeGuard,
+    ) -> io::Result<Transfer> {
+        let blocks = self.widen(bytes);
+        if blocks.end > plain.metadata()?.len() {
+            let durably = true;
+            return Ok(Transfer {
+                file: Arc::clone(plain),
+                offset: bytes.start,
+                direction: Direction::Write { parts, durably },
+                guard: Some(guard),
+            });
+        }
+        let mut edges = vec![
+            blocks.start..blocks.start + self.block_bytes,
+            blocks.end - self.block_bytes..blocks.end,
+        ];
+        edges.dedup();
+        edges.retain(|edge| edge.start < bytes.start || edge.end > bytes.end);
+        let read = |edge| queue::run(self.read(edge, None), self.helpers);
+        let old = try_join_all(edges.iter().map(read)).await?;
+        let mut whole = self.buffer_for(&blocks);
+        for (edge, old) in edges.iter().zip(old) {
+            whole[within(edge, blocks.start)].copy_from_slice(&old);
+        }
+        concatenate(&parts, &mut whole[within(bytes, blocks.start)]);
+        Ok(self.write(&blocks, vec![whole.freeze()], durably, guard))
+    }
+}
+
+/// Copies `parts` into `target`, which they must fill.
+fn concatenate(parts: &[Bytes], mut target: &mut [u8]) {
+    for part in parts {
+        let filled;
+        (filled, target) = target.split_at_mut(part.len());
+        filled.copy_from_slice(part);
+    }
+    assert!(target.is_empty(), "no stale byte of a buffer is written");
+}
+
+#[cfg(test)]
+impl Direct {
+    /// Opens the file behind `plain` as if its device had sectors of 4 KiB.
+    pub(super) fn with_large_sectors(plain: &fs::File) -> Self {
+        Self {
+            block_bytes: BLOCK_BYTES,
+            ..Self::open(plain).unwrap()
         }
     }
 }

@@ -15,7 +15,7 @@ use tidewater_ownership::CopyId;
 
 use super::direct::Direct;
 use super::{extent_map, imported};
-use crate::storage::queue::{self, block_on, read_all, unblock, write_all};
+use crate::storage::queue::{self, Attempt, Helpers, Transfer, block_on, read_all, write_all};
 use crate::storage::range_lock::Access;
 use crate::storage::{Completion, File, Operation, data_in, is_out_of_space};
 use crate::units::{ByteRange, in_memory, pieces, within};
@@ -58,10 +58,15 @@ impl LocalFile {
     }
 
     fn queue_read(&self, bytes: ByteRange) -> io::Result<Completion> {
-        let transfer = self.direct()?.read(&bytes);
-        let wanted = within(&bytes, transfer.offset);
+        let direct = self.direct()?;
+        let guard = direct.lock(&bytes, Access::Read);
+        let blocks = direct.widen(&bytes);
+        let wanted = within(&bytes, blocks.start);
+        let mut transfer = direct.read(&blocks, None);
+        let helpers = direct.helpers;
         Ok(Box::pin(async move {
-            let blocks = queue::run(transfer).await?;
+            transfer.guard.insert(guard).granted().await;
+            let blocks = queue::run(transfer, helpers).await?;
             if blocks.len() == wanted.len() {
                 return Ok(blocks);
             }
@@ -81,19 +86,20 @@ impl LocalFile {
         let bytes = offset..offset + length;
         let direct = self.direct()?;
         direct.claim()?;
-        let transfer = direct.write(&self.plain, &bytes, parts, durably);
-        let is_synced = transfer.is_synced();
+        let guard = direct.lock(&bytes, Access::Write);
         Ok(Box::pin(async move {
-            let result = if self.needs_allocating(&bytes) {
-                transfer.await_turn().await;
-                let file = Arc::clone(&self);
-                unblock(move || {
-                    file.allocate_ahead(bytes);
-                    transfer.run_with_plain_calls()
-                })
-                .await
+            guard.granted().await;
+            let direct = self.direct()?;
+            let transfer = if direct.widen(&bytes) == bytes {
+                direct.write(&bytes, parts, durably, guard)
             } else {
-                queue::run(transfer).await
+                Box::pin(direct.write_in_part(&self.plain, &bytes, parts, durably, guard)).await?
+            };
+            let is_synced = transfer.is_synced();
+            let result = if self.is_huge_on_ext4() {
+                Box::pin(self.write_to_huge(transfer, bytes, direct.helpers)).await
+            } else {
+                queue::run(transfer, direct.helpers).await
             };
             if is_synced && result.as_ref().is_err_and(|error| !is_out_of_space(error)) {
                 self.has_failed_sync.store(true, Ordering::Release);
@@ -102,11 +108,25 @@ impl LocalFile {
         }))
     }
 
-    /// The write that follows reports any error that matters.
-    fn allocate_ahead(&self, bytes: ByteRange) {
-        if let Err(error) = self.allocate(bytes) {
-            tracing::debug!(%error, "cannot allocate blocks ahead of a write");
-        }
+    /// Makes a write that may need [`LocalFile::allocate_if_isolated`]. Finding that out waits for the
+    /// file's lock, so the write is first tried in a way that succeeds only if it needs no new blocks.
+    async fn write_to_huge(
+        self: &Arc<Self>,
+        transfer: Transfer,
+        bytes: ByteRange,
+        helpers: Helpers,
+    ) -> io::Result<Buffer> {
+        let transfer = match queue::try_on_ring(transfer, Attempt::WithoutWaiting).await {
+            Ok(result) => return result,
+            Err(transfer) => transfer,
+        };
+        let file = Arc::clone(self);
+        let allocate = move || {
+            file.allocate_if_isolated(bytes);
+            transfer
+        };
+        let transfer = helpers.run(allocate).await;
+        queue::run(*transfer, helpers).await
     }
 
     fn queue_drain(&self) -> io::Result<Completion> {
@@ -117,27 +137,30 @@ impl LocalFile {
         }))
     }
 
-    /// Whether `bytes` must be allocated ahead of a write. That is so in a huge image on ext4, if no
-    /// data lies just before them.
-    ///
-    /// ext4 sets up to 8 MiB aside around each block that it allocates for a write. Scattered
-    /// writes to a huge image soon set the whole file system aside, and then syncs become very slow
-    /// or fail for lack of space. An explicit allocation is not rounded up.
-    fn needs_allocating(&self, bytes: &ByteRange) -> bool {
-        // A probe that fails only skips the allocation. The write that follows reports any real
-        // fault of the file.
-        let is_at_risk = self.is_huge_on_ext4.get_or_init(|| {
+    fn is_huge_on_ext4(&self) -> bool {
+        *self.is_huge_on_ext4.get_or_init(|| {
             let system = rustix::fs::fstatfs(&self.plain);
             system.is_ok_and(|system| system.f_type == libc::EXT4_SUPER_MAGIC)
                 && self
                     .length()
                     .is_ok_and(|bytes| bytes >= HUGE_IMAGE_BYTES_MIN)
-        });
-        let is_isolated = || {
-            let next_data = self.seek_data(bytes.start.saturating_sub(NEARBY_BYTES));
-            next_data.is_ok_and(|data| data.is_none_or(|data| data >= bytes.end))
-        };
-        *is_at_risk && is_isolated()
+        })
+    }
+
+    /// Allocates `bytes` ahead of a write to a huge image on ext4, if no data lies just before them.
+    ///
+    /// ext4 sets up to 8 MiB aside around each block that it allocates for a write. Scattered
+    /// writes to a huge image soon set the whole file system aside, and then syncs become very slow
+    /// or fail for lack of space. An explicit allocation is not rounded up.
+    ///
+    /// A failure only skips the allocation. The write that follows reports any error that matters.
+    fn allocate_if_isolated(&self, bytes: ByteRange) {
+        let next_data = self.seek_data(bytes.start.saturating_sub(NEARBY_BYTES));
+        if next_data.is_ok_and(|data| data.is_none_or(|data| data >= bytes.end))
+            && let Err(error) = self.allocate(bytes)
+        {
+            tracing::debug!(%error, "cannot allocate blocks ahead of a write");
+        }
     }
 
     /// Zeroes `bytes` on a file system that cannot punch holes.
@@ -178,17 +201,14 @@ impl File for LocalFile {
     fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
         let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
         let bytes = offset..offset + length;
-        if self.needs_allocating(&bytes) {
-            self.allocate_ahead(bytes);
+        if self.is_huge_on_ext4() {
+            self.allocate_if_isolated(bytes);
         }
         write_all(&self.plain, parts, offset, false)
     }
 
     fn punch(&self, bytes: ByteRange) -> io::Result<()> {
-        let direct = self.direct()?;
-        let guard = direct
-            .range_lock
-            .enqueue(direct.widen(&bytes), Access::Write);
+        let guard = self.direct()?.lock(&bytes, Access::Write);
         block_on(guard.granted());
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         match rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start) {
@@ -274,5 +294,40 @@ impl File for LocalFile {
         {
             tracing::debug!(%error, "the kernel refused advice about the page cache");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::try_join_all;
+
+    use super::*;
+
+    /// The file ends inside a sector of the device, and many writes to one sector are in flight.
+    #[test]
+    fn writes_of_small_sectors_to_a_device_with_large_ones_change_only_their_own_bytes() {
+        const SECTORS: usize = 61;
+        let seed = fastrand::u64(..);
+        println!("seed {seed}");
+        let mut random = fastrand::Rng::with_seed(seed);
+        let file = Arc::new(LocalFile::new(tempfile::tempfile().unwrap()));
+        let direct = Direct::with_large_sectors(&file.plain);
+        file.direct.set(Arc::new(direct)).unwrap();
+        let mut expected = vec![0; SECTORS * 512];
+        file.set_length(expected.len() as u64).unwrap();
+        for _ in 0..20 {
+            let write = |mark: u8| {
+                let first = random.usize(..SECTORS);
+                let bytes = first * 512..SECTORS.min(first + random.usize(1..20)) * 512;
+                expected[bytes.clone()].fill(mark);
+                let data = vec![mark; bytes.len()].into();
+                Arc::clone(&file).submit(Operation::write(bytes.start as u64, data))
+            };
+            let writes: Vec<_> = (1..=8).map(write).collect();
+            block_on(try_join_all(writes)).unwrap();
+            let read = Arc::clone(&file).submit(Operation::Read(0..expected.len() as u64));
+            assert!(*block_on(read).unwrap() == expected);
+        }
+        assert_eq!(file.length().unwrap(), expected.len() as u64);
     }
 }

@@ -9,15 +9,14 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::task::Poll;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::ring::Ring;
 
 /// Makes sure that a task of this thread's runtime will submit what has been pushed to `ring`.
-pub(super) fn start_or_wake(ring: &Arc<Mutex<Ring>>) {
-    let mut locked = ring.lock();
+pub(super) fn start_or_wake(ring: &Arc<Mutex<Ring>>, mut locked: MutexGuard<'_, Ring>) {
     if let Some(driver) = locked.driver.take() {
         driver.wake();
     }

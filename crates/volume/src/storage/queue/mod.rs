@@ -6,6 +6,7 @@
 //! transfers are made with plain system calls.
 
 mod driver;
+mod helpers;
 mod ring;
 mod transfer;
 mod worker;
@@ -19,12 +20,21 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::thread::Thread;
 
 use tidewater_device::Buffer;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::JoinHandle;
 
-use self::ring::Ring;
+pub(super) use self::helpers::Helpers;
+pub(super) use self::ring::Attempt;
+use self::ring::{Completed, Ring};
 pub(super) use self::transfer::{Direction, Transfer, read_all, write_all};
 pub(crate) use self::worker::Worker;
 
+/// The most work that one thread has in [`on_blocking_thread`] at once. A runtime that serves guests
+/// must allow more blocking threads than this, or it could deadlock.
+pub const DEPENDENT_JOBS_MAX: usize = 6;
+
 thread_local! {
+    static DEPENDENT_JOBS: Arc<Semaphore> = Arc::new(Semaphore::new(DEPENDENT_JOBS_MAX));
     static IS_BLOCKING: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -90,7 +100,11 @@ pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
     if is_blocking() {
         return work();
     }
-    match tokio::task::spawn_blocking(work).await {
+    join(tokio::task::spawn_blocking(work)).await
+}
+
+async fn join<T>(job: JoinHandle<T>) -> T {
+    match job.await {
         Ok(result) => result,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is stopping, and is about to drop this future.
@@ -98,8 +112,11 @@ pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
     }
 }
 
-/// Runs `work`, which makes several blocking calls, on one thread that is allowed to block. It runs
-/// to its end there even if this future is dropped.
+/// Runs `work`, which makes several blocking calls, on one thread that is allowed to block. Once it has
+/// begun, it runs to its end there even if this future is dropped.
+///
+/// Unlike the work of [`unblock`], this may wait for a task of the calling thread, which may in turn
+/// need a blocking thread. It therefore never takes the last ones: see [`DEPENDENT_JOBS_MAX`].
 pub(crate) async fn on_blocking_thread<Work>(work: Work) -> Work::Output
 where
     Work: Future<Output: Send> + Send + 'static,
@@ -107,23 +124,47 @@ where
     if is_blocking() {
         return work.await;
     }
-    unblock(move || block_on(work)).await
+    let place = DEPENDENT_JOBS.with(Arc::clone).acquire_owned().await;
+    unblock(move || {
+        let _place = place;
+        block_on(work)
+    })
+    .await
 }
 
-/// Makes `transfer`, and returns what it has read. Once it has been submitted, it runs to its end
-/// and keeps its range locked until then, even if this future is dropped.
-pub(super) async fn run(mut transfer: Transfer) -> io::Result<Buffer> {
-    transfer.await_turn().await;
-    if let Some(ring) = Ring::of_this_thread() {
-        let completed = ring.lock().push(transfer);
-        if !is_blocking() {
-            driver::start_or_wake(&ring);
-        }
-        let result;
-        (transfer, result) = completed.await.map_err(io::Error::other)?;
-        if let Some(result) = result {
-            return result.map(|()| transfer.into_buffer());
-        }
+/// Makes `transfer`, whose range must have been granted, and returns what it has read. Once it has
+/// been submitted, it runs to its end and keeps its range locked until then, even if this future is
+/// dropped.
+pub(super) async fn run(transfer: Transfer, helpers: Helpers) -> io::Result<Buffer> {
+    match try_on_ring(transfer, Attempt::MayWait).await {
+        Ok(result) => result,
+        Err(transfer) => helpers.run(move || transfer.run_with_plain_calls()).await,
     }
-    unblock(move || transfer.run_with_plain_calls()).await
+}
+
+/// Like [`run`], but gives the transfer back if this thread's ring could not make all of it.
+pub(super) async fn try_on_ring(
+    transfer: Transfer,
+    attempt: Attempt,
+) -> Result<io::Result<Buffer>, Box<Transfer>> {
+    match submit(transfer, attempt)?.await {
+        Ok((transfer, Some(result))) => Ok(result.map(|()| transfer.into_buffer())),
+        Ok((transfer, None)) => Err(Box::new(transfer)),
+        Err(error) => Ok(Err(io::Error::other(error))),
+    }
+}
+
+fn submit(
+    transfer: Transfer,
+    attempt: Attempt,
+) -> Result<oneshot::Receiver<Completed>, Box<Transfer>> {
+    let Some(ring) = Ring::of_this_thread() else {
+        return Err(Box::new(transfer));
+    };
+    let mut locked = ring.lock();
+    let completed = locked.push(transfer, attempt);
+    if !is_blocking() {
+        driver::start_or_wake(&ring, locked);
+    }
+    Ok(completed)
 }

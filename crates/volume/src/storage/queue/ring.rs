@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
 use std::task::Waker;
 
@@ -14,7 +14,8 @@ use tokio::sync::oneshot;
 
 use super::transfer::{Direction, Transfer};
 
-/// The most transfers that the kernel has at once. It is a guest's usual queue size.
+/// The most transfers of one file that the kernel has at once. It is a guest's usual queue size. Files
+/// are counted apart, so that a busy or hung one keeps no other waiting.
 const DEPTH_MAX: u32 = 128;
 /// Transfers are submitted once this many are queued, so that the device starts on them while the
 /// next are prepared.
@@ -36,19 +37,36 @@ pub(super) struct Ring {
     ring: IoUring,
     /// The transfers whose memory the kernel may be using.
     in_flight: Slab<Entry>,
-    /// The transfers that wait for room in `in_flight`.
-    waiting: VecDeque<Entry>,
+    /// The files that have transfers in flight.
+    files: Vec<FileQueue>,
     /// Whether a task is driving this ring.
     pub has_driver: bool,
     /// Wakes that task while it sleeps.
     pub driver: Option<Waker>,
 }
 
+struct FileQueue {
+    descriptor: RawFd,
+    in_flight: u32,
+    /// The transfers that wait because the file has [`DEPTH_MAX`] in flight.
+    waiting: VecDeque<Entry>,
+}
+
 struct Entry {
     transfer: Transfer,
-    /// Where a write's parts are. The kernel reads this list as `iovec`s.
+    attempt: Attempt,
+    /// Where a write's parts are, if it has several. The kernel reads this list as `iovec`s.
     vectors: Vec<[usize; 2]>,
     done: oneshot::Sender<Completed>,
+}
+
+/// What the kernel does with a write that would have to wait, such as one that needs new blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Attempt {
+    /// It makes the write on one of its own threads.
+    MayWait,
+    /// It gives the write back.
+    WithoutWaiting,
 }
 
 impl Ring {
@@ -79,7 +97,7 @@ impl Ring {
         Ok(Self {
             ring,
             in_flight: Slab::new(),
-            waiting: VecDeque::new(),
+            files: Vec::new(),
             has_driver: false,
             driver: None,
         })
@@ -100,18 +118,44 @@ impl Ring {
     }
 
     /// Queues `transfer`. It reaches the kernel by the next [`Ring::turn`] or [`Ring::wait`].
-    pub(super) fn push(&mut self, transfer: Transfer) -> oneshot::Receiver<Completed> {
+    pub(super) fn push(
+        &mut self,
+        transfer: Transfer,
+        attempt: Attempt,
+    ) -> oneshot::Receiver<Completed> {
         let (done, completed) = oneshot::channel();
-        self.waiting.push_back(Entry {
+        let index = self.index_of(&transfer);
+        let entry = Entry {
             transfer,
+            attempt,
             vectors: Vec::new(),
             done,
-        });
-        self.queue_waiting();
+        };
+        let file = &mut self.files[index];
+        if file.in_flight == DEPTH_MAX {
+            file.waiting.push_back(entry);
+            return completed;
+        }
+        file.in_flight += 1;
+        self.queue(entry);
         if self.ring.submission().len() >= SUBMIT_BATCH {
             self.enter(0);
         }
         completed
+    }
+
+    /// Returns where the file of `transfer` is in `files`, and adds it if necessary.
+    fn index_of(&mut self, transfer: &Transfer) -> usize {
+        let descriptor = transfer.file.as_raw_fd();
+        let found = (self.files.iter()).position(|file| file.descriptor == descriptor);
+        found.unwrap_or_else(|| {
+            self.files.push(FileQueue {
+                descriptor,
+                in_flight: 0,
+                waiting: VecDeque::new(),
+            });
+            self.files.len() - 1
+        })
     }
 
     /// Submits what is queued, and takes the completions.
@@ -152,28 +196,44 @@ impl Ring {
         }
     }
 
-    fn queue_waiting(&mut self) {
-        while self.in_flight.len() < DEPTH_MAX as usize
-            && let Some(entry) = self.waiting.pop_front()
-        {
-            let key = self.in_flight.insert(entry);
-            let request = self.in_flight[key].request().user_data(key as u64);
-            // SAFETY: the entry owns the descriptor and the memory that the request points to, none
-            // of which moves with it. It stays in `in_flight` until the request has completed.
-            let pushed = unsafe { self.ring.submission().push(&request) };
-            pushed.expect("the submission queue has room for every transfer in flight");
+    fn queue(&mut self, entry: Entry) {
+        let key = self.in_flight.insert(entry);
+        let request = self.in_flight[key].request().user_data(key as u64);
+        // SAFETY: the entry owns the descriptor and the memory that the request points to, none of
+        // which moves with it. It stays in `in_flight` until the request has completed.
+        while unsafe { self.ring.submission().push(&request) }.is_err() {
+            self.enter(0);
         }
     }
 
     fn take_completions(&mut self) -> bool {
         let mut has_completed = false;
-        for completion in self.ring.completion() {
-            let key = usize::try_from(completion.user_data()).expect("it was made from a key");
-            self.in_flight.remove(key).complete(completion.result());
-            has_completed = true;
+        loop {
+            let next = self.ring.completion().next();
+            if let Some(completion) = next {
+                let key = usize::try_from(completion.user_data()).expect("it was made from a key");
+                let entry = self.in_flight.remove(key);
+                self.make_room(&entry.transfer);
+                entry.complete(completion.result());
+                has_completed = true;
+            } else if self.ring.submission().cq_overflow() {
+                // The kernel has kept the completions that did not fit.
+                self.enter(0);
+            } else {
+                return has_completed;
+            }
         }
-        self.queue_waiting();
-        has_completed
+    }
+
+    /// Gives the place of `ended` to the next transfer that waits for the same file.
+    fn make_room(&mut self, ended: &Transfer) {
+        let index = self.index_of(ended);
+        let file = &mut self.files[index];
+        match file.waiting.pop_front() {
+            Some(next) => self.queue(next),
+            None if file.in_flight > 1 => file.in_flight -= 1,
+            None => drop(self.files.swap_remove(index)),
+        }
     }
 }
 
@@ -194,12 +254,22 @@ impl Entry {
                     .build()
             }
             Direction::Write { parts, durably } => {
+                let mut flags = if *durably { libc::RWF_DSYNC } else { 0 };
+                if self.attempt == Attempt::WithoutWaiting {
+                    flags |= libc::RWF_NOWAIT;
+                }
+                if let [part] = &parts[..] {
+                    return opcode::Write::new(file, part.as_ptr(), count(part.len()))
+                        .offset(self.transfer.offset)
+                        .rw_flags(flags)
+                        .build();
+                }
                 let vectors = parts.iter();
                 let vectors = vectors.map(|part| [part.as_ptr().expose_provenance(), part.len()]);
                 self.vectors = vectors.collect();
                 opcode::Writev::new(file, self.vectors.as_ptr().cast(), count(parts.len()))
                     .offset(self.transfer.offset)
-                    .rw_flags(if *durably { libc::RWF_DSYNC } else { 0 })
+                    .rw_flags(flags)
                     .build()
             }
         }
@@ -211,6 +281,7 @@ impl Entry {
             // An old kernel answers `EINVAL` to a kind of request that it does not know.
             Err(_) => match -result {
                 libc::EAGAIN | libc::EINTR | libc::ECANCELED | libc::EINVAL => None,
+                libc::EOPNOTSUPP if self.attempt == Attempt::WithoutWaiting => None,
                 code => Some(Err(io::Error::from_raw_os_error(code))),
             },
         };

@@ -29,13 +29,6 @@ pub(crate) enum Direction {
 }
 
 impl Transfer {
-    /// Waits until no earlier transfer conflicts with this one.
-    pub(crate) async fn await_turn(&self) {
-        if let Some(guard) = &self.guard {
-            guard.granted().await;
-        }
-    }
-
     /// Whether this is a write that is synced as it is made.
     pub(crate) fn is_synced(&self) -> bool {
         matches!(self.direction, Direction::Write { durably: true, .. })

@@ -64,6 +64,8 @@ pub struct Tracker {
     /// Held while batches are written to the image, so that overlapping writes are never in flight
     /// together.
     applying: tokio::sync::Mutex<()>,
+    /// Lets one flush run on a blocking thread and one more be ready there, however many wait.
+    flushes_on_threads: tokio::sync::Semaphore,
     /// Wakes the task.
     due: Notify,
     /// Wakes whoever waits for room in the staging log, or for a batch to be sealed.

@@ -13,7 +13,7 @@ use super::pipeline::{Pipeline, Sealing};
 use super::{Logs, LogsGuard, Tracker};
 use crate::crash;
 use crate::error::VolumeError;
-use crate::storage::{block_on, on_blocking_thread, unblock};
+use crate::storage::{block_on, is_blocking, on_blocking_thread, unblock};
 use crate::tracking::backlog::AppliedBatch;
 use crate::tracking::intent_log::Entry;
 use crate::tracking::staging_log::Batch;
@@ -50,6 +50,15 @@ impl Tracker {
         if !is_durable(self) {
             self.commit_through(wanted).await?;
         }
+        if is_durable(self) {
+            return self.image.check();
+        }
+        // An earlier flush may cover this one while it waits here. A flush that has a thread already
+        // must not wait, because those ahead of it may need that thread.
+        let _place = match is_blocking() {
+            true => None,
+            false => Some(self.flushes_on_threads.acquire().await),
+        };
         if !is_durable(self) {
             let this = Arc::clone(self);
             on_blocking_thread(async move {

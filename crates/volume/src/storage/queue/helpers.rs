@@ -1,0 +1,54 @@
+//! The threads that make a transfer's system calls where a ring cannot.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+
+use super::{is_blocking, join};
+
+/// The most helpers of one file system. Without io_uring this is the drive's depth, and with it they
+/// mostly wait for the same locks. The value is a judgement.
+const THREADS_MAX: usize = 8;
+/// How long an idle helper is kept. The value is a judgement.
+const KEEP_ALIVE: Duration = Duration::from_millis(300);
+
+/// The helpers of each file system, by its device. A runtime that has no work has no thread.
+static BY_DEVICE: Mutex<BTreeMap<u64, Helpers>> = Mutex::new(BTreeMap::new());
+
+/// The helper threads of one file system, so that one which hangs takes no other's threads.
+///
+/// Their work holds ranges of files, for which the work of [`super::unblock`] may be waiting. The two
+/// must therefore not queue for the same threads, and a helper must wait for nothing but the kernel.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Helpers(&'static Runtime);
+
+impl Helpers {
+    pub(crate) fn of(device: u64) -> io::Result<Self> {
+        let mut by_device = BY_DEVICE.lock();
+        if let Some(helpers) = by_device.get(&device) {
+            return Ok(*helpers);
+        }
+        let runtime = Builder::new_current_thread()
+            .thread_name("io-helper")
+            .max_blocking_threads(THREADS_MAX)
+            .thread_keep_alive(KEEP_ALIVE)
+            .build()?;
+        let helpers = Self(Box::leak(Box::new(runtime)));
+        by_device.insert(device, helpers);
+        Ok(helpers)
+    }
+
+    /// Runs `work` on a helper, or on this thread if that is allowed to block.
+    pub(crate) async fn run<T: Send + 'static>(
+        self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if is_blocking() {
+            return work();
+        }
+        join(self.0.spawn_blocking(work)).await
+    }
+}
