@@ -62,6 +62,7 @@ impl Drives {
         count: usize,
         size_bytes: u64,
         file_system: FileSystem,
+        sector_bytes: u64,
     ) -> Result<Self> {
         let total_bytes = count as u64 * size_bytes;
         ensure!(
@@ -80,7 +81,7 @@ impl Drives {
             let name = format!("drive-{number}");
             let backing = memory.join(&name);
             fill_with_zeroes(&backing, size_bytes)?;
-            Drive::attach(&backing, sandbox.path(&name), file_system)
+            Drive::attach(&backing, sandbox.path(&name), file_system, sector_bytes)
         })?;
         Ok(Self {
             drives,
@@ -128,10 +129,16 @@ fn fill_with_zeroes(path: &Path, size_bytes: u64) -> Result<()> {
 }
 
 impl Drive {
-    fn attach(backing: &Path, mount_point: PathBuf, file_system: FileSystem) -> Result<Self> {
+    fn attach(
+        backing: &Path,
+        mount_point: PathBuf,
+        file_system: FileSystem,
+        sector_bytes: u64,
+    ) -> Result<Self> {
         let device = wait_for("a free loop device", Duration::from_secs(10), || {
             Command::new("losetup")
-                .args(["--find", "--show", "--direct-io=on", "--sector-size=512"])
+                .args(["--find", "--show", "--direct-io=on"])
+                .arg(format!("--sector-size={sector_bytes}"))
                 .arg(backing)
                 .run()
         })?;

@@ -4,6 +4,7 @@ mod content;
 mod direct;
 mod drives;
 mod evacuate;
+mod footprint;
 mod guest;
 mod handoff;
 mod ledger;
@@ -58,6 +59,8 @@ enum Benchmark {
     Recovery(recovery::Options),
     /// An agent's memory, with changes all over the huge disks that it moves
     Memory(memory::Options),
+    /// The memory and threads of hosts whose huge disks are busy, moving and protected
+    Footprint(footprint::Options),
     /// A standby's true lag, and its cost
     Standby(standby::Options),
 }
@@ -82,6 +85,7 @@ fn main() -> Result<()> {
         Benchmark::TripBack(options) => trip::round(&setup, options, &mut report),
         Benchmark::Recovery(options) => recovery::round(&setup, options, &mut report),
         Benchmark::Memory(options) => memory::round(&setup, options, &mut report),
+        Benchmark::Footprint(options) => footprint::round(&setup, options, &mut report),
         Benchmark::Standby(options) => standby::round(&setup, options, &mut report),
     });
     // The runs before a failure took long, and are still worth having.

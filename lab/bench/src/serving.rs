@@ -101,9 +101,17 @@ impl Options {
             ),
             ("sequential_1m", Job::new("write", "1m", 4)),
         ];
+        // Plain fio cannot run these on every drive, so they must be asked for by their whole names.
+        let unusual = [
+            ("sector_d1", Job::new("randwrite", "512", 1)),
+            ("sector_d32", Job::new("randwrite", "512", 32)),
+            ("trimmed_d32", Job::new("randtrimwrite", "64k", 32)),
+        ];
+        let is_named = |name: &str| self.pattern.iter().any(|given| given == name);
         let chosen = all
             .into_iter()
-            .filter(|(name, _)| is_chosen(name, &self.pattern));
+            .filter(|(name, _)| is_chosen(name, &self.pattern))
+            .chain(unusual.into_iter().filter(|(name, _)| is_named(name)));
         chosen.map(|(name, job)| Pattern { name, job }).collect()
     }
 }

@@ -43,6 +43,9 @@ pub(crate) struct Setup {
     /// The file system on drives in memory
     #[arg(long, global = true, value_enum, default_value = "ext4")]
     file_system: FileSystem,
+    /// The size of the sectors of drives in memory
+    #[arg(long, global = true, default_value_t = 512)]
+    sector_bytes: u64,
     #[arg(skip)]
     drives: OnceLock<Drives>,
 }
@@ -114,7 +117,13 @@ impl Setup {
         // The journal and an agent's own files do not shrink with the disks.
         let overhead_mib = whole((1.0 - self.scale).max(0.0) * 512.0);
         let size_bytes = (self.scaled_mib(size_gib * 1024.0) + overhead_mib) * MIB;
-        let drives = Drives::create(&self.dir, count, size_bytes, self.file_system)?;
+        let drives = Drives::create(
+            &self.dir,
+            count,
+            size_bytes,
+            self.file_system,
+            self.sector_bytes,
+        )?;
         Ok(self.drives.get_or_init(|| drives))
     }
 

@@ -81,6 +81,14 @@ fn serving_is_compared_with_the_bare_drive() {
     }
 }
 
+/// There are more disks than any pool has threads.
+#[test]
+fn disks_that_share_threads_move_with_every_byte_checked() {
+    for figures in bench("footprint --disks=18 --scale=0.02 --seconds=0 --guests=vhost") {
+        assert!(figures["source_threads"].as_f64() > Some(0.0), "{figures}");
+    }
+}
+
 #[test]
 fn guests_that_follow_their_disks_lose_nothing_across_handoffs() {
     for figures in bench("handoff --count=6 --scale=0.25 --guest-mb-s=2") {
