@@ -4,6 +4,10 @@
 //! request at a time pays for two wake-ups: one when it sends the request, and one when the drive
 //! has finished. Polling avoids them, but uses a processor. A thread therefore polls only briefly,
 //! and only while its recent waits of the same kind were short. An idle guest costs nothing.
+//!
+//! A guest that keeps a pace of its own has short waits too, and gains no requests from polling. Only
+//! an experiment tells it from one that goes as fast as it is answered. So now and then a few
+//! requests are served in the other way, and the two rates are compared.
 
 use std::time::{Duration, Instant};
 
@@ -15,16 +19,49 @@ const POLL_MAX: Duration = Duration::from_micros(150);
 const CREDIT_MAX: u8 = 8;
 const LONG_WAIT_COST: u8 = 2;
 
-/// The recent waits of one connection's thread.
+/// A trial lasts for this many requests, and follows this many that were served in the usual way. A
+/// guest that gains from polling therefore loses under 1% of its rate to the trials.
+const TRIAL_REQUESTS: u32 = 64;
+const USUAL_REQUESTS: u32 = 64 * TRIAL_REQUESTS;
+/// After a trial that speaks against the usual way, the next one follows this many requests.
+const DOUBTED_REQUESTS: u32 = 4 * TRIAL_REQUESTS;
+/// This many such trials in a row change the usual way. The value is a judgement.
+const DOUBTS_MAX: u8 = 3;
+/// Polling pays if it raises the rate by this factor, which is above a paced guest's unevenness.
+const GAIN_MIN: f64 = 1.08;
+/// Polling also pays from this many requests a second on, because a sleep would save little.
+const ALWAYS_FROM_RATE: f64 = 40_000.0;
+
+/// The recent waits of one connection.
 #[derive(Debug, Default)]
 pub struct Polling {
     /// When the current wait began, and whether requests were running then.
     wait: Option<(Instant, bool)>,
     /// The credit for waits with no request running, and for waits with some.
     credit: [u8; 2],
+    experiment: Experiment,
+}
+
+/// Finds out whether polling makes a guest faster. Periods of the usual way alternate with trials.
+#[derive(Debug, Default)]
+struct Experiment {
+    /// Whether the usual way is not to poll.
+    is_futile: bool,
+    /// When the current period began, and its requests so far.
+    since: Option<Instant>,
+    requests: u32,
+    /// During a trial, the requests a second of the period before it.
+    usual_rate: Option<f64>,
+    /// How many trials in a row have spoken against the usual way.
+    doubts: u8,
 }
 
 impl Polling {
+    /// Records that the server has taken a request.
+    pub fn count_request(&mut self, now: impl FnOnce() -> Instant) {
+        self.experiment.count_request(now);
+    }
+
     /// Records that the thread has found work, which ends its wait.
     pub fn found_work(&mut self, now: impl FnOnce() -> Instant) {
         if let Some((start, has_running)) = self.wait.take() {
@@ -41,7 +78,51 @@ impl Polling {
     /// `has_running` says whether any of its requests are running.
     pub fn should_poll(&mut self, now: Instant, has_running: bool) -> bool {
         let (start, has_running) = *self.wait.get_or_insert((now, has_running));
-        self.credit[usize::from(has_running)] > LONG_WAIT_COST && now - start < POLL_MAX
+        self.experiment.allows_polling()
+            && self.credit[usize::from(has_running)] > LONG_WAIT_COST
+            && now - start < POLL_MAX
+    }
+}
+
+impl Experiment {
+    fn allows_polling(&self) -> bool {
+        self.is_futile == self.usual_rate.is_some()
+    }
+
+    fn count_request(&mut self, now: impl FnOnce() -> Instant) {
+        let Some(since) = self.since else {
+            self.since = Some(now());
+            return;
+        };
+        self.requests += 1;
+        let period_requests = match (self.usual_rate, self.doubts) {
+            (Some(_), _) => TRIAL_REQUESTS,
+            (None, 0) => USUAL_REQUESTS,
+            (None, _) => DOUBTED_REQUESTS,
+        };
+        if self.requests < period_requests {
+            return;
+        }
+        let now = *self.since.insert(now());
+        let rate = f64::from(std::mem::take(&mut self.requests)) / (now - since).as_secs_f64();
+        match self.usual_rate.take() {
+            None => self.usual_rate = Some(rate),
+            Some(usual_rate) if self.is_futile => self.judge(rate, usual_rate),
+            Some(usual_rate) => self.judge(usual_rate, rate),
+        }
+    }
+
+    fn judge(&mut self, polled_rate: f64, unpolled_rate: f64) {
+        let seems_futile = polled_rate < ALWAYS_FROM_RATE.min(GAIN_MIN * unpolled_rate);
+        self.doubts = if seems_futile == self.is_futile {
+            0
+        } else {
+            self.doubts + 1
+        };
+        if self.doubts == DOUBTS_MAX {
+            self.is_futile = seems_futile;
+            self.doubts = 0;
+        }
     }
 }
 
@@ -77,5 +158,27 @@ mod tests {
             )
         };
         assert_eq!((0..10).fold(request(), |_, _| request()), (false, true));
+    }
+
+    /// Serves a guest whose requests are this many microseconds apart, with and without polling.
+    /// Returns the share of them for which polling was allowed.
+    fn polled_share(experiment: &mut Experiment, now: &mut Instant, micros: [u64; 2]) -> f64 {
+        const REQUESTS: u32 = 100_000;
+        let mut polled = 0;
+        for _ in 0..REQUESTS {
+            let is_polled = experiment.allows_polling();
+            polled += u32::from(is_polled);
+            *now += Duration::from_micros(micros[usize::from(!is_polled)]);
+            experiment.count_request(|| *now);
+        }
+        f64::from(polled) / f64::from(REQUESTS)
+    }
+
+    #[test]
+    fn a_guest_is_polled_for_only_while_that_makes_it_faster() {
+        let (experiment, now) = (&mut Experiment::default(), &mut Instant::now());
+        assert!(polled_share(experiment, now, [100, 100]) < 0.1);
+        assert!(polled_share(experiment, now, [60, 100]) > 0.9);
+        assert!(polled_share(experiment, now, [100, 100]) < 0.1);
     }
 }

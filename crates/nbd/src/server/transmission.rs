@@ -184,6 +184,7 @@ where
         };
         match arrival {
             Ok(Arrival::Request(piece, request)) => {
+                self.polling.count_request(Instant::now);
                 self.running_bytes += piece.buffer_bytes();
                 self.running.push(start(piece, request));
                 self.collect(context);
