@@ -75,4 +75,5 @@ One file for each key decision: the problem, the options with their numbers, and
 | [late-loss-after-failed-sync](late-loss-after-failed-sync.md) | a failed sync loses unflushed writes when the copy is reopened, and the checker allows for that |
 | [campaigns](campaigns.md) | every long torture run and what it reported; which checks catch which mutants; the handoff's pause |
 | [life-size-benchmark](life-size-benchmark.md) | drives in memory, a guest on libblkio, and power cuts that lose direct writes |
+| [footprint](footprint.md) | connections share bounded pools of threads, and what a host with twenty busy disks uses |
 | [serving](serving.md) | the servers poll briefly for a busy guest, and copy a write once |

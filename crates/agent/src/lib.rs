@@ -26,6 +26,7 @@ mod meter;
 mod metrics;
 mod peer;
 mod start;
+mod threads;
 
 pub use config::Config;
 pub use peer::handshake;

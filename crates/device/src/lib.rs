@@ -23,8 +23,8 @@ pub const PAYLOAD_BYTES_MAX: u32 = 32 << 20;
 
 /// A disk as one guest connection sees it.
 ///
-/// Each connection has a thread to itself. So `execute` may block briefly on that guest's own disk,
-/// for example to stage a write. It must yield during anything slower.
+/// A connection's requests all run on one thread, which it may share with a few other connections. So
+/// `execute` may block briefly, for example to stage a write. It must yield during anything slower.
 pub trait BlockDevice: Send + Sync + 'static {
     /// Returns the disk's size.
     fn size_bytes(&self) -> u64;

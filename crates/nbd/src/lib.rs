@@ -20,6 +20,6 @@ mod server;
 
 pub use client::{Client, ClientError};
 pub use server::{
-    CONNECTIONS_PER_EXPORT_MAX, ClientStream, Exports, Peer, Refusal, SHARED_BUFFER_BYTES, serve,
-    serve_stream, transmit,
+    CONNECTIONS_PER_EXPORT_MAX, ClientStream, Exports, HELPERS_MAX, Peer, Refusal,
+    SHARED_BUFFER_BYTES, serve, serve_stream, transmit,
 };

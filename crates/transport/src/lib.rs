@@ -6,8 +6,8 @@
 //! identity may do.
 //!
 //! A server accepts a [`Connection`] from a [`Listener`], and runs its handshake under a
-//! [`HandshakeLimiter`] on the shared runtime. It then gives the connection a thread with
-//! [`on_own_thread`]. A client calls [`Security::connect`].
+//! [`HandshakeLimiter`] on the shared runtime. It then gives the connection a thread of a
+//! [`ThreadPool`]. A client calls [`Security::connect`].
 //!
 //! `journal/tls.md` and `journal/revocation.md` give the reasons for this design.
 
@@ -40,4 +40,4 @@ pub use revocation::Revocation;
 pub use rustls;
 pub use security::Security;
 pub use tcp::TcpSendCounters;
-pub use thread::on_own_thread;
+pub use thread::ThreadPool;

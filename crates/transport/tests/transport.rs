@@ -15,7 +15,7 @@ use tidewater_transport::authority::{self, AUTHORITY_KEY_FILE, DEFAULT_VALIDITY}
 use tidewater_transport::rustls::ClientConfig;
 use tidewater_transport::{
     AUTHORITY_FILE, CERTIFICATE_FILE, Connection, Error, HandshakeLimiter, KEY_FILE, Revocation,
-    Role, Security, on_own_thread,
+    Role, Security, ThreadPool,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, UnixStream};
@@ -329,11 +329,12 @@ fn a_connection_on_its_own_thread_needs_nothing_of_the_runtime_that_accepted_it(
     let message: Vec<u8> = (0..=250).cycle().take(8 << 20).collect();
     let sent = message.clone();
     // Nobody waits for the sender, and the receiver is not `Send`.
-    drop(on_own_thread("sender", near, async move |mut near| {
+    static POOL: ThreadPool = ThreadPool::new("test", 2, 1);
+    drop(POOL.serve(near, async move |mut near| {
         near.write_all(&sent).await.unwrap();
         near.shutdown().await.unwrap();
     }));
-    let received = on_own_thread("receiver", far, async |mut far| {
+    let received = POOL.serve(far, async |mut far| {
         let _local = Rc::new(());
         let mut bytes = Vec::new();
         far.read_to_end(&mut bytes).await.unwrap();

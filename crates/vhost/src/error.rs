@@ -83,6 +83,8 @@ pub(crate) enum HypervisorError {
     NoSuchRegion { address: u64, length: u64 },
     #[error("a ring cannot be stopped while requests are running")]
     RequestsRunning,
+    #[error("the hypervisor sends messages, but does not read their replies")]
+    RepliesUnread,
 }
 
 impl From<HypervisorError> for io::Error {

@@ -36,6 +36,7 @@ mod error;
 mod faults;
 mod inflight;
 mod memory;
+mod message;
 mod outstanding;
 mod ring;
 mod session;

@@ -14,6 +14,7 @@ use std::os::fd::OwnedFd;
 use std::sync::atomic::{Ordering, fence};
 use std::task::{Context, Poll};
 
+use smallvec::SmallVec;
 use tokio::io::unix::AsyncFd;
 use virtio_bindings::virtio_ring::{
     VRING_AVAIL_F_NO_INTERRUPT, VRING_DESC_F_INDIRECT, VRING_DESC_F_NEXT, VRING_DESC_F_WRITE,
@@ -89,13 +90,16 @@ pub(crate) struct Buffer {
     pub length: u32,
 }
 
+/// A list of buffers. A small request has at most two in each direction, which need no allocation.
+pub(crate) type Buffers = SmallVec<[Buffer; 2]>;
+
 /// A request's buffers, copied from its descriptors so that the guest cannot change them later.
 #[derive(Debug, Default)]
 pub(crate) struct Chain {
     /// The buffers that the server reads: the header, and a write's data.
-    pub readable: Vec<Buffer>,
+    pub readable: Buffers,
     /// The buffers that the server writes: a read's data, and the status.
-    pub writable: Vec<Buffer>,
+    pub writable: Buffers,
 }
 
 impl Ring {

@@ -6,7 +6,6 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
@@ -15,10 +14,7 @@ use bytes::Bytes;
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use rustix::net::{RecvFlags, recv};
 use tidewater_device::{BlockDevice, Error, Polling, Reply, Request};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 use tokio::time::sleep_until;
 use vhost::vhost_user::message::FrontendReq;
 use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
@@ -27,8 +23,9 @@ use crate::block::{self, Command, Outcome};
 use crate::disk::{Disk, GuestState, WriteSessionId};
 use crate::error::GuestError;
 use crate::inflight::SessionState;
+use crate::message::next_message;
 use crate::outstanding::WriteSessionCode;
-use crate::ring::Buffer;
+use crate::ring::Buffers;
 use crate::setup::{Setup, watch};
 
 /// No request is taken while this many are running. With [`HELD_BYTES_MAX`], this bounds the memory
@@ -46,9 +43,9 @@ const BATCH_BYTES: usize = 128 << 10;
 
 /// Serves one hypervisor until it disconnects, and then waits for its running requests to finish.
 ///
-/// This function blocks and runs its own runtime, so it needs a thread to itself. It fails if the
-/// socket fails, if the hypervisor sends a message that cannot be handled, or if its memory faults.
-pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
+/// The future must be polled to its end. It fails if the socket fails, if the hypervisor sends a
+/// message that cannot be handled, or if its memory faults.
+pub async fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
     socket.set_nonblocking(false)?;
     let setup = Arc::default();
     let mut session = Session {
@@ -61,17 +58,12 @@ pub fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
         polling: Polling::default(),
         guest_state: GuestState::Stopped,
     };
-    tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?
-        .block_on(async {
-            let ended = session.run(socket, Arc::clone(&setup)).await;
-            session.set_guest_state(GuestState::Stopped);
-            // The rings may belong to another server by now, so these requests are not completed.
-            // The device still needs each of them to be polled to its end.
-            while session.running.next().await.is_some() {}
-            ended
-        })
+    let ended = session.run(socket, Arc::clone(&setup)).await;
+    session.set_guest_state(GuestState::Stopped);
+    // The rings may belong to another server by now, so these requests are not completed. The
+    // device still needs each of them to be polled to its end.
+    while session.running.next().await.is_some() {}
+    ended
 }
 
 /// The state of one connection, which [`Session::run`] drives.
@@ -96,7 +88,7 @@ struct Session<'a, D: Disk> {
 struct Job {
     ring: usize,
     head: u16,
-    writable: Vec<Buffer>,
+    writable: Buffers,
     /// The memory that the request uses for its data and its list of buffers.
     held_bytes: usize,
 }
@@ -111,8 +103,6 @@ impl<'a, D: Disk> Session<'a, D> {
         let watched = watch(socket.try_clone()?.into())?;
         let mut handler = BackendReqHandler::from_stream(socket, setup);
         loop {
-            // Yield to the runtime now and then, so that it polls the socket. Otherwise a guest
-            // that always has requests would keep the hypervisor's messages from being noticed.
             tokio::task::coop::consume_budget().await;
             let needs_write_session = self.needs_write_session();
             let has_taken = self.take_requests();
@@ -131,7 +121,7 @@ impl<'a, D: Disk> Session<'a, D> {
             };
             tokio::select! {
                 biased;
-                message = peek(&watched) => {
+                message = next_message(&watched) => {
                     // The message handlers cannot wait, so the rings are quiesced here, before the
                     // handler sees the message that stops one.
                     let is_stopping = message? == u32::from(FrontendReq::GET_VRING_BASE);
@@ -148,7 +138,14 @@ impl<'a, D: Disk> Session<'a, D> {
                         handled => handled.map_err(io::Error::other)?,
                     }
                 }
-                Some(ended) = self.running.next() => self.complete_finished(ended),
+                Some(ended) = self.running.next() => {
+                    self.complete_finished(ended);
+                    // A guest that always has requests must not keep the thread from other guests,
+                    // or from noticing the hypervisor's messages.
+                    if self.setup().has_requests() {
+                        tokio::task::yield_now().await;
+                    }
+                }
                 write_session = self.disk.current_write_session(), if needs_write_session => {
                     let mut setup = self.setup();
                     setup.check_inherited(SessionState::Bound(write_session));
@@ -182,13 +179,8 @@ impl<'a, D: Disk> Session<'a, D> {
     /// Whether nothing can be taken until the guest is bound to a write session.
     fn needs_write_session(&self) -> bool {
         let setup = &*self.setup();
-        let has_requests = || {
-            setup
-                .rings
-                .iter()
-                .any(|ring| ring.has_requests(&setup.memory))
-        };
-        setup.session_state() == SessionState::New && (has_requests() || setup.has_inherited())
+        setup.session_state() == SessionState::New
+            && (setup.has_requests() || setup.has_inherited())
     }
 
     /// Decides whether a thread that has taken no request looks at the rings again without waiting
@@ -221,6 +213,7 @@ impl<'a, D: Disk> Session<'a, D> {
             match ring.take(memory, code) {
                 Ok(Some(head)) => {
                     self.polling.found_work(Instant::now);
+                    self.polling.count_request(Instant::now);
                     self.start(setup, self.last_ring, head);
                     empty_rings = 0;
                 }
@@ -339,18 +332,6 @@ impl<'a, D: Disk> Session<'a, D> {
 
 fn lock(setup: &Mutex<Setup>) -> MutexGuard<'_, Setup> {
     setup.lock().expect("only this thread locks it")
-}
-
-/// Waits for the hypervisor's next message and returns its type, leaving it in the socket.
-async fn peek(socket: &AsyncFd<OwnedFd>) -> io::Result<u32> {
-    let mut kind = [0; 4];
-    let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
-    socket
-        .async_io(Interest::READABLE, |socket| {
-            Ok(recv(socket, &mut kind, flags)?)
-        })
-        .await?;
-    Ok(u32::from_ne_bytes(kind))
 }
 
 /// Runs a request on the device. Most errors fail only that request.

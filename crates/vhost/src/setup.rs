@@ -66,6 +66,11 @@ impl Setup {
         }
     }
 
+    /// Whether the guest has offered a request that was not yet taken.
+    pub(crate) fn has_requests(&self) -> bool {
+        (self.rings.iter()).any(|ring| ring.has_requests(&self.memory))
+    }
+
     /// Whether a ring has come from another host in use, and has not been checked yet.
     pub(crate) fn has_inherited(&self) -> bool {
         self.rings

@@ -203,7 +203,7 @@ impl LocalCopy {
                 .await
                 .map(drop)
                 .expect("this handle keeps the cache alive");
-            tokio::time::sleep(REPLACED_REQUEST_TIMEOUT).await;
+            Box::pin(tokio::time::sleep(REPLACED_REQUEST_TIMEOUT)).await;
         };
         tokio::select! {
             biased;

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use tidewater_mirror::{CutoverMessage, DriveShare, HandoffTarget, LaneId, receive};
 use tidewater_ownership::{DiskRecord, Epoch, Event};
-use tidewater_transport::{Connection, LowWaterReader, on_own_thread};
+use tidewater_transport::{Connection, LowWaterReader, ThreadPool};
 use tidewater_volume::{crash, unblock};
 use tokio::sync::oneshot;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -17,6 +17,7 @@ use super::error::CopyError;
 use super::handle::{LocalCopy, Received};
 use super::task::{Command, CopyTask};
 use crate::peer::handshake::{OwnerHistory, PeerResponse, send_response};
+use crate::threads;
 
 /// The one peer connection that is writing to this replica, or reading its recovery point.
 ///
@@ -30,11 +31,11 @@ pub(super) struct InboundSlot(Option<(DropGuard, oneshot::Receiver<ArrivedCutove
 type ArrivedCutover = (Box<CutoverMessage>, oneshot::Sender<DiskRecord>);
 
 impl InboundSlot {
-    /// Runs `serve` on a thread of its own. It must end soon after its token is cancelled, and must
+    /// Runs `serve` on a thread of `pool`. It must end soon after its token is cancelled, and must
     /// keep its sender for as long as it uses the volume. The slot must be empty.
     pub(super) fn start<Work: Future<Output = io::Result<()>> + 'static>(
         &mut self,
-        thread_name: &str,
+        pool: &'static ThreadPool,
         connection: Connection,
         serve: impl FnOnce(Connection, CancellationToken, oneshot::Sender<ArrivedCutover>) -> Work
         + Send
@@ -44,7 +45,7 @@ impl InboundSlot {
         let stop = CancellationToken::new();
         let (result, ended) = oneshot::channel();
         self.0 = Some((stop.clone().drop_guard(), ended));
-        let serving = on_own_thread(thread_name, connection, move |connection| {
+        let serving = pool.serve(connection, move |connection| {
             serve(connection, stop, result)
         });
         let logged = async move {
@@ -120,7 +121,7 @@ pub(crate) async fn take_stream(
     .await
 }
 
-/// Reads one lane of the stream that `copy` is receiving, on a thread of its own. The lane writes
+/// Reads one lane of the stream that `copy` is receiving, on another thread. The lane writes
 /// nothing itself and ends with its stream, so the copy's task need not know of it.
 pub(crate) async fn take_lane(
     copy: &LocalCopy,
@@ -133,14 +134,15 @@ pub(crate) async fn take_lane(
     };
     send_response(&mut connection, &PeerResponse::Mirror).await?;
     let revoked = copy.context.security.revoked(connection.peer());
-    on_own_thread("receive-lane", connection, async move |connection| {
-        tokio::select! {
-            biased;
-            () = revoked => {}
-            () = lane.run(LowWaterReader::new(connection)) => {}
-        }
-    })
-    .await
+    threads::RECEIVE_LANE
+        .serve(connection, async move |connection| {
+            tokio::select! {
+                biased;
+                () = revoked => {}
+                () = lane.run(LowWaterReader::new(connection)) => {}
+            }
+        })
+        .await
 }
 
 impl CopyTask {
@@ -187,7 +189,7 @@ impl CopyTask {
         let receiver = Receiver(Arc::clone(&self.copy));
         let revoked = self.copy.context.security.revoked(connection.peer());
         let serve = move |connection, stop, result| receiver.run(connection, revoked, stop, result);
-        self.inbound.start("receive", *connection, serve);
+        self.inbound.start(&threads::RECEIVE, *connection, serve);
         Ok(())
     }
 

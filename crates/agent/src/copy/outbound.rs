@@ -10,7 +10,6 @@ use tidewater_mirror::{Error, Mirror, MirrorConfig, Place, Purpose, Status};
 use tidewater_ownership::{
     CopyId, CopyLocation, CopyMachine, DiskRecord, Event, Role, StreamState,
 };
-use tidewater_transport::on_own_thread;
 use tidewater_volume::unblock;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
@@ -24,6 +23,7 @@ use super::operation::Operation;
 use crate::context::Backoff;
 use crate::peer::handshake::{OwnerHistory, PeerRequest, PeerResponse, dial};
 use crate::peer::socket_route::SocketRoute;
+use crate::threads;
 
 /// The longest pause between two tries to connect to a replica. It is a judgement.
 const RETRY_MAX: Duration = Duration::from_millis(700);
@@ -318,7 +318,7 @@ impl Sender {
         }
     }
 
-    /// Connects to the replica, and runs one stream on a thread of its own until that stream ends.
+    /// Connects to the replica, and runs one stream on another thread until that stream ends.
     async fn send(&self) -> Result<(), Error> {
         let Self { copy, to, .. } = self;
         let epoch = copy.volume.epochs().won;
@@ -359,7 +359,7 @@ impl Sender {
         let revoked = copy.context.security.revoked(connection.peer());
         let mut hang_up = self.hang_up.subscribe();
         let (started, runtime) = oneshot::channel();
-        let sending = on_own_thread("send", connection, async move |connection| {
+        let sending = threads::SEND.serve(connection, async move |connection| {
             started.send(Handle::current()).ok();
             tokio::select! {
                 biased;

@@ -100,7 +100,8 @@ impl CopyTask {
             let served = tidewater_nbd::transmit(connection, &device, revoked);
             stop.run_until_cancelled(served).await.unwrap_or(Ok(()))
         };
-        self.inbound.start("lend", *connection, serve);
+        self.inbound
+            .start(&crate::threads::LEND, *connection, serve);
         Ok(())
     }
 

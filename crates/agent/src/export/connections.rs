@@ -157,9 +157,18 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
         if !request.is_write() {
             return self.device.execute(request).await;
         }
-        let newest_writer = self.group.order.lock().begin_write(self.number);
-        let turn = self.await_turn(newest_writer);
-        let reply = match self.hung_up.run_until_cancelled(turn).await {
+        let (newest_writer, is_clear) = {
+            let mut order = self.group.order.lock();
+            (order.begin_write(self.number), order.is_clear(self.number))
+        };
+        // Waiting is rare, so its future is kept out of that of every request.
+        let turn = if newest_writer == self.number && is_clear && !self.hung_up.is_cancelled() {
+            Some(Ok(()))
+        } else {
+            let turn = self.await_turn(newest_writer);
+            Box::pin(self.hung_up.run_until_cancelled(turn)).await
+        };
+        let reply = match turn {
             Some(Ok(())) => self.device.execute(request).await,
             Some(Err(error)) => Err(Error::MustDisconnect(error.to_string())),
             None => Err(Error::MustDisconnect("the guest has gone".into())),

@@ -8,7 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use tidewater_device::BlockDevice;
 use tidewater_ownership::{
@@ -26,6 +26,7 @@ use super::owner_proxy::OwnerProxy;
 use super::unix::listen_unix;
 use crate::context::{CachedRecord, GuestActivity, GuestEntry, RETURN_TIMEOUT, RecordCache};
 use crate::host::Host;
+use crate::threads;
 
 const EXTENSION: &str = "sock";
 /// The pause after a socket could not be made, or a connection accepted. It is a judgement.
@@ -149,36 +150,25 @@ async fn accept(listener: &UnixListener) -> UnixStream {
     }
 }
 
-/// Serves one hypervisor on a thread of its own. The thread starts at once, and carries on if the
-/// returned future is dropped.
+/// Serves one hypervisor on another thread. That starts at once, and carries on if the returned future
+/// is dropped.
 fn serve_hypervisor(
     socket: UnixStream,
     disk: Arc<AttachedDisk>,
 ) -> impl Future<Output = io::Result<()>> {
-    let (finish, finished) = tokio::sync::oneshot::channel();
     let name = disk.record().name.clone();
-    let span = tracing::info_span!("vhost", disk = %name);
+    let _span = tracing::info_span!("vhost", disk = %name).entered();
     let attachment = disk.host.count_guest(&name);
-    let spawned = thread::Builder::new()
-        .name(format!("vhost {name}"))
-        .spawn(move || {
-            let _attachment = attachment;
-            let served = socket.try_clone().and_then(|duplicate| {
-                let hypervisor = Hypervisor {
-                    guest: disk.host.context.guests.add(&name),
-                    disk,
-                    socket: Arc::new(duplicate.into()),
-                };
-                span.in_scope(|| tidewater_vhost::serve(socket, &hypervisor))
-            });
-            if let Err(Err(error)) = finish.send(served) {
-tracing::debug!(%error, "a hypervisor's connection ended after its disk was detached");
-}
-        });
-    async move {
-        spawned?;
-        finished.await.map_err(io::Error::other)?
-    }
+    let served = threads::VHOST.run(async move || {
+        let _attachment = attachment;
+        let hypervisor = Hypervisor {
+            guest: disk.host.context.guests.add(&name),
+            disk,
+            socket: Arc::new(socket.try_clone()?.into()),
+        };
+        tidewater_vhost::serve(socket, &hypervisor).await
+    });
+    async move { served.await? }
 }
 
 /// The disk behind a socket, on whichever host its owner is.

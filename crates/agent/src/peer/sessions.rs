@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tidewater_ownership::{CopyId, DiskName, HostName};
-use tidewater_transport::{Connection, Identity, on_own_thread};
+use tidewater_transport::{Connection, Identity};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::copy::{LocalCopy, LocalRole};
@@ -20,6 +20,7 @@ use crate::export::{Connections, OwnCopy};
 use crate::peer::forwarding::{PacedReads, Pacer};
 use crate::peer::handshake::{PeerResponse, Session, send_response};
 use crate::peer::socket_route::overhead;
+use crate::threads;
 
 /// The most sessions that other hosts may have open here. It equals the NBD server's limit on
 /// connections.
@@ -87,12 +88,13 @@ impl Sessions {
         let requester = open.session.requester;
         let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
         let device = connections.add(&open.disk, requester, device);
-        on_own_thread("forwarded", connection, async move |mut connection| {
-            device.set_socket(connection.as_fd().try_clone_to_owned()?.into());
-            send_response(&mut connection, &response).await?;
-            tidewater_nbd::transmit(connection, &device, stop).await
-        })
-        .await?
+        threads::FORWARDED
+            .serve(connection, async move |mut connection| {
+                device.set_socket(connection.as_fd().try_clone_to_owned()?.into());
+                send_response(&mut connection, &response).await?;
+                tidewater_nbd::transmit(connection, &device, stop).await
+            })
+            .await?
     }
 
     /// Lists `session`, stops the sessions that it revokes, and waits until they have ended.

@@ -8,11 +8,12 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 use tidewater_mirror::{LaneDialer, LaneId, OutgoingLane, Route, SocketCounters};
 use tidewater_ownership::{CopyId, CopyLocation, DiskId, Epoch};
-use tidewater_transport::{Connection, TcpSendCounters, on_own_thread};
+use tidewater_transport::{Connection, TcpSendCounters};
 use tidewater_volume::Identity;
 
 use crate::context::Context;
 use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, dial};
+use crate::threads;
 
 /// The headers of one segment: Ethernet, IP, and TCP with timestamps.
 const HEADER_BYTES: f64 = 66.0;
@@ -112,13 +113,14 @@ impl LaneDialer for SocketRoute {
         let socket = socket_to_sample(&connection, &self.context);
         (self.lane_sockets.lock()).extend(socket.as_ref().map(Arc::downgrade));
         let revoked = self.context.security.revoked(connection.peer());
-        on_own_thread("send-lane", connection, async move |connection| {
-            tokio::select! {
-                biased;
-                () = revoked => Err(io::Error::other("the peer has been revoked")),
-                result = lane.run(connection) => result,
-            }
-        })
-        .await?
+        threads::SEND_LANE
+            .serve(connection, async move |connection| {
+                tokio::select! {
+                    biased;
+                    () = revoked => Err(io::Error::other("the peer has been revoked")),
+                    result = lane.run(connection) => result,
+                }
+            })
+            .await?
     }
 }

@@ -1,7 +1,7 @@
 //! The NBD server.
 //!
 //! Handshakes run on the listener's runtime (`handshake.rs`), and open a device through
-//! [`Exports`]. Each connection then gets its own thread for the transmission phase
+//! [`Exports`]. Each connection then moves to a thread of a pool for the transmission phase
 //! (`transmission.rs`).
 
 mod budget;
@@ -17,7 +17,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_transport::{Connection, HandshakeLimiter, Listener, Security, on_own_thread};
+use tidewater_transport::{Connection, HandshakeLimiter, Listener, Security, ThreadPool};
 use tracing::Instrument;
 
 pub use self::budget::SHARED_BUFFER_BYTES;
@@ -31,6 +31,12 @@ pub use self::transmission::transmit;
 /// value and the timeout below are judgements, and were not measured.
 const HANDSHAKES_MAX: usize = 512;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The most threads on which the devices of one serving thread may run blocking work.
+pub const HELPERS_MAX: usize = 8;
+/// The threads that serve clients. A client may open several connections so as to use several cores,
+/// so this pool is large (see `journal/footprint.md`).
+static THREADS: ThreadPool = ThreadPool::new("nbd", 32, HELPERS_MAX);
 
 /// Accepts and serves clients for ever. Dropping the future closes the listener, and leaves the
 /// open connections running.
@@ -52,7 +58,7 @@ pub async fn serve(listener: impl Into<Listener>, security: Security, exports: A
         tokio::spawn(async move {
             match handshake.await {
                 Ok(Some((connection, agreement))) => {
-                    serve_on_own_thread(connection, agreement, &security).await
+                    serve_on_pool(connection, agreement, &security).await
                 }
                 Ok(None) => {}
                 Err(error) => tracing::debug!(%error, "an NBD handshake failed"),
@@ -107,19 +113,18 @@ async fn negotiate<E: Exports>(
     }
 }
 
-/// Runs the transmission phase on a new thread, until the client leaves or is revoked.
-async fn serve_on_own_thread(
+/// Runs the transmission phase on one of [`THREADS`], until the client leaves or is revoked.
+async fn serve_on_pool(
     connection: Connection,
     agreement: Agreement<impl tidewater_device::BlockDevice>,
     security: &Security,
 ) {
     let Agreement { export, dialect } = agreement;
     let span = tracing::info_span!("nbd", export = export.name);
-    let thread_name = format!("nbd {}", export.name);
     let revoked = security.revoked(connection.peer());
     let served = async move {
-        let outcome = on_own_thread(&thread_name, connection, async move |connection| {
-            // All of `export` moves here, so that it is counted for as long as the thread lives.
+        let outcome = THREADS.serve(connection, async move |connection| {
+            // All of `export` moves here, so that it is counted for as long as it is served.
             let export = export;
             transmission::run(connection, &export.device, dialect, revoked).await
         });

@@ -1,10 +1,13 @@
 //! A disk in memory that records its requests, and can delay or lose a write.
 
+use std::io;
+use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_vhost::{Disk, WriteSessionId};
+use tokio::runtime::Builder;
 use tokio::sync::watch;
 
 pub(crate) const SIZE_BYTES: usize = 1 << 20;
@@ -38,6 +41,12 @@ pub(crate) struct Ram {
 }
 
 impl Ram {
+    /// Serves this disk on the calling thread, until the hypervisor disconnects.
+    pub(crate) fn serve(&self, socket: UnixStream) -> io::Result<()> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(tidewater_vhost::serve(socket, self))
+    }
+
     pub(crate) fn new() -> Self {
         let state = Mutex::new(State {
             bytes: vec![0; SIZE_BYTES],

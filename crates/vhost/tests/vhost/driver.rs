@@ -101,7 +101,7 @@ impl Driver {
     pub(crate) fn connect(&mut self, disk: &Ram) {
         let (ours, theirs) = UnixStream::pair().unwrap();
         let disk = disk.clone();
-        let server = thread::spawn(move || tidewater_vhost::serve(theirs, &disk));
+        let server = thread::spawn(move || disk.serve(theirs));
         let mut frontend = Frontend::from_stream(ours, RINGS.into());
         frontend
             .set_features(frontend.get_features().unwrap() & self.features)

@@ -31,7 +31,7 @@ fn libblkio_writes_flushes_and_reads_until_writes_are_lost() {
     let path = directory.path().join("disk.sock");
     let listener = UnixListener::bind(&path).unwrap();
     let served = disk.clone();
-    let server = std::thread::spawn(move || tidewater_vhost::serve(listener.accept()?.0, &served));
+    let server = std::thread::spawn(move || served.serve(listener.accept()?.0));
     let mut client = Blkio::new("virtio-blk-vhost-user").unwrap();
     client.set_str("path", path.to_str().unwrap()).unwrap();
     client.connect().unwrap();

@@ -5,5 +5,6 @@ mod driver;
 mod faults;
 mod hostile;
 mod libblkio;
+mod neighbours;
 mod requests;
 mod restarts;

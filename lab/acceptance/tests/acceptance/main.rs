@@ -28,6 +28,7 @@ mod dead_guests;
 mod disks;
 mod evacuation;
 mod failing_devices;
+mod fallbacks;
 mod forwarding;
 mod full_disks;
 mod full_hosts;

@@ -1,0 +1,24 @@
+//! The pools of threads that run this host's connections. The NBD server has one more of its own.
+//! `journal/footprint.md` gives the reasons for the limits.
+
+use tidewater_nbd::HELPERS_MAX;
+use tidewater_transport::ThreadPool;
+use tidewater_volume::storage::DEPENDENT_JOBS_MAX;
+
+// Every pool that runs guests' requests has the same number of helpers.
+const _: () = assert!(HELPERS_MAX > DEPENDENT_JOBS_MAX);
+
+/// Serves hypervisors over vhost-user-blk.
+pub(crate) static VHOST: ThreadPool = ThreadPool::new("vhost", 8, HELPERS_MAX);
+/// Serves the guests' requests that other hosts forward.
+pub(crate) static FORWARDED: ThreadPool = ThreadPool::new("forwarded", 4, HELPERS_MAX);
+/// Sends streams to replicas. A stream that hashes or compresses uses eight helpers.
+pub(crate) static SEND: ThreadPool = ThreadPool::new("send", 8, 12);
+/// Receives streams from owners. These threads sync standbys' journals themselves, so there are more.
+pub(crate) static RECEIVE: ThreadPool = ThreadPool::new("receive", 16, 8);
+/// Sends a standby's data to an owner that is being rebuilt from it, which is rare.
+pub(crate) static LEND: ThreadPool = ThreadPool::new("lend", 8, 8);
+/// Sends the lanes of fast streams. Two streams can fill theirs at once.
+pub(crate) static SEND_LANE: ThreadPool = ThreadPool::new("send-lane", 6, 1);
+/// Receives the lanes of fast streams.
+pub(crate) static RECEIVE_LANE: ThreadPool = ThreadPool::new("receive-lane", 6, 1);

@@ -1,0 +1,50 @@
+//! Waits until the hypervisor's next message can be handled without blocking.
+//!
+//! The `vhost` crate reads a message and writes its reply with blocking calls. A hypervisor that
+//! stopped halfway through either would stall the other guests of the same thread.
+
+use std::io;
+use std::os::fd::OwnedFd;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{ioctl_fionread, retry_on_intr};
+use rustix::net::{RecvFlags, recv};
+use tokio::io::unix::AsyncFd;
+use vhost::vhost_user::message::MAX_MSG_SIZE;
+
+use crate::error::HypervisorError;
+
+/// A header holds the message's type, its flags and the size of its body, in four bytes each.
+const HEADER_BYTES: usize = 12;
+
+/// Returns the type of the next message, and leaves the message in the socket. It also returns if the
+/// socket has been closed, which the handler then finds.
+pub(crate) async fn next_message(socket: &AsyncFd<OwnedFd>) -> io::Result<u32> {
+    loop {
+        let mut readable = socket.readable().await?;
+        let mut header = [0; HEADER_BYTES];
+        let peeked_bytes = match recv(socket, &mut header, RecvFlags::PEEK | RecvFlags::DONTWAIT) {
+            Err(rustix::io::Errno::AGAIN) => 0,
+            peeked => peeked?.0,
+        };
+        let [k0, k1, k2, k3, _, _, _, _, size @ ..] = header;
+        // The handler refuses a larger size before it reads the body.
+        let body_bytes = MAX_MSG_SIZE.min(u32::from_ne_bytes(size) as usize);
+        let is_whole = peeked_bytes == HEADER_BYTES
+            && ioctl_fionread(socket)? >= (HEADER_BYTES + body_bytes) as u64;
+        if is_whole || readable.ready().is_read_closed() {
+            check_room_for_reply(socket.get_ref())?;
+            return Ok(u32::from_ne_bytes([k0, k1, k2, k3]));
+        }
+        readable.clear_ready();
+    }
+}
+
+/// A hypervisor waits for each reply, so the socket is full only if it has stopped reading them.
+fn check_room_for_reply(socket: &OwnedFd) -> io::Result<()> {
+    let mut watched = [PollFd::new(socket, PollFlags::OUT)];
+    match retry_on_intr(|| poll(&mut watched, Some(&Timespec::default())))? {
+        0 => Err(HypervisorError::RepliesUnread.into()),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,54 @@
+# A host's threads and memory
+
+Date: 2027-01-05. Status: in force.
+
+## The problem
+
+A host with 20 busy disks of 2 TiB, moving and protected, should stay within 512 MiB, page cache included, and within a fixed number of
+threads. Every connection, stream and lane had a thread, and each of those could start 512 more for blocking work. One guest could reach that
+number alone, by sending many trims or flushes at once.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| One runtime whose threads steal each other's tasks | A blocked thread would delay nobody else. But a request would change threads between its socket, its io_uring and its reply, and each change costs about as much as a fast drive's answer. It was not built. |
+| A few threads, each owning some disks | A guest follows its disk to other hosts, and a connection may come before its disk. It was not built. |
+| **A thread for each connection until a pool is full, and then the thread with the fewest** | Chosen. A small host behaves as before, and a request still never changes threads. |
+| Move a connection to another thread when its own is busy or stuck | A connection's sockets, timers and transfers all belong to its thread. It was not built. |
+
+## The limits
+
+Threads start when they are needed, and end when they are idle. A *helper* is a thread for blocking calls.
+
+| work | threads | helpers for each |
+| --- | --- | --- |
+| guests on vhost-user-blk | 8 | 8 |
+| guests on NBD | 32 | 8 |
+| guests that other hosts forward | 4 | 8 |
+| streams that are sent | 8 | 12 |
+| streams that are received | 16 | 8 |
+| lanes, in each direction | 6 | none |
+| lending a standby to an owner that is rebuilt | 8 | 8 |
+| trackers, for each drive | 4 | 8 |
+| transfers that an io_uring cannot make, for each file system | 8 | none |
+| decisions, reports and the copies' small files | 1 | 512 |
+
+The kernel adds up to four workers to each thread that has an io_uring, and a helper that compares blocks briefly starts threads of its own. The
+limits are judgements. Their sum is far above what a host uses, because a helper exists only while a call blocks.
+
+## What neighbours do to each other
+
+- **A busy guest** gives up its thread after each batch of 16 requests or 128 KiB. Guests that share a thread share one core.
+- **A slow or hung file** has at most 128 transfers in its thread's io_uring, and other files are counted apart. One disk's guests use at most two
+  helpers for flushes and two for trims.
+- **A hypervisor that stops** halfway through a message, or that reads no replies, blocks nobody (`vhost/message.rs`).
+- **A thread that blocks stops all of its connections.** That is the price of the bound. Staging a write can block on a file system that has hung, a
+  guest's memory may have been swapped out, and a hypervisor that means harm can supply memory or descriptors that block. A new connection that such a
+  thread has not started within 500 ms goes to another, which does not count against the limit. The stuck thread's connections stay where they are.
+
+## What went wrong
+
+**Bounding the helpers could have deadlocked, in two ways.** A trim on a helper waits for an earlier write, which may need a helper itself. Transfers
+therefore have threads of their own. And a flush on a helper waits for the tracker's logs, whose holder may need a helper. Such work
+therefore never takes a thread's last two.
