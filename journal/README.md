@@ -54,6 +54,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [silent-rollbacks](silent-rollbacks.md) | superseded: a store or a standby that is put back without a word; a displaced owner; a flush under a sync standby |
 | [checkpoint-numbers](checkpoint-numbers.md) | no number names two checkpoints, even after a peer's rollback |
 | [space](space.md) | a reserve, so that a full host can be evacuated |
+| [drives](drives.md) | several drives for one agent; what a host says while one is missing |
 | [volume-bounds](volume-bounds.md) | long checkpoints, locks held over I/O, queued slices of long writes, and walks of every extent |
 | [torture-faults](torture-faults.md) | stalls, failing devices, and rollbacks that always have a witness; how soon each known flaw is caught |
 | [torture-rollbacks](torture-rollbacks.md) | a mix in which whole machines go back; an operator who follows the alerts; a bound on a guest's wait |

@@ -19,6 +19,9 @@ pub struct Config {
     /// Where it keeps its copies of disks
     #[arg(long, value_name = "DIR")]
     pub data: PathBuf,
+    /// One more directory for copies, on a drive of its own. It must exist, and may be given several times
+    #[arg(long = "drive", value_name = "DIR")]
+    pub drives: Vec<PathBuf>,
     /// Where other agents reach it
     #[arg(long, value_name = "IP:PORT")]
     pub listen: SocketAddr,
@@ -44,7 +47,7 @@ pub struct Config {
     /// connection cannot reach it, as on a long or lossy path [default: 2.7Gbit]
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub lanes_above: Option<u64>,
-    /// Space to set aside under --data, so that a full host can be evacuated [default: in
+    /// Space to set aside under --data and on each --drive, so that a full host can be evacuated [default: in
     /// proportion to the disks that it owns]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub reserve: Option<u64>,

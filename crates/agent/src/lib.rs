@@ -7,10 +7,11 @@
 //! | module | what it does |
 //! | --- | --- |
 //! | `control` | receives the controller's orders, and sends it reports |
-//! | `host` | creates, opens and deletes this host's copies, and watches its space and its device |
+//! | `host` | creates, opens and deletes this host's copies, and watches its drives and their space |
 //! | `copy` | runs one task for each open copy, which does the I/O for every change of ownership |
 //! | `peer` | connects to other agents, and authorizes the connections that they make |
 //! | `export` | serves disks to guests over NBD and vhost-user, and forwards to a remote owner |
+//! | `drives` | knows which drives the host has, which of them are missing, and where each copy is |
 //! | `context` | holds what all of those share, including the registry client and the record cache |
 //!
 //! Decisions and bookkeeping share one thread, the main runtime. Each guest's connection and each
@@ -20,6 +21,7 @@ mod config;
 mod context;
 mod control;
 mod copy;
+mod drives;
 mod export;
 mod host;
 mod meter;

@@ -12,6 +12,7 @@ use hyper::body::Incoming;
 use hyper::{Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use tidewater_api::agent::{CopyState, MoveReport, Registration, Report};
+use tidewater_api::drives::DriveReport;
 use tidewater_api::metrics::{CONTENT_TYPE, Scrape, count};
 use tidewater_ownership::DiskId;
 use tidewater_transport::{Connection, HandshakeLimiter, Listener, Role};
@@ -85,18 +86,36 @@ fn render(host: &Host, report: &Report) -> String {
     );
     scrape.gauge(
         "capacity_bytes",
-        "The size of the file system under --data",
+        "The size of the file systems under --data and each usable --drive",
         report.capacity_bytes as f64,
     );
     scrape.gauge(
         "free_bytes",
-        "The free space of the file system under --data",
+        "The free space of those file systems",
         report.free_bytes as f64,
     );
+    drives(report, &mut scrape);
     copies(report, &mut scrape);
     guests(host, report, &mut scrape);
     mirrors(report, &mut scrape);
     scrape.finish()
+}
+
+fn drives(report: &Report, scrape: &mut Scrape) {
+    let mut of_drives = |name, help, measure: fn(&DriveReport) -> u64| {
+        let drives = report.drives.iter();
+        let values = drives.map(|drive| (drive.path.display(), measure(drive) as f64));
+        scrape.family(name, help, "path", values);
+    };
+    of_drives("drive_usable", "Whether a drive takes new copies", |it| {
+        it.problem.is_none().into()
+    });
+    of_drives("drive_capacity_bytes", "The size of a drive", |it| {
+        it.capacity_bytes
+    });
+    of_drives("drive_free_bytes", "The free space of a drive", |it| {
+        it.free_bytes
+    });
 }
 
 fn copies(report: &Report, scrape: &mut Scrape) {

@@ -1,6 +1,5 @@
 //! Starts the agent's services, and stops them. A start that fails leaves every copy as it was.
 
-use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -8,10 +7,11 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use tidewater_api::agent::Registration;
+use tidewater_api::drives::DriveList;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
 use tidewater_transport::{Role, Security};
-use tidewater_volume::storage::{LocalDirectory, RESERVE_FILE, Reserve, Slot};
+use tidewater_volume::storage::{LocalDirectory, Reserve, Slot};
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
 
@@ -19,14 +19,11 @@ use crate::config::Config;
 use crate::context::Context;
 use crate::control::revocations::Revocations;
 use crate::control::{orders, report};
+use crate::drives::drive::{HOST_FILE, copies_root, read_label, sync_parents};
 use crate::export::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
-use crate::host::copy_store::CopyStore;
-use crate::host::reserve;
+use crate::host::{drive_watch, reserve};
 use crate::{copy, metrics, peer};
-
-/// Names the host that a data directory belongs to.
-const HOST_FILE: &str = "host";
 
 /// Why the agent could not start. Each message tells the operator what to do.
 #[derive(Debug, thiserror::Error)]
@@ -105,7 +102,7 @@ pub async fn run(
     fs::DirBuilder::new()
         .recursive(true)
         .mode(0o700)
-        .create(CopyStore::root(&path))
+        .create(copies_root(&path))
         .map_err(unusable)?;
     let _lock = early_lock.map_or_else(|| lock(&path), Ok)?;
     config.data = fs::canonicalize(&path).map_err(unusable)?;
@@ -129,21 +126,12 @@ pub async fn run(
     let revocations = Revocations::load(&config.data, &security);
     let client = Client::new(controllers, &security);
     let context = Arc::new(Context::new(config, security.clone(), client, reserve));
-    if let Err(error) = reserve::prepare(&context) {
-        tracing::warn!(%error, "cannot set space aside; will try again");
-    }
-    let host = Host::new(Arc::clone(&context));
-    let mut found = HashMap::<_, Vec<_>>::new();
-    for identity in CopyStore(context).list().map_err(unusable)? {
-        found.entry(identity.disk).or_default().push(identity);
-    }
-    let opening: Vec<_> = found
-        .into_iter()
-        .map(|(disk, copies)| host.ensure_disk(disk, copies))
-        .collect();
-    tracing::info!(name = %owner, %peer_address, %nbd_address, disks = opening.len(), "started");
+    let found = drive_watch::attach_all(&context).await.map_err(unusable)?;
+    let host = Host::new(context);
+    let opening = host.add_found(found);
+    tracing::info!(name = %owner, %peer_address, %nbd_address, copies = opening.len(), "started");
 
-    warn_of_slow_storage(&host.context.config.data);
+    warn_of_slow_storage();
 
     let exports = Arc::new(Exports(Arc::clone(&host)));
     let mut services = JoinSet::new();
@@ -164,7 +152,10 @@ pub async fn run(
         ));
     }
     services.spawn(keep_sockets(Arc::clone(&host)));
-    services.spawn(reserve::keep_reserve(Arc::clone(&host)));
+    for mount in 0..host.context.drives.paths().len() {
+        services.spawn(drive_watch::watch(Arc::clone(&host), mount));
+        services.spawn(reserve::keep_reserve(Arc::clone(&host), mount));
+    }
     services.spawn(revocations.keep_stored(&host.context.config.data));
     services.spawn(orders::follow(Arc::clone(&host), revocations));
     let reporting = async {
@@ -231,6 +222,10 @@ fn listen_nbd_socket(path: &Path, reserve: &Reserve) -> Result<UnixListener, Err
 
 /// Returns the host that the data directory belongs to. A new directory becomes this host's.
 fn open_host_file(config: &Config) -> io::Result<HostName> {
+    // A directory that was another host's `--drive` has a label and no host file.
+    if let Some(label) = read_label(&config.data)?.filter(|label| label.host != config.name) {
+        return Ok(label.host);
+    }
     let directory = LocalDirectory(config.data.clone());
     let name = Path::new(HOST_FILE);
     match Slot::open(&directory, name) {
@@ -243,11 +238,7 @@ fn open_host_file(config: &Config) -> io::Result<HostName> {
     }
     Slot::create(&directory, name, &config.name)?;
     // The data directory may be new too, so its own name must be made durable.
-    for parent in config.data.ancestors().skip(1) {
-        if let Err(error) = fs::File::open(parent).and_then(|directory| directory.sync_all()) {
-            tracing::debug!(path = %parent.display(), %error, "cannot sync a parent of --data");
-        }
-    }
+    sync_parents(&config.data);
     Ok(config.name.clone())
 }
 
@@ -277,19 +268,15 @@ fn register(config: &Config, peer: SocketAddr, nbd: SocketAddr) -> Registration 
         peer_address,
         data_directory: config.data.clone(),
         uplink_bytes_per_second: config.uplink,
+        drives: DriveList::default(),
     }
 }
 
-/// Says so if disks will be served without io_uring or without direct I/O.
-fn warn_of_slow_storage(data: &std::path::Path) {
+/// Says so if disks will be served without io_uring.
+fn warn_of_slow_storage() {
     if !tidewater_volume::storage::has_io_uring() {
         tracing::warn!(
             "io_uring is not available, so disks are served by plain calls, more slowly"
-        );
-    }
-    if let Ok(false) = LocalDirectory(data.to_owned()).has_direct_io(RESERVE_FILE.as_ref()) {
-        tracing::warn!(
-            "the file system under --data has no direct I/O, so every write is synced, which is slow"
         );
     }
 }

@@ -12,16 +12,18 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
-    AttachmentNumber, Attachments, Change, CopyId, DiskId, DiskName, DiskRecord, DurableEpochs,
-    Epoch, HostName, KeepReason, MoveId, MoveStats, Position, ReplicaNotes,
+    AttachmentNumber, Attachments, Change, CopyId, DiskId, DiskName, DiskRecord, DriveId,
+    DurableEpochs, Epoch, HostName, KeepReason, MoveId, MoveStats, Position, ReplicaNotes,
 };
+
+use crate::drives::{DriveList, DriveReport, Placement};
 
 /// The version of this protocol. A controller refuses the reports of an agent with another.
 pub const PROTOCOL_VERSION: u32 = 4;
 
-/// The directory in which a host keeps a copy's files.
-pub fn copy_directory(data_directory: &Path, copy: CopyId) -> PathBuf {
-    data_directory.join("copies").join(copy.to_string())
+/// The directory in which a host keeps a copy's files. `drive` is its data directory, or another drive.
+pub fn copy_directory(drive: &Path, copy: CopyId) -> PathBuf {
+    drive.join("copies").join(copy.to_string())
 }
 
 /// The name of the raw image in a copy's directory. An imported image stays where it was.
@@ -40,6 +42,9 @@ pub struct Registration {
     pub data_directory: PathBuf,
     /// How fast the host may send to other hosts, if that was configured.
     pub uplink_bytes_per_second: Option<u64>,
+    /// The drives that the agent knows the host to have, or to have had.
+    #[serde(default, skip_serializing_if = "DriveList::is_empty")]
+    pub drives: DriveList,
 }
 
 /// A host's heartbeat, which carries all its soft state.
@@ -66,10 +71,14 @@ pub struct Report {
     pub seen: RegistryMark,
     /// When the agent's certificate expires, in seconds of Unix time.
     pub certificate_expires_at: Option<u64>,
-    /// The size of the file system that holds the data directory.
+    /// The size of the file system that holds the data directory, or the sum over `drives`.
     pub capacity_bytes: u64,
-    /// The free space on that file system.
+    /// The free space there.
     pub free_bytes: u64,
+    /// The directories that the agent was started with. It is empty if the host has only ever had its
+    /// data directory.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drives: Vec<DriveReport>,
     /// Guest connections to this host, by disk.
     pub guests: BTreeMap<DiskName, u32>,
     /// The disks that have a guest on this host which gets only errors.
@@ -177,6 +186,9 @@ pub struct CopyReport {
     pub size_bytes: u64,
     /// The path of the image, if it was imported and so lies outside the copy's directory.
     pub imported_path: Option<PathBuf>,
+    /// The drive that holds the copy's directory, if the copy is open and the host has several.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drive: Option<DriveId>,
     /// What the copy is doing.
     pub state: CopyState,
     /// What the copy has persisted about the epochs that it has asked for and won.
@@ -349,6 +361,15 @@ pub struct Orders {
     pub high_water_marks: BTreeMap<CopyId, Position>,
     /// This host's share of its rack's uplink, and the peers that are behind it.
     pub rack_grant: Option<RackGrant>,
+    /// The drives that the registry knows this host to have, or to have had.
+    #[serde(default, skip_serializing_if = "DriveList::is_empty")]
+    pub drives: DriveList,
+    /// The drive for each replica that this host has yet to make. This does not change the token.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub placements: BTreeMap<CopyId, Placement>,
+    /// Those of `peers` that have several drives, so that two streams to one need not compete there.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub peers_with_drives: BTreeSet<HostName>,
     /// The tasks that requests are waiting for, by id.
     pub host_tasks: Vec<(u64, HostTask)>,
     /// Every revoked certificate.

@@ -114,6 +114,12 @@ impl Client {
             .await
     }
 
+    /// Gives up one of a host's drives for good.
+    pub async fn retire_drive(&self, host: &HostName, request: &RetireDrive) -> ClientResult<Host> {
+        let path = format!("/v1/hosts/{host}/retire-drive");
+        self.send(Method::POST, &path, request).await
+    }
+
     /// Forgets a host that is down, and writes off the disks that only it had.
     pub async fn remove_host(&self, host: &HostName) -> ClientResult<Host> {
         self.send_without_body(Method::DELETE, &format!("/v1/hosts/{host}"))

@@ -6,6 +6,7 @@
 
 pub mod agent;
 mod client;
+pub mod drives;
 mod failover;
 pub mod metrics;
 mod operator;

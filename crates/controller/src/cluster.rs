@@ -148,6 +148,11 @@ impl Cluster<'_> {
             .is_some_and(|copy| copy.state == CopyState::Missing)
     }
 
+    /// Like [`Cluster::is_missing`], but false for a copy that may be on a missing drive.
+    pub(crate) fn is_gone(&self, location: &CopyLocation) -> bool {
+        self.is_missing(location) && !crate::assess::may_be_on_missing_drive(self, location)
+    }
+
     /// Whether the owner's host is up, and reports that the owner serves guests.
     pub(crate) fn is_serving(&self, record: &DiskRecord) -> bool {
         let state = self.copy_report(&record.owner).map(|copy| copy.state);

@@ -152,6 +152,11 @@ random_id! {
 }
 
 random_id! {
+    /// Identifies one of a host's drives, wherever it is mounted. It is random and never reused.
+    DriveId
+}
+
+random_id! {
     /// Identifies one move. It is random and never reused.
     MoveId
 }

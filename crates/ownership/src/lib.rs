@@ -47,7 +47,9 @@ pub use change::Change;
 pub use connection_order::{ConnectionNumber, ConnectionOrder};
 pub use gaps::Gaps;
 pub use guest_fence::{Access, Admission, GuestFence, NewcomerRequest, Requester};
-pub use ids::{BadName, CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position, Sequence};
+pub use ids::{
+    BadName, CopyId, DiskId, DiskName, DriveId, Epoch, HostName, MoveId, Position, Sequence,
+};
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};
 pub use machine::failover::{FailoverEvent, FailoverOperation};
 pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation};

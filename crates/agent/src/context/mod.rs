@@ -8,7 +8,7 @@ mod links;
 mod record_cache;
 mod registry;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -24,7 +24,7 @@ pub(crate) use record_cache::{CachedRecord, RecordCache};
 pub(crate) use registry::CasOutcome;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
-use tidewater_mirror::{DriveShare, MoveQueue, PriorityTokenBucket};
+use tidewater_mirror::{MoveQueue, PriorityTokenBucket};
 use tidewater_ownership::HostName;
 use tidewater_transport::Security;
 use tidewater_volume::storage::Reserve;
@@ -32,6 +32,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::config::Config;
+use crate::drives::Drives;
+use crate::drives::index::Index;
 
 /// How many copies may be opening, or storing their first epoch, at once. The number is a
 /// judgement.
@@ -65,8 +67,9 @@ pub(crate) struct Context {
     pub guests: Guests,
     /// The space that is set aside under `--data`.
     pub reserve: Arc<Reserve>,
-    /// Limits how much the copies have at once on the drive that holds the images.
-    pub drive: Arc<DriveShare>,
+    pub drives: Drives,
+    /// The peers that have several drives.
+    pub peers_with_drives: Mutex<BTreeSet<HostName>>,
     cas_queue: CasQueue,
     addresses: Mutex<HashMap<HostName, String>>,
 }
@@ -80,7 +83,8 @@ impl Context {
     ) -> Self {
         Self {
             reserve: Arc::new(reserve),
-            drive: Arc::default(),
+            drives: Drives::new(&config),
+            peers_with_drives: Mutex::default(),
             links: Links::new(PriorityTokenBucket::new(config.uplink)),
             moves: Arc::default(),
             forwarding: Forwarding::default(),
@@ -102,6 +106,14 @@ impl Context {
 
     pub(crate) fn name(&self) -> &HostName {
         &self.config.name
+    }
+
+    /// The index of the copies that are not under `--data`.
+    pub(crate) fn index(&self) -> Index<'_> {
+        Index {
+            data: &self.config.data,
+            reserve: &self.reserve,
+        }
     }
 
     /// The links that traffic to `host` crosses.

@@ -50,7 +50,7 @@ async fn verify(host: &Host, disk: DiskId, mode: VerifyMode) -> Result<Verified,
 
 async fn check_fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified, HostTaskError> {
     let copy = host.copy(id).ok_or(HostTaskError::CopyNotOpen)?;
-    let store = CopyStore(Arc::clone(&host.context));
+    let store = CopyStore::new(&host.context, &copy.drive);
     unblock(move || store.check_fit(copy.volume.identity(), size_bytes)).await?;
     Ok(Verified::default())
 }

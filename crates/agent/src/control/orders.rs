@@ -50,6 +50,9 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         peers,
         high_water_marks,
         rack_grant,
+        drives,
+        placements,
+        peers_with_drives,
         host_tasks,
         ..
     } = orders;
@@ -58,6 +61,8 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         return;
     }
     context.record_mark_and_peers(mark, peers);
+    context.drives.learn_orders(&drives, placements);
+    *context.peers_with_drives.lock() = peers_with_drives;
     context.links.set_rack_grant(rack_grant);
     let leaving = records.iter().filter_map(|record| {
         let job = record.moving.as_ref().filter(|job| job.admitted)?;
@@ -79,7 +84,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
             .copies()
             .filter_map(|(location, _)| high_water_marks.get_key_value(&location.copy));
         let high_water_marks = Some(seen.map(|(copy, position)| (*copy, *position)).collect());
-        let disk = host.ensure_disk(record.id, Vec::new());
+        let disk = host.ensure_disk(record.id);
         if record.attached.contains(context.name()) {
             attached.insert(record.id, disk.record_cache.clone());
         }

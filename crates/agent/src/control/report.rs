@@ -22,7 +22,6 @@ use crate::copy::Meters;
 use crate::host::Host;
 use crate::host::copy_store::StoreError;
 use crate::host::disk::Disk;
-use crate::host::reserve::Space;
 use crate::meter::Meter;
 
 /// The time between the reports of a host with no moves and no standbys to report on.
@@ -199,7 +198,13 @@ impl Reporter {
         let context = &self.host.context;
         let now = Instant::now();
         // A capacity of zero tells the controller that the space is unknown.
-        let space = Space::of(&context.config.data).unwrap_or_default();
+        let mut drives = context.drives.report();
+        let capacity_bytes = drives.iter().map(|drive| drive.capacity_bytes).sum();
+        let free_bytes = drives.iter().map(|drive| drive.free_bytes).sum();
+        self.registration.drives = context.drives.list();
+        if drives.len() == 1 && self.registration.drives.in_use.is_empty() {
+            drives.retain(|drive| drive.problem.is_some());
+        }
         let micros = |since: Instant| {
             u64::try_from(now.saturating_duration_since(since).as_micros()).unwrap_or(0)
         };
@@ -216,8 +221,9 @@ impl Reporter {
                 .security
                 .expires_at()
                 .and_then(|at| at.as_second().try_into().ok()),
-            capacity_bytes: space.capacity_bytes,
-            free_bytes: space.free_bytes,
+            capacity_bytes,
+            free_bytes,
+            drives,
             guests: host.guests(),
             failing_guests: context.guests.failing(),
             forwarders: host.sessions.forwarders(),
@@ -272,6 +278,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             copy,
             size_bytes: record.as_ref().map_or(0, |record| record.size_bytes),
             imported_path: None,
+            drive: None,
             state: error.map_or(CopyState::Closed, |_| CopyState::Missing),
             epochs: DurableEpochs::default(),
             durable: Position::default(),
@@ -290,7 +297,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             proof: None,
             kept: None,
             cannot_open: error.is_some_and(|error| !matches!(error, StoreError::DirectoryGone)),
-            is_unreadable: found.is_some(),
+            is_unreadable: found.is_some() || error.is_some_and(StoreError::may_hide_copy),
             error: error.map(ToString::to_string),
         })
     };

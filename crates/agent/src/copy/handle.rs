@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_api::agent::Grant;
 use tidewater_device::{Error, Reply, Request};
-use tidewater_mirror::{LaneTable, Mirror, StandbySeed};
+use tidewater_mirror::{DriveShare, LaneTable, Mirror, StandbySeed};
 use tidewater_ownership::{
     CopyId, CopyLocation, DiskRecord, Epoch, Event, HandoffAbort, MoveId, MoveStats, Requester,
 };
@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use super::seed::SeedSlot;
 use super::task::Command;
 use crate::context::{Context, RecordCache};
+use crate::drives::Drive;
 use crate::peer::handshake::{PeerHello, PeerRequest};
 
 /// How long a copy that has been replaced gets to answer or refuse its requests. A sound copy needs
@@ -33,6 +34,10 @@ pub(crate) struct LocalCopy {
     pub context: Arc<Context>,
     pub record_cache: RecordCache,
     pub volume: Arc<Volume>,
+    /// The drive that holds the copy's directory.
+    pub drive: Arc<Drive>,
+    /// The limit on copying for the device that holds the image. An imported image need not be on `drive`.
+    pub(super) drive_share: Arc<DriveShare>,
     pub(super) commands: mpsc::Sender<Command>,
     pub(super) status: watch::Sender<CopyStatus>,
     /// The inbound stream's thread writes this for every frame, so it is kept out of the status.
@@ -187,7 +192,7 @@ impl LocalCopy {
             request,
             Request::Read { .. } | Request::Flush | Request::Write { fua: true, .. }
         ) {
-            self.context.drive.note_waiting_guest(Instant::now());
+            self.drive_share.note_waiting_guest(Instant::now());
         }
         let is_replaced = |record: &DiskRecord| {
             record.owner.copy != self.id() && record.epoch > self.volume.epochs().won

@@ -270,7 +270,7 @@ impl HandoffTarget for Receiver {
     }
 
     fn drive(&self) -> Arc<DriveShare> {
-        Arc::clone(&self.0.context.drive)
+        Arc::clone(&self.0.drive_share)
     }
 
     fn bytes_received(&self) -> u64 {

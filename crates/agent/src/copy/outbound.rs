@@ -189,9 +189,10 @@ impl Streams {
             .moving
             .as_ref()
             .filter(|job| job.admitted && job.to == *replica);
+        let has_one_drive = !(self.copy.context.peers_with_drives.lock()).contains(&replica.host);
         MirrorConfig {
             links: self.copy.context.links_to(&replica.host),
-            to: Some(replica.host.clone()),
+            to: has_one_drive.then(|| replica.host.clone()),
             limit_bytes_per_second: job.and_then(|job| job.limit_bytes_per_second),
             // Standbys are seeded after every move, and one after another.
             rank: job.map_or(replica.copy.0 | 1 << 63, |job| job.rank),
@@ -210,7 +211,7 @@ impl Streams {
         };
         let mirror = Arc::new(Mirror::new(
             &copy.volume,
-            &copy.context.drive,
+            &copy.drive_share,
             to.copy,
             purpose,
         ));

@@ -59,6 +59,7 @@ impl LocalCopy {
             copy: identity.copy,
             size_bytes: volume.size_bytes(),
             imported_path: Some(identity.image.clone()).filter(|path| path.is_absolute()),
+            drive: self.drive.id(),
             state,
             epochs,
             durable: volume.durable_position(),

@@ -24,6 +24,7 @@ use super::outbound::Streams;
 use super::seed::SeedSlot;
 use super::{attachments, rebuild, standby};
 use crate::context::{CachedRecord, CasOutcome, Context, RecordCache};
+use crate::drives::Drive;
 use crate::peer::handshake::OwnerHistory;
 
 /// How long a stopping copy lets its guests' requests wait for the sync standby, and then how long
@@ -90,10 +91,13 @@ pub(super) struct CopyTask {
 }
 
 /// Starts the task of a copy that has just been opened. Its gate stays closed until it wins an epoch.
+/// The copy's directory is on `drive`, and its image on the device with the number `image_device`.
 pub(crate) fn start(
     context: &Arc<Context>,
     record_cache: &RecordCache,
     volume: Volume,
+    drive: Arc<Drive>,
+    image_device: u64,
 ) -> Arc<LocalCopy> {
     if volume.epochs().validity != Validity::Live {
         volume.refuse();
@@ -109,6 +113,8 @@ pub(crate) fn start(
         context: Arc::clone(context),
         record_cache: record_cache.clone(),
         volume: Arc::new(volume),
+        drive,
+        drive_share: context.drives.share_of(image_device),
         commands: sender,
         status: watch::Sender::default(),
         lanes: LaneTable::default(),

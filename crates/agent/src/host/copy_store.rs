@@ -1,4 +1,4 @@
-//! Makes, opens and deletes the directories of copies. Every function here blocks.
+//! Makes, opens and deletes the directories of copies on one drive. Every function here blocks.
 
 use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::DirBuilderExt;
@@ -9,18 +9,23 @@ use std::{fs, io};
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_mirror::StandbySeed;
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName};
-use tidewater_volume::storage::{Directory, LocalDirectory, WithReserve};
+use tidewater_volume::storage::{Directory, LocalDirectory};
 use tidewater_volume::{Identity, Volume, WriteOp, pieces};
 
 use crate::context::Context;
+use crate::drives::drive::{copies_root, sync_directory};
+use crate::drives::{Drive, DriveError};
 use crate::host::import::{ImportError, ImportPolicy};
 
 /// How much is read at a time when a disk is recovered from another copy. It was not tuned.
 const RECOVERY_PIECE_BYTES: u64 = 1 << 20;
 
-/// The copies' directories under one `--data`.
+/// The copies' directories on one drive.
 #[derive(Clone, Debug)]
-pub(crate) struct CopyStore(pub Arc<Context>);
+pub(crate) struct CopyStore {
+    context: Arc<Context>,
+    pub drive: Arc<Drive>,
+}
 
 /// Why a copy could not be made, opened, grown or deleted. The operator sees these messages.
 #[derive(Debug, thiserror::Error)]
@@ -43,40 +48,35 @@ pub(crate) enum StoreError {
     #[error("cannot delete the copy: {0}")]
     Delete(io::Error),
     #[error(transparent)]
+    Drive(#[from] DriveError),
+    #[error(transparent)]
     Snapshot(#[from] tidewater_device::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
-fn sync_directory(path: &Path) -> io::Result<()> {
-    fs::File::open(path)?.sync_all()
+impl StoreError {
+    /// Returns whether the copy may exist, although no directory of it is known.
+    pub(crate) fn may_hide_copy(&self) -> bool {
+        matches!(self, Self::Drive(error) if !matches!(error, DriveError::NoDrive))
+    }
 }
 
 impl CopyStore {
-    /// Returns the directory under `data` that holds one directory for each copy.
-    pub(crate) fn root(data: &Path) -> PathBuf {
-        copy_directory(data, CopyId(0)).with_file_name("")
-    }
-
-    /// Lists the copies whose identity can be read. Any other is left until a record names it.
-    pub(crate) fn list(&self) -> io::Result<Vec<Identity>> {
-        let mut identities = Vec::new();
-        for entry in fs::read_dir(Self::root(&self.0.config.data))? {
-            let directory = LocalDirectory(entry?.path());
-            match Volume::identify(&directory) {
-                Ok(identity) => identities
-                    .extend(identity.filter(|identity| self.path(identity.copy) == directory.0)),
-                Err(error) => {
-                    tracing::error!(path = %directory.0.display(), %error, "unreadable copy")
-                }
-            }
+    pub(crate) fn new(context: &Arc<Context>, drive: &Arc<Drive>) -> Self {
+        Self {
+            context: Arc::clone(context),
+            drive: Arc::clone(drive),
         }
-        Ok(identities)
     }
 
     /// Opens a copy. Returns `None` if it does not exist, or its creation never finished.
     pub(crate) fn open(&self, copy: CopyId) -> io::Result<Option<Volume>> {
-        Volume::open(self.with_reserve(LocalDirectory(self.path(copy))))
+        let volume = Volume::open(self.drive.with_reserve(self.path(copy)))?;
+        if volume.is_none() {
+            self.check_drive()?;
+        }
+        Ok(volume)
     }
 
     pub(crate) fn create_empty(&self, record: &DiskRecord, copy: CopyId) -> io::Result<Volume> {
@@ -146,11 +146,20 @@ impl CopyStore {
         path: &Path,
         is_declared_raw: bool,
     ) -> Result<Volume, StoreError> {
-        let config = &self.0.config;
+        let Context {
+            config,
+            drives,
+            security,
+            ..
+        } = &*self.context;
+        let mut copies = drives.copies_on_missing_drives();
+        for drive in drives.usable() {
+            copies.extend(drive.identities()?);
+        }
         let policy = ImportPolicy {
-            allowed: self.0.security.is_tls().then_some(&config.allow_import),
-            own_copies: &Self::root(&config.data),
-            copies: &self.list()?,
+            allowed: security.is_tls().then_some(&config.allow_import),
+            own_copies: &Vec::from_iter(drives.paths().iter().map(|path| copies_root(path))),
+            copies: &copies,
         };
         let image = policy
             .check(path, is_declared_raw)
@@ -165,8 +174,7 @@ impl CopyStore {
             copy,
             image: image.path,
         };
-        let directory = self.with_reserve(self.clear(copy)?);
-        Ok(Volume::create(directory, &identity, image.size_bytes)?)
+        Ok(self.create_as(self.clear(copy)?, &identity, image.size_bytes)?)
     }
 
     /// Makes a new disk with the bytes of `source`: a standby's recovery point, or a former owner's
@@ -228,9 +236,14 @@ impl CopyStore {
     pub(crate) fn delete(&self, copy: CopyId) -> io::Result<()> {
         let directory = LocalDirectory(self.path(copy));
         match Volume::erase_identity(&directory).and_then(|()| fs::remove_dir_all(&directory.0)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.and_then(|()| sync_directory(&Self::root(&self.0.config.data))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.check_drive(),
+            result => result.and_then(|()| sync_directory(&copies_root(&self.drive.path))),
+        }?;
+        self.drive.set_held(copy, false);
+        if let Err(error) = self.context.index().remove(&self.drive, copy) {
+            tracing::warn!(%copy, %error, "cannot take a deleted copy out of the index");
         }
+        Ok(())
     }
 
     fn create(
@@ -245,25 +258,34 @@ impl CopyStore {
             copy,
             image: IMAGE_FILE.into(),
         };
-        Volume::create(self.with_reserve(directory), &identity, record.size_bytes)
+        self.create_as(directory, &identity, record.size_bytes)
+    }
+
+    fn create_as(
+        &self,
+        directory: LocalDirectory,
+        identity: &Identity,
+        size_bytes: u64,
+    ) -> io::Result<Volume> {
+        self.context.index().add(&self.drive, identity)?;
+        Volume::create(self.drive.with_reserve(directory.0), identity, size_bytes)
     }
 
     /// Makes an empty directory for the copy, so that a new disk never shows an old one's bytes.
     fn clear(&self, copy: CopyId) -> io::Result<LocalDirectory> {
         self.delete(copy)?;
         fs::DirBuilder::new().mode(0o700).create(self.path(copy))?;
-        sync_directory(&Self::root(&self.0.config.data))?;
+        self.drive.set_held(copy, true);
+        sync_directory(&copies_root(&self.drive.path))?;
         Ok(LocalDirectory(self.path(copy)))
     }
 
-    fn with_reserve(&self, directory: LocalDirectory) -> Arc<dyn Directory> {
-        Arc::new(WithReserve {
-            directory,
-            reserve: Arc::clone(&self.0.reserve),
-        })
+    fn check_drive(&self) -> io::Result<()> {
+        let failed = |problem| io::Error::other(format!("its drive has failed: {problem}"));
+        self.drive.check().map_err(failed)
     }
 
     fn path(&self, copy: CopyId) -> PathBuf {
-        copy_directory(&self.0.config.data, copy)
+        copy_directory(&self.drive.path, copy)
     }
 }

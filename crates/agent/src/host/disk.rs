@@ -1,9 +1,11 @@
 //! Creates, opens and deletes this host's copies of one disk, to match the disk's record.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use parking_lot::Mutex;
 use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, Origin, Position, Role};
@@ -13,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::context::{Context, RecordCache};
 use crate::copy::{self, LocalCopy};
+use crate::drives::Drive;
 use crate::host::copy_store::{CopyStore, StoreError};
 
 /// The pause before another try at a copy that could not be opened or made. It is a judgement.
@@ -20,6 +23,12 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Finds any copy on this host.
 pub(crate) type Finder = Arc<dyn Fn(CopyId) -> Option<Arc<LocalCopy>> + Send + Sync>;
+
+/// A copy that has just been opened or made, and the drive that it is on.
+struct Stored {
+    volume: Volume,
+    drive: Arc<Drive>,
+}
 
 /// One disk's copies on this host. There can be several, such as a stale copy and an incoming one.
 ///
@@ -33,7 +42,7 @@ pub(crate) struct Disk {
     pub copies: watch::Sender<BTreeMap<CopyId, Arc<LocalCopy>>>,
     /// The copies that should be here and could not be opened, made or deleted, with the reason.
     pub missing: Mutex<BTreeMap<CopyId, StoreError>>,
-    /// The copies that exist in the data directory, but are not open.
+    /// The copies that exist on the host's drives, but are not open.
     pub unopened: Mutex<Vec<Identity>>,
     /// Notified when a copy's storage has failed, so that the copy is opened again.
     pub attention: Notify,
@@ -46,13 +55,13 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub(crate) fn new(context: &Arc<Context>, found: Vec<Identity>) -> Self {
+    pub(crate) fn new(context: &Arc<Context>) -> Self {
         Self {
             context: Arc::clone(context),
             record_cache: RecordCache::default(),
             copies: watch::Sender::default(),
             missing: Mutex::default(),
-            unopened: Mutex::new(found),
+            unopened: Mutex::default(),
             attention: Notify::new(),
             opened: CancellationToken::new(),
             deleted: CancellationToken::new(),
@@ -62,6 +71,16 @@ impl Disk {
 
     pub(crate) fn copy(&self, id: CopyId) -> Option<Arc<LocalCopy>> {
         self.copies.borrow().get(&id).cloned()
+    }
+
+    /// Notes a copy that was found on a drive. The task opens it when it starts, or when the host's drives
+    /// next change.
+    pub(super) fn add_found(&self, identity: Identity) {
+        let mut unopened = self.unopened.lock();
+        let id = identity.copy;
+        if self.copy(id).is_none() && unopened.iter().all(|found| found.copy != id) {
+            unopened.push(identity);
+        }
     }
 
     /// Waits for a copy that the record names to be opened or made. Returns `None` if that failed.
@@ -116,6 +135,7 @@ impl Disk {
     /// Opens the copies that were found at start-up, and from then on follows the record.
     pub(crate) async fn run(self: Arc<Self>, find: Finder) {
         let mut records = self.record_cache.subscribe();
+        let mut drives = self.context.drives.subscribe();
         let mut releasing = BTreeSet::new();
         let mut busy = self.busy.lock().await;
         self.open_found().await;
@@ -125,8 +145,14 @@ impl Disk {
             if self.deleted.is_cancelled() {
                 return self.delete_all_copies().await;
             }
+            if drives.borrow_and_update().has_changed() {
+                self.close_those_on_retired_drives().await;
+                self.open_found().await;
+                self.context.report_due.notify_one();
+            }
             if let Some(record) = self.record_cache.record() {
-                self.reconcile(&record, &find, &mut releasing).await;
+                self.reconcile(&record, &find, &mut releasing, &drives)
+                    .await;
             } else {
                 self.open_found().await;
             }
@@ -134,6 +160,7 @@ impl Disk {
             let is_retrying = self.lacks_a_needed_copy();
             tokio::select! {
                 _ = records.changed() => {}
+                _ = drives.changed() => drives.mark_changed(),
                 () = self.attention.notified() => {}
                 () = self.deleted.cancelled() => {}
                 () = tokio::time::sleep(RETRY_INTERVAL), if is_retrying => {}
@@ -147,17 +174,36 @@ impl Disk {
     async fn open_found(&self) {
         let found = self.unopened.lock().clone();
         for Identity { copy: id, .. } in found {
-            let store = self.store();
             let _permit = self.context.start_permits.acquire().await;
-            match unblock(move || store.open(id)).await {
-                Ok(Some(volume)) => self.adopt(volume),
+            match self.open(id).await {
+                Ok(Some(stored)) => self.adopt(stored).await,
                 Ok(None) => self.forget_found(id),
                 Err(error) => {
                     if !self.missing.lock().contains_key(&id) {
                         tracing::error!(copy = %id, %error, "cannot open a copy");
                     }
-                    self.missing.lock().insert(id, error.into());
+                    self.missing.lock().insert(id, error);
                 }
+            }
+        }
+    }
+
+    /// Opens a copy on whichever drive it is. Returns `None` if no attached drive has it.
+    async fn open(&self, id: CopyId) -> Result<Option<Stored>, StoreError> {
+        let Some(drive) = self.context.drives.locate(id)? else {
+            return Ok(None);
+        };
+        let store = CopyStore::new(&self.context, &drive);
+        let volume = unblock(move || store.open(id)).await?;
+        Ok(volume.map(|volume| Stored { volume, drive }))
+    }
+
+    async fn close_those_on_retired_drives(&self) {
+        let copies = self.copies.borrow().clone();
+        for (id, copy) in copies {
+            if self.context.drives.is_retired(&copy.drive) {
+                tracing::warn!(copy = %id, "giving up a copy, because its drive is retired");
+                self.close(id).await;
             }
         }
     }
@@ -180,12 +226,13 @@ impl Disk {
 
     /// Opens or makes each copy that `record` wants here, and deletes each that it discards.
     /// `releasing` holds the deleted copies that the registry is being asked to drop from the
-    /// record.
+    /// record. `changes` says whether the drives have changed since their copies were last opened.
     async fn reconcile(
         &self,
         record: &Arc<DiskRecord>,
         find: &Finder,
         releasing: &mut BTreeSet<CopyId>,
+        changes: &watch::Receiver<()>,
     ) {
         let roles = self.roles(record);
         let unopened = self.unopened.lock().clone();
@@ -211,7 +258,7 @@ impl Disk {
                 continue;
             }
             match self.provide(record, id, role, find).await {
-                Ok(volume) => self.adopt(volume),
+                Ok(stored) => self.adopt(stored).await,
                 Err(error) => {
                     let is_new = !self.missing.lock().contains_key(&id);
                     if is_new && role == Role::Retired {
@@ -229,7 +276,7 @@ impl Disk {
             self.context.report_due.notify_one();
         }
         for &(id, _) in roles.iter().filter(|(_, role)| *role == Role::Discarded) {
-            if !releasing.contains(&id) && self.discard(record, id).await {
+            if !releasing.contains(&id) && self.discard(record, id, changes).await {
                 releasing.insert(id);
             }
         }
@@ -245,76 +292,147 @@ impl Disk {
         id: CopyId,
         role: Role,
         find: &Finder,
-    ) -> Result<Volume, StoreError> {
-        let store = self.store();
+    ) -> Result<Stored, StoreError> {
         let record = Arc::clone(record);
         // While a roll call is undecided, an empty replica would answer in place of the lost one.
         let may_make_replica = matches!(role, Role::Incoming | Role::Standby)
             && (record.provisional.is_none() || record.is_rebuilding(id));
-        let opener = store.clone();
-        match unblock(move || opener.open(id)).await {
-            Ok(Some(volume)) => return Ok(volume),
+        match self.open(id).await {
+            Ok(Some(stored)) => return Ok(stored),
             // The owner sends a replica everything again. The image stays until it does, because the
             // owner may be lost too.
-            Err(error) if may_make_replica && error.kind() == io::ErrorKind::InvalidData => {
+            Err(StoreError::Io(error))
+                if may_make_replica && error.kind() == io::ErrorKind::InvalidData =>
+            {
                 tracing::error!(disk = %record.name, %error, "starting a damaged replica over");
-                return Ok(unblock(move || store.create_replica(&record, id)).await?);
+                let drive = self.context.drives.locate(id)?.ok_or(error)?;
+                let make = move |store: CopyStore| Ok(store.create_replica(&record, id)?);
+                return self.make(drive, make).await;
             }
-            Err(error) => return Err(error.into()),
+            Err(error) => return Err(error),
             Ok(None) => {}
         }
+        let is_new_disk = record.epoch == Epoch::UNINITIALIZED;
+        if !(may_make_replica || is_new_disk) || self.has_held_data(id) {
+            self.context.drives.expect_none_missing()?;
+        }
         if may_make_replica {
-            let seeds = self
-                .roles(&record)
-                .into_iter()
-                .filter(|(_, role)| *role == Role::Discarded);
-            let Some(seed) = seeds.filter_map(|(seed, _)| self.copy(seed)).next_back() else {
-                return Ok(unblock(move || store.create_replica(&record, id)).await?);
-            };
-            if record.imported_path(seed.id()).is_some() {
-                // That image is its operator's, and is only read.
-                let image = seed.volume.identity().image.clone();
-                return Ok(unblock(move || store.create_from_import(&record, id, &image)).await?);
-            }
-            let is_sound = self.close(seed.id()).await;
-            let standby_seed = seed
-                .standby_seed()
-                .filter(|_| is_sound && role == Role::Standby);
-            let seed = seed.id();
-            return Ok(
-                unblock(move || store.create_from_seed(&record, id, seed, standby_seed)).await?,
-            );
-        }
-        if record.epoch > Epoch::UNINITIALIZED {
-            return Err(StoreError::DirectoryGone);
-        }
-        let source = if let Origin::Recovery { from } = record.origin {
-            find(from)
+            self.make_replica(record, id, role).await
+        } else if is_new_disk {
+            self.make_owner(record, id, find).await
         } else {
-            None
+            Err(StoreError::DirectoryGone)
+        }
+    }
+
+    /// Returns whether a controller has seen the copy hold any of the disk.
+    fn has_held_data(&self, id: CopyId) -> bool {
+        let cached_record = self.record_cache.cached_record();
+        let mark = cached_record.and_then(|cached| cached.high_water_marks?.get(&id).copied());
+        mark > Some(Position::default())
+    }
+
+    async fn make_replica(
+        &self,
+        record: Arc<DiskRecord>,
+        id: CopyId,
+        role: Role,
+    ) -> Result<Stored, StoreError> {
+        let seeds = self
+            .roles(&record)
+            .into_iter()
+            .filter(|(_, role)| *role == Role::Discarded);
+        let seed = seeds.filter_map(|(seed, _)| self.copy(seed)).next_back();
+        let drives = &self.context.drives;
+        if let Some(seed) = (seed.as_ref()).filter(|seed| record.imported_path(seed.id()).is_some())
+        {
+            // That image is its operator's, and is only read.
+            let image = seed.volume.identity().image.clone();
+            let make = move |store: CopyStore| Ok(store.create_from_import(&record, id, &image)?);
+            return self.make(drives.choose(id, 0, None)?, make).await;
+        }
+        let image =
+            (seed.as_ref()).map(|seed| (&seed.drive, seed.volume.image().allocated_bytes()));
+        let drive = drives.choose(id, 0, image)?;
+        let Some(seed) = seed.filter(|seed| Arc::ptr_eq(&seed.drive, &drive)) else {
+            let make = move |store: CopyStore| Ok(store.create_replica(&record, id)?);
+            return self.make(drive, make).await;
         };
-        unblock(move || match (&record.origin, source) {
-            (Origin::Zeroes, _) => Ok(store.create_empty(&record, id)?),
-            (
-                Origin::Import {
-                    path,
-                    is_declared_raw,
-                    ..
-                },
-                _,
-            ) => store.import(&record, id, path, *is_declared_raw),
-            (Origin::Recovery { .. }, Some(source)) => store.recover(&record, id, &source.volume),
-            (Origin::Recovery { .. }, None) => Err(StoreError::SourceGone),
-        })
-        .await
+        let is_sound = self.close(seed.id()).await;
+        let standby_seed = seed
+            .standby_seed()
+            .filter(|_| is_sound && role == Role::Standby);
+        let seed = seed.id();
+        let make =
+            move |store: CopyStore| Ok(store.create_from_seed(&record, id, seed, standby_seed)?);
+        self.make(drive, make).await
+    }
+
+    /// Makes the first copy of a disk.
+    async fn make_owner(
+        &self,
+        record: Arc<DiskRecord>,
+        id: CopyId,
+        find: &Finder,
+    ) -> Result<Stored, StoreError> {
+        let drives = &self.context.drives;
+        match record.origin.clone() {
+            Origin::Zeroes => {
+                let drive = drives.choose(id, record.size_bytes, None)?;
+                let make = move |store: CopyStore| Ok(store.create_empty(&record, id)?);
+                self.make(drive, make).await
+            }
+            Origin::Import {
+                path,
+                is_declared_raw,
+                ..
+            } => {
+                // An image and a state file on one file system cannot be rolled back apart.
+                let device = device_of(&path).await;
+                let beside = (drives.usable().into_iter()).find(|it| Some(it.device) == device);
+                let drive = drives.choose(id, 0, beside.as_ref().map(|drive| (drive, 0)))?;
+                let make =
+                    move |store: CopyStore| store.import(&record, id, &path, is_declared_raw);
+                self.make(drive, make).await
+            }
+            Origin::Recovery { from } => {
+                let source = find(from).ok_or(StoreError::SourceGone)?;
+                let drive = drives.choose(id, source.volume.image().allocated_bytes(), None)?;
+                let make = move |store: CopyStore| store.recover(&record, id, &source.volume);
+                self.make(drive, make).await
+            }
+        }
+    }
+
+    async fn make(
+        &self,
+        drive: Arc<Drive>,
+        make: impl FnOnce(CopyStore) -> Result<Volume, StoreError> + Send + 'static,
+    ) -> Result<Stored, StoreError> {
+        let store = CopyStore::new(&self.context, &drive);
+        let volume = unblock(move || make(store)).await?;
+        Ok(Stored { volume, drive })
     }
 
     /// Deletes a discarded copy, and starts to tell the registry. Returns whether the copy was
     /// deleted.
-    async fn discard(&self, record: &DiskRecord, id: CopyId) -> bool {
+    async fn discard(
+        &self,
+        record: &DiskRecord,
+        id: CopyId,
+        changes: &watch::Receiver<()>,
+    ) -> bool {
+        // A copy on a drive that has just come back must first be opened, so that `roles` can spare it.
+        let drives = &self.context.drives;
+        let drive = match drives.locate(id) {
+            _ if changes.has_changed().unwrap_or(false) => return false,
+            Ok(Some(drive)) if drive.holds(id) => Some(drive),
+            Ok(drive) if drives.expect_none_missing().is_ok() => drive,
+            _ => return false,
+        };
         self.close(id).await;
-        let store = self.store();
-        if let Err(error) = unblock(move || store.delete(id)).await {
+        let store = drive.map(|drive| CopyStore::new(&self.context, &drive));
+        if let Err(error) = unblock(move || store.map_or(Ok(()), |store| store.delete(id))).await {
             tracing::error!(disk = %record.name, copy = %id, %error, "cannot delete a copy");
             self.missing.lock().insert(id, StoreError::Delete(error));
             return false;
@@ -334,10 +452,10 @@ impl Disk {
     /// Deletes the copies of a deleted disk, which a rollback of the data directory has brought
     /// back. A copy that cannot be deleted is found again at the agent's next start.
     async fn delete_all_copies(&self) {
-        let ids: Vec<_> = self.copies.borrow().keys().copied().collect();
-        for id in ids {
+        let copies = self.copies.borrow().clone();
+        for (id, copy) in copies {
             self.close(id).await;
-            let store = self.store();
+            let store = CopyStore::new(&self.context, &copy.drive);
             match unblock(move || store.delete(id)).await {
                 Ok(()) => tracing::info!(copy = %id, "deleted a copy that had outlived its disk"),
                 Err(error) => tracing::error!(copy = %id, %error, "cannot delete a copy"),
@@ -348,8 +466,13 @@ impl Disk {
     }
 
     /// Starts the task of a copy that has just been opened or made.
-    fn adopt(&self, volume: Volume) {
-        let copy = copy::start(&self.context, &self.record_cache, volume);
+    async fn adopt(&self, Stored { volume, drive }: Stored) {
+        let device = match &volume.identity().image {
+            imported if imported.is_absolute() => device_of(imported).await,
+            _ => None,
+        };
+        let device = device.unwrap_or(drive.device);
+        let copy = copy::start(&self.context, &self.record_cache, volume, drive, device);
         self.missing.lock().remove(&copy.id());
         self.forget_found(copy.id());
         self.copies.send_modify(|copies| {
@@ -375,8 +498,10 @@ impl Disk {
             .inspect_err(|error| tracing::warn!(copy = %id, %error, "closed uncleanly"))
             .is_ok()
     }
+}
 
-    fn store(&self) -> CopyStore {
-        CopyStore(Arc::clone(&self.context))
-    }
+/// Returns the number of the device that holds the file at `path`.
+async fn device_of(path: &Path) -> Option<u64> {
+    let path = path.to_owned();
+    unblock(move || fs::metadata(path).ok().map(|file| file.dev())).await
 }

@@ -1,11 +1,12 @@
 //! This host's disks and storage.
 //!
 //! [`Host`] holds one [`Disk`] for each disk that the host has a part in, and each of those keeps
-//! its copies in line with the disk's record. [`copy_store`] does the file operations. [`reserve`]
-//! watches the file system that all the copies share.
+//! its copies in line with the disk's record. [`copy_store`] does the file operations. [`drive_watch`]
+//! attaches the drives that hold the copies, and [`reserve`] sets space aside on each.
 
 pub(crate) mod copy_store;
 pub(crate) mod disk;
+pub(crate) mod drive_watch;
 mod import;
 pub(crate) mod reserve;
 
@@ -78,18 +79,29 @@ impl Host {
         })
     }
 
-    /// Returns the disk. If it is new here, this starts its task, which first opens the copies
-    /// `found`.
-    pub(crate) fn ensure_disk(self: &Arc<Self>, id: DiskId, found: Vec<Identity>) -> Arc<Disk> {
+    /// Returns the disk. If it is new here, this starts its task.
+    pub(crate) fn ensure_disk(self: &Arc<Self>, id: DiskId) -> Arc<Disk> {
         let mut disks = self.disks.lock();
         let (disk, _) = disks.entry(id).or_insert_with(|| {
-            let disk = Arc::new(Disk::new(&self.context, found));
+            let disk = Arc::new(Disk::new(&self.context));
             let host = Arc::clone(self);
             let find = Arc::new(move |id| host.copy(id));
             let task = self.context.runtime.spawn(Arc::clone(&disk).run(find));
             (disk, task.abort_handle())
         });
         Arc::clone(disk)
+    }
+
+    /// Has the copies `found` opened, and returns their disks.
+    pub(crate) fn add_found(self: &Arc<Self>, found: Vec<Identity>) -> Vec<Arc<Disk>> {
+        // The task of a deleted disk has ended, and would open nothing.
+        self.disks.lock().retain(|_, (_, task)| !task.is_finished());
+        let add = |identity: Identity| {
+            let disk = self.ensure_disk(identity.disk);
+            disk.add_found(identity);
+            disk
+        };
+        found.into_iter().map(add).collect()
     }
 
     /// Forgets the disks that have nothing here, apart from those that are `wanted`.

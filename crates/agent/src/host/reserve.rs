@@ -1,15 +1,16 @@
-//! Sizes the reserve: the space that the host sets aside so that its disks can still be served and
-//! moved away after the file system has filled up.
+//! Sizes the reserve: the space that the host sets aside on each drive, so that the disks there can
+//! still be served and moved away after its file system has filled up.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_volume::storage::is_out_of_space;
 use tidewater_volume::unblock;
 
-use crate::context::Context;
+use crate::config::Config;
+use crate::drives::Drive;
+use crate::drives::space::Space;
 use crate::host::Host;
 
 /// How often the reserve is topped up. A guest's write that needs space does not wait for this.
@@ -20,29 +21,6 @@ const LOG_BYTES: u64 = 4 << 20;
 const BASE_BYTES: u64 = 2 * LOG_BYTES;
 /// A host stages at most 128 MiB of writes, and their reservations may take half of the reserve.
 const STAGING_BYTES_MAX: u64 = 256 << 20;
-
-/// The size and the free space of a file system, as `df` counts them.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Space {
-    /// What is used and what is free. It leaves out the blocks that are kept for root.
-    pub capacity_bytes: u64,
-    pub free_bytes: u64,
-    /// Free blocks that only root may use.
-    root_only_bytes: u64,
-}
-
-impl Space {
-    /// Measures the file system that holds `path`.
-    pub(crate) fn of(path: &Path) -> io::Result<Self> {
-        let space = rustix::fs::statvfs(path)?;
-        let root_only_blocks = space.f_bfree.saturating_sub(space.f_bavail);
-        Ok(Self {
-            capacity_bytes: space.f_blocks.saturating_sub(root_only_blocks) * space.f_frsize,
-            free_bytes: space.f_bavail * space.f_frsize,
-            root_only_bytes: root_only_blocks * space.f_frsize,
-        })
-    }
-}
 
 /// The size of the reserve, given the space that is taken by each disk which the host owns.
 fn wanted_bytes(disks: &[u64], capacity_bytes: u64) -> u64 {
@@ -59,55 +37,55 @@ fn wanted_bytes(disks: &[u64], capacity_bytes: u64) -> u64 {
 }
 
 /// Sets the least amount aside before any copy is opened, unless an earlier run has left more.
-pub(crate) fn prepare(context: &Context) -> io::Result<()> {
-    let space = Space::of(&context.config.data)?;
+pub(crate) fn prepare(config: &Config, drive: &Drive) -> io::Result<()> {
+    let space = Space::of(&drive.path)?;
     // Even with no share for root, ext4 keeps up to 16 MiB for itself.
     if space.root_only_bytes > 16 << 20 && !rustix::process::geteuid().is_root() {
         tracing::warn!(
-            "the file system under --data keeps blocks for root. If a process of root's fills \
+            path = ?drive.path,
+            "this file system keeps blocks for root. If a process of root's fills \
              those, the agent cannot use its reserve. The guide says how to prevent that"
         );
     }
-    let least_bytes = context
-        .config
-        .reserve
-        .unwrap_or(wanted_bytes(&[], space.capacity_bytes));
-    context
-        .reserve
-        .resize(least_bytes.max(context.reserve.held_bytes()))
+    let least_bytes = (config.reserve).unwrap_or(wanted_bytes(&[], space.capacity_bytes));
+    (drive.reserve).resize(least_bytes.max(drive.reserve.held_bytes()))
 }
 
-/// Keeps the reserve whole, and in proportion to the disks that the host owns.
-pub(crate) async fn keep_reserve(host: Arc<Host>) {
+/// Keeps the reserve of the drive at one of the paths whole, and in proportion to the disks that the host
+/// owns there.
+pub(crate) async fn keep_reserve(host: Arc<Host>, mount: usize) {
     let mut was_short = false;
     loop {
         tokio::time::sleep(INTERVAL).await;
-        let host = Arc::clone(&host);
-        let result = unblock(move || resize(&host)).await;
+        let Some(drive) = host.context.drives.attached_at(mount) else {
+            continue;
+        };
+        let (host, path) = (Arc::clone(&host), drive.path.clone());
+        let result = unblock(move || resize(&host, &drive)).await;
         match (&result, was_short) {
             (Err(error), false) if is_out_of_space(error) => tracing::warn!(
+                ?path,
                 "the file system is full and the reserve is in use, so writes that need new blocks \
                  are refused. Free some space, or evacuate this host"
             ),
-            (Err(error), false) => tracing::warn!(%error, "cannot keep a reserve of space"),
-            (Ok(()), true) => tracing::info!("the reserve of space is whole again"),
+            (Err(error), false) => tracing::warn!(?path, %error, "cannot keep a reserve of space"),
+            (Ok(()), true) => tracing::info!(?path, "the reserve of space is whole again"),
             _ => {}
         }
         was_short = result.is_err();
     }
 }
 
-fn resize(host: &Host) -> io::Result<()> {
-    let Context {
-        config, reserve, ..
-    } = &*host.context;
+fn resize(host: &Host, drive: &Arc<Drive>) -> io::Result<()> {
+    let (config, reserve) = (&host.context.config, &drive.reserve);
     let mut owners = host.copies();
+    owners.retain(|copy| Arc::ptr_eq(&copy.drive, drive));
     owners.retain(|copy| copy.may_own() && !copy.volume.gate().is_refusing());
     let disks: Vec<_> = owners
         .iter()
         .map(|copy| copy.volume.image().allocated_bytes())
         .collect();
-    let in_proportion = wanted_bytes(&disks, Space::of(&config.data)?.capacity_bytes);
+    let in_proportion = wanted_bytes(&disks, Space::of(&drive.path)?.capacity_bytes);
     let mut bytes = config.reserve.unwrap_or(in_proportion);
     // Until every copy knows whether it owns its disk, the list above may be far too short.
     let is_opening = host.disks().iter().any(|disk| !disk.opened.is_cancelled());

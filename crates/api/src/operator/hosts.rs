@@ -1,8 +1,10 @@
 //! Hosts and racks.
 
+use std::path::PathBuf;
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::HostName;
+use tidewater_ownership::{DriveId, HostName};
 use utoipa::{IntoParams, ToSchema};
 
 /// A machine that runs an agent.
@@ -27,10 +29,13 @@ pub struct Host {
     pub incoming: u64,
     /// How many connections guests have to the host.
     pub guests: u64,
-    /// The size of the file system that holds the agent's data directory.
+    /// The size of the file system that holds the agent's data directory, or the sum over `drives`.
     pub capacity_bytes: u64,
-    /// The free space on that file system.
+    /// The free space there. A disk needs room on a single drive.
     pub free_bytes: u64,
+    /// The host's drives, as last reported. It is empty if the host has only its data directory.
+    #[serde(default)]
+    pub drives: Vec<Drive>,
     /// How fast the host may send to other hosts, if that was configured.
     pub uplink_bytes_per_second: Option<u64>,
     /// The `NAME:PORT` at which other agents reach the host.
@@ -43,6 +48,38 @@ pub struct Host {
     /// When the agent's certificate expires.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub certificate_expires_at: Option<Timestamp>,
+}
+
+/// A directory that an agent was started with, or a drive that it lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Drive {
+    /// The drive's id. There is none for a directory that the agent does not use as a drive.
+    #[schema(value_type = Option<String>)]
+    pub id: Option<DriveId>,
+    /// Where the drive is, or was last seen.
+    #[schema(value_type = String)]
+    pub path: PathBuf,
+    /// Whether the host is known to have this drive, and has not found it.
+    pub is_missing: bool,
+    /// How many copies are open on the drive.
+    pub copies: u64,
+    /// The size of the drive's file system, or zero if the drive takes no new copies.
+    pub capacity_bytes: u64,
+    /// The free space on that file system, or zero likewise.
+    pub free_bytes: u64,
+    /// Why the drive takes no new copies.
+    pub problem: Option<String>,
+}
+
+/// The request of `tidewater host retire-drive`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RetireDrive {
+    /// The drive's id.
+    #[schema(value_type = String)]
+    pub drive: DriveId,
+    /// Whether to retire it even if it may still work, and hold copies that disks need.
+    #[serde(default)]
+    pub force: bool,
 }
 
 /// The query that narrows a list of hosts.

@@ -44,6 +44,8 @@ pub enum AlertKind {
     HostSpaceLow,
     /// A host has stopped reporting.
     HostDown,
+    /// One of a host's drives is missing or has failed, or a `--drive` cannot be used.
+    DriveUnavailable,
 
     // Trouble with the registry.
     /// A member of etcd is down or has no quorum, or the embedded store's file cannot be written.
@@ -93,6 +95,7 @@ impl AlertKind {
         Self::HostFull,
         Self::HostSpaceLow,
         Self::HostDown,
+        Self::DriveUnavailable,
         Self::RegistryUnhealthy,
         Self::CopyMissing,
         Self::CopyQuarantined,

@@ -4,11 +4,13 @@
 //! Both `decide` and `render` build on these functions, so an operator is shown the same facts that
 //! the controller acts on. Nothing here does I/O or changes anything.
 
+mod drives;
 mod evacuations;
 mod moves;
 mod space;
 mod standbys;
 
+pub(crate) use drives::{has_drives, may_be_on_missing_drive, missing_drives, reported_drives};
 pub(crate) use evacuations::{RemainingWork, is_spared, remaining_work};
 pub(crate) use moves::{
     bytes_remaining, have_sources_reported, is_move_reported, is_unheard, move_state, move_stats,

@@ -1,7 +1,7 @@
 //! How short of space each host is.
 
 use tidewater_api::AlertKind;
-use tidewater_ownership::HostName;
+use tidewater_ownership::CopyLocation;
 
 use crate::cluster::Cluster;
 
@@ -30,12 +30,19 @@ pub(crate) fn shortage(free_bytes: u64, capacity_bytes: u64, was_short: bool) ->
     }
 }
 
-/// Whether `host` was low on space, or full, when it last reported.
-pub(crate) fn is_short_of_space(cluster: &Cluster, host: &HostName) -> bool {
-    let Some(status) = cluster.host_status(host) else {
+/// Whether the copy's drive was low on space, or full, when its host last reported. If that drive is not
+/// known, this is whether any of the host's drives was.
+pub(crate) fn is_short_of_space(cluster: &Cluster, location: &CopyLocation) -> bool {
+    let Some(status) = cluster.host_status(&location.host) else {
         return false;
     };
-    shortage(status.free_bytes, status.capacity_bytes, false).is_some()
+    let own = cluster.copy_report(location).and_then(|copy| copy.drive);
+    let drives = status.drives.iter();
+    drives
+        .filter(|drive| own.is_none() || drive.id == own)
+        .map(|drive| (drive.free_bytes, drive.capacity_bytes))
+        .chain((status.drives.is_empty()).then_some((status.free_bytes, status.capacity_bytes)))
+        .any(|(free_bytes, capacity_bytes)| shortage(free_bytes, capacity_bytes, false).is_some())
 }
 
 #[cfg(test)]

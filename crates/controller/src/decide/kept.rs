@@ -8,6 +8,7 @@ use tidewater_ownership::{
     Change, CopyLocation, DiskName, DiskRecord, Epoch, HostName, KeepReason, Retired,
 };
 
+use crate::assess;
 use crate::changes::keep;
 use crate::cluster::Cluster;
 use crate::roll_call::reported_copies;
@@ -45,6 +46,7 @@ pub(super) fn keep_dropped_replicas(
             && after.replicas().all(|remaining| remaining != *replica)
             && after.keep_reason(replica.copy).is_none()
             && (!cluster.is_up(&replica.host)
+                || assess::may_be_on_missing_drive(cluster, replica)
                 || cluster.copy_report(replica).is_some_and(may_hold_data))
     });
     dropped
@@ -53,8 +55,8 @@ pub(super) fn keep_dropped_replicas(
 }
 
 /// The changes that delete a disk. An operator who deletes a disk on a dead host has given it up
-/// for lost, and may want it if that host returns. So the newest copies on hosts that are down are
-/// kept.
+/// for lost, and may want it if that host returns. So the newest copies on hosts that are down, or
+/// on missing drives, are kept.
 pub(crate) fn deletion(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
     let standbys = record
         .standby_locations()
@@ -64,7 +66,8 @@ pub(crate) fn deletion(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
         record.epoch > Epoch::UNINITIALIZED
             && !(record.is_written_off() && **location == record.owner)
             && cluster.catalog.hosts.contains_key(&location.host)
-            && !cluster.is_up(&location.host)
+            && (!cluster.is_up(&location.host)
+                || assess::may_be_on_missing_drive(cluster, location))
     });
     let keeps = away.map(|location| keep(location, record.epoch, KeepReason::DeletedWhileAway));
     std::iter::once(Change::Delete).chain(keeps).collect()
@@ -148,7 +151,7 @@ pub(crate) fn forgotten_standby<'a>(
 /// was removed has none until it returns.
 pub(crate) fn has_kept_copy(cluster: &Cluster, location: &CopyLocation) -> bool {
     match cluster.host_status(&location.host) {
-        Some(_) => cluster.copy_report(location).is_some() && !cluster.is_missing(location),
+        Some(_) => cluster.copy_report(location).is_some() && !cluster.is_gone(location),
         None => cluster.catalog.hosts.contains_key(&location.host),
     }
 }

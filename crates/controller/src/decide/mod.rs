@@ -26,7 +26,7 @@ pub(crate) use kept::{
 pub(crate) use move_stats::{
     LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats,
 };
-pub(crate) use planner_input::{bare_sites, planner_disk, planner_input, sites};
+pub(crate) use planner_input::{bare_sites, placements, planner_disk, planner_input, sites};
 pub(crate) use promotion::{PromotionObstacle, check_failover, check_promotion};
 pub(crate) use removal::{removal_steps, removed_hosts};
 pub(crate) use revise::{revise, revise_within};

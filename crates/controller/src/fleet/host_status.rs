@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Report, StandbyReport};
+use tidewater_api::drives::DriveReport;
 use tidewater_ownership::{AttachmentNumber, CopyId, DiskName, HostName, MoveId};
 
 /// A duration, or a time on the fleet's monotonic clock. That clock starts at zero with each
@@ -35,6 +36,7 @@ pub(crate) struct HostStatus {
     pub certificate_expires_at: Option<u64>,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    pub drives: Vec<DriveReport>,
     pub guests: BTreeMap<DiskName, u32>,
     pub failing_guests: BTreeSet<DiskName>,
     /// For each attached disk that no guest on this host is connected to, when the first report to
@@ -93,6 +95,7 @@ impl HostStatus {
             certificate_expires_at: report.certificate_expires_at,
             capacity_bytes: report.capacity_bytes,
             free_bytes: report.free_bytes,
+            drives: report.drives,
             guests: report.guests,
             failing_guests: report.failing_guests,
             vacant_since,

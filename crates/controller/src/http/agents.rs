@@ -7,6 +7,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_api::agent::{Orders, PROTOCOL_VERSION, Receipt, Registration, Report};
+use tidewater_api::drives::DriveList;
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep_until};
 use utoipa_axum::routes;
@@ -24,6 +25,8 @@ use crate::store::{HostEntry, RegistryUpdate, Waiver, generation_after};
 const POLL_SECONDS: std::ops::Range<u64> = 18..22;
 /// Bounds the text that a host can have stored in the registry.
 const REGISTRATION_BYTES_MAX: usize = 4096;
+/// Bounds its list of drives likewise. A longer list would not fit in a drive's label either.
+const DRIVE_LIST_BYTES_MAX: usize = 8192;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -117,7 +120,15 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
             )));
         }
     }
+    let mut drives = new.drives.clone();
+    if let Some(known) = known {
+        drives.merge(&known.drives);
+    }
+    if drive_list_bytes(&drives).max(drive_list_bytes(&new.drives)) > DRIVE_LIST_BYTES_MAX {
+        return Err(ApiError::invalid("a host's list of drives is far too long"));
+    }
     let entry = HostEntry {
+        drives,
         registration: new.clone(),
         cordoned: known.is_some_and(|entry| entry.cordoned),
     };
@@ -127,6 +138,12 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         .delete::<Waiver>(host)
         .note(format!("{host} joins as {new:?}"));
     Ok(edit)
+}
+
+/// About how much room the list takes.
+fn drive_list_bytes(list: &DriveList) -> usize {
+    let paths = list.in_use.values().map(|path| path.as_os_str().len());
+    paths.sum::<usize>() + (list.in_use.len() + list.retired.len()) * size_of::<u64>()
 }
 
 /// Whether two registrations are of one agent. Two agents can share neither an address nor, on one

@@ -23,9 +23,10 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
             return true;
         };
         let fits = |host| {
-            cluster
-                .host_status(host)
-                .is_none_or(|status| status.free_bytes >= record.size_bytes)
+            cluster.host_status(host).is_none_or(|status| {
+                let on_one_drive = status.drives.iter().map(|drive| drive.free_bytes).max();
+                on_one_drive.unwrap_or(status.free_bytes) >= record.size_bytes
+            })
         };
         let owner = cluster
             .host_status(&record.owner.host)
@@ -59,15 +60,18 @@ pub(super) fn choose(
         )));
     }
     decide::expect_usable(cluster, to)?;
-    let room = decide::sites(cluster, [to].into_iter())
-        .hosts
-        .get(to)
-        .map_or(0, planner::Site::room_bytes);
-    match disk.bytes_needed_on(to) {
-        needed if needed > room => Err(ApiError::conflict(format!(
-            "{to} has no room for {name}: it needs {needed} bytes, and {room} are free and not \
-             promised. Free some space, or choose another host"
-        ))),
-        _ => Ok(to.clone()),
+    let site = decide::sites(cluster, [to].into_iter()).hosts.remove(to);
+    let site = site.unwrap_or_default();
+    if site.can_take(to, &[&disk]) {
+        return Ok(to.clone());
     }
+    let (needed, room) = (disk.bytes_needed_on(to), site.room_bytes());
+    let room = match site.drives {
+        Some(_) => "none of its drives has that much".to_owned(),
+        None => format!("{room} are"),
+    };
+    Err(ApiError::conflict(format!(
+        "{to} has no room for {name}: it needs {needed} bytes, and {room} free and not promised. \
+         Free some space, or choose another host"
+    )))
 }

@@ -63,6 +63,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(hosts::routes())
         .merge(hosts::removal::routes())
         .merge(hosts::waivers::routes())
+        .merge(hosts::drives::routes())
         .merge(hosts::racks::routes())
         .merge(revocations::routes())
         .merge(disks::routes())

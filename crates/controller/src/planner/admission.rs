@@ -10,12 +10,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_ownership::HostName;
+use tidewater_ownership::{DriveId, HostName};
 
 use super::model::{Disk, Job, MoveStage, Sites, Wait};
 use super::placement::Traffic;
 
-/// The moves that a source always gets: the one that copies, and the one that is next.
+/// The moves that each drive of a source always gets: the one that copies, and the one that is next.
 const MOVES_PER_SOURCE: usize = 2;
 /// The moves that a source gets while its link is measured to have room. If this many cannot fill
 /// the link, the devices are the limit.
@@ -67,6 +67,8 @@ struct Load {
 #[derive(Debug, Default)]
 pub(super) struct Links {
     sources: BTreeMap<HostName, Load>,
+    /// The same for each drive of the sources that have several.
+    drives: BTreeMap<(HostName, DriveId), Load>,
     racks: BTreeMap<String, Load>,
     /// For each destination, the hosts that send to it.
     senders: BTreeMap<HostName, BTreeSet<HostName>>,
@@ -156,6 +158,10 @@ impl Links {
             .entry(disk.owner.clone())
             .or_default()
             .add(disk, job, link);
+        if let Some(drive) = disk.drive {
+            let load = self.drives.entry((disk.owner.clone(), drive)).or_default();
+            load.add(disk, job, link);
+        }
         if let Some((rack, _)) = sites.cap_between(&disk.owner, &job.to) {
             self.racks
                 .entry(rack.to_owned())
@@ -183,12 +189,23 @@ impl Links {
         self.source(host).unlimited
     }
 
-    /// Refuses another move from `from` if its link has enough.
-    pub(super) fn check_source(&self, sites: &Sites, from: &HostName) -> Result<(), Wait> {
-        let wants_more = self
-            .source(from)
-            .wants_more(link(sites, from), MOVES_PER_SOURCE, 1);
-        wants_more
+    /// Refuses another move from `from` if its link has enough, and so has the `drive` that the disk is
+    /// on. The agent finds out whether the link has room for several drives, and a move that it makes
+    /// wait costs nothing.
+    pub(super) fn check_source(
+        &self,
+        sites: &Sites,
+        from: &HostName,
+        drive: Option<DriveId>,
+    ) -> Result<(), Wait> {
+        let lacks_moves = |drive| {
+            let load = self.drives.get(&(from.clone(), drive));
+            load.is_none_or(|load| {
+                load.unlimited < MOVES_PER_SOURCE && load.lingering < LINGERING_PER_SOURCE
+            })
+        };
+        let wants_more = (self.source(from)).wants_more(link(sites, from), MOVES_PER_SOURCE, 1);
+        (wants_more || drive.is_some_and(lacks_moves))
             .then_some(())
             .ok_or_else(|| Wait::SourceLink(from.clone()))
     }

@@ -253,6 +253,10 @@ impl Round {
                 Err(wait @ (Wait::NoDestination(_) | Wait::NotServed(_))) => {
                     self.wait(group, &wait)
                 }
+                // A later disk may be on a drive that has no move yet.
+                Err(wait @ Wait::SourceLink(_)) if self.disks[group[0]].drive.is_some() => {
+                    self.wait(group, &wait)
+                }
                 Err(wait) => {
                     queue.push_front(group);
                     queue.drain(..).for_each(|group| self.wait(group, &wait));
@@ -281,7 +285,8 @@ impl Round {
             return Err(Wait::NotServed(source.clone()));
         }
         if !order.all_at_once {
-            self.links.check_source(&self.sites, source)?;
+            let drive = self.disks[group[0]].drive;
+            self.links.check_source(&self.sites, source, drive)?;
         }
         // The destination is chosen again, because only now is it known which links are free.
         let under_way = self.jobs(group).find(|job| job.stage != MoveStage::Queued);
@@ -392,6 +397,10 @@ impl Round {
     fn apply(&mut self, index: usize, step: Step) {
         self.reserve(index, u64::saturating_sub);
         let disk = &mut self.disks[index];
+        let former = (disk.job.as_ref()).and_then(|job| self.sites.hosts.get_mut(&job.to));
+        if let Some(drives) = former.and_then(|site| site.drives.as_mut()) {
+            drives.needs.remove(&disk.id);
+        }
         let queued = |to: &HostName, rank, held| Job {
             to: to.clone(),
             planned: true,
@@ -416,11 +425,17 @@ impl Round {
             (Step::RehomeStandby(to), _) => {
                 if let Some(site) = self.sites.hosts.get_mut(to) {
                     site.incoming_bytes = site.incoming_bytes.saturating_add(disk.allocated_bytes);
+                    site.expect_on_drives(to, disk);
                 }
             }
             (Step::Redirect(_) | Step::ReleaseHold | Step::Admit, None) => {
                 unreachable!("{step:?} for a disk with no move")
             }
+        }
+        if let Some(job) = &disk.job
+            && let Some(site) = self.sites.hosts.get_mut(&job.to)
+        {
+            site.expect_on_drives(&job.to, disk);
         }
         self.reserve(index, u64::saturating_add);
         self.steps[index].push(step);

@@ -6,12 +6,14 @@
 //! same planner in virtual time. journal/admission.md gives the reasoning and the figures.
 
 mod admission;
+mod drives;
 mod estimate;
 mod evacuation;
 mod grants;
 mod model;
 mod placement;
 
+pub use drives::{Drives, Holding, Need};
 pub use estimate::seconds_left;
 pub use evacuation::plan;
 pub use grants::{Demand, share_uplink};

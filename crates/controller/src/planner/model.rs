@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_ownership::{DiskId, HostName};
+use tidewater_ownership::{DiskId, DriveId, HostName};
+
+use super::drives::{Drives, Holding, Need};
 
 /// About how many bytes a flash device could have copied in the time that one write request takes.
 /// This is a guess (journal/admission.md).
@@ -36,6 +38,8 @@ pub struct Site {
     pub free_bytes: u64,
     /// The space that moves and new standbys have yet to fill on the host.
     pub incoming_bytes: u64,
+    /// The host's drives, if it has several. They then decide what fits, and the totals above do not.
+    pub drives: Option<Drives>,
     /// How many copies the host has.
     pub copies: u64,
     /// How fast the host may send, in bytes per second, if that is configured.
@@ -53,6 +57,10 @@ pub struct Disk {
     pub vm: Option<String>,
     /// The owner's host, which is the source of any move.
     pub owner: HostName,
+    /// The drive that holds the owner's copy, if its host has several.
+    pub drive: Option<DriveId>,
+    /// The images of the disk on other hosts that have several drives.
+    pub holdings: BTreeMap<HostName, Holding>,
     /// Whether the owner's copy serves. If it does not, the disk cannot move to any destination.
     pub is_served: bool,
     /// How much data the disk holds, and so how much a move must copy.
@@ -220,6 +228,23 @@ impl Site {
     pub fn room_bytes(&self) -> u64 {
         self.free_bytes.saturating_sub(self.incoming_bytes)
     }
+
+    /// Whether this host, whose name is `host`, has room for copies of all of `disks`.
+    pub fn can_take(&self, host: &HostName, disks: &[&Disk]) -> bool {
+        let Some(drives) = &self.drives else {
+            let needed = disks.iter().map(|disk| disk.bytes_needed_on(host));
+            return needed.fold(0, u64::saturating_add) <= self.room_bytes();
+        };
+        let coming = disks.iter().filter(|it| it.standby.as_ref() != Some(host));
+        drives.can_take(coming.map(|disk| (disk.id, disk.need_on(host))))
+    }
+
+    /// Records on the drives of this host, whose name is `host`, that a copy of `disk` is coming.
+    pub fn expect_on_drives(&mut self, host: &HostName, disk: &Disk) {
+        if let Some(drives) = &mut self.drives {
+            drives.needs.insert(disk.id, disk.need_on(host));
+        }
+    }
 }
 
 impl Sites {
@@ -248,6 +273,16 @@ impl Disk {
         let seed = self.seeds.iter().find(|(seed_host, _)| seed_host == host);
         self.allocated_bytes
             .saturating_sub(seed.map_or(0, |(_, bytes)| *bytes))
+    }
+
+    /// What a copy of the disk asks of the drives of `host`.
+    pub fn need_on(&self, host: &HostName) -> Need {
+        let is_queued = |job: &Job| job.to == *host && job.stage == MoveStage::Queued;
+        Need {
+            bytes: self.allocated_bytes,
+            is_active: !self.job.as_ref().is_some_and(is_queued),
+            holding: self.holdings.get(host).copied(),
+        }
     }
 
     /// How much more space the disk's move will take on its destination.

@@ -113,7 +113,6 @@ pub(super) fn place_together(
         if faultless == CANDIDATES_MAX {
             break;
         }
-        let needed = disks.iter().map(|disk| disk.bytes_needed_on(host));
         if disks.iter().any(|disk| disk.owner == *host) {
             continue;
         } else if !site.up {
@@ -122,7 +121,7 @@ pub(super) fn place_together(
             no_place.cordoned += 1;
         } else if disks.iter().any(|disk| is_occupied(disk, host, purpose)) {
             no_place.occupied += 1;
-        } else if needed.fold(0, u64::saturating_add) > site.room_bytes() {
+        } else if !site.can_take(host, disks) {
             no_place.full += 1;
         } else {
             let costs = constraints

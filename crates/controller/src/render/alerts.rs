@@ -8,15 +8,14 @@ use std::collections::BTreeMap;
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_api::units::show_size;
 use tidewater_api::{AlertKind, MoveState, Waiting};
 use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, HostName, Role};
 
 use super::disks::explain;
+use super::drives::{drive_alert, space_alert};
 use super::guest_alerts::check_guests;
 use super::standbys::lag_seconds;
 use super::waiting::explain_wait;
-use crate::assess::shortage;
 use crate::cluster::Cluster;
 use crate::fleet::{AlertKey, LAG_SECONDS_MAX, UP_SECONDS};
 use crate::{assess, clock, decide};
@@ -371,6 +370,9 @@ fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
     if let Some((kind, message)) = space_alert(cluster, host) {
         firing.about_host(kind, Some(host), message);
     }
+    if let Some(message) = drive_alert(cluster, host) {
+        firing.about_host(AlertKind::DriveUnavailable, Some(host), message);
+    }
     let Some(status) = cluster.host_status(host) else {
         return;
     };
@@ -414,7 +416,13 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
                 "the copy of {disk} on {host} cannot be opened: {error}. Its agent tries \
                  again every few seconds, so "
             );
-            if assess::is_short_of_space(cluster, host) {
+            let location = CopyLocation {
+                host: host.clone(),
+                copy: copy.copy,
+            };
+            if !assess::may_be_on_missing_drive(cluster, &location)
+                && assess::is_short_of_space(cluster, &location)
+            {
                 message += &format!("first free some space on {host}");
             } else {
                 message += &format!("first try to remove the cause. {advice}");
@@ -497,37 +505,4 @@ fn check_standby(
         let message = format!("the standby of {disk} on {host} cannot advance: {error}");
         firing.about_disk(AlertKind::StandbyError, record, host, message);
     }
-}
-
-/// The alert about the free space of `host`, and its message, if one is due.
-pub(super) fn space_alert(cluster: &Cluster, host: &HostName) -> Option<(AlertKind, String)> {
-    let status = cluster
-        .host_status(host)
-        .filter(|_| !cluster.is_known_down(host))?;
-    let is_firing = |kind| {
-        cluster
-            .fleet
-            .alerts
-            .contains_key(&(kind, None, Some(host.clone())))
-    };
-    let was_short = is_firing(AlertKind::HostFull) || is_firing(AlertKind::HostSpaceLow);
-    let kind = shortage(status.free_bytes, status.capacity_bytes, was_short)?;
-    let problem = if kind == AlertKind::HostFull {
-        format!(
-            "the file system of {host} is full. Guests' writes that need new space fail, and \
-             standbys and moves to {host} wait"
-        )
-    } else {
-        format!(
-            "{host} is running out of space, with {} of {} free",
-            show_size(status.free_bytes),
-            show_size(status.capacity_bytes)
-        )
-    };
-    let advice = format!(
-        "Free space there, or move disks away with `tidewater move start DISK` or `tidewater \
-         evacuate --host {host}`. A moved disk frees its space with `tidewater disk \
-         discard-copy DISK --host {host}`"
-    );
-    Some((kind, format!("{problem}. {advice}")))
 }

@@ -87,18 +87,26 @@ fn copy(
         Role::Owner => (CopyRole::Owner, record.epoch),
         Role::Incoming => (CopyRole::Incoming, record.epoch),
         Role::Standby => (CopyRole::Standby, record.epoch),
-        Role::Retired if cluster.is_missing(location) => return None,
+        Role::Retired if cluster.is_gone(location) => return None,
         Role::Retired => (CopyRole::Stale, record.retired_copy(location.copy)?.owned?),
         Role::Discarded => return None,
     };
     let path = record.imported_path(location.copy).cloned().or_else(|| {
-        let data_directory = &cluster
-            .catalog
-            .hosts
-            .get(&location.host)?
-            .registration
-            .data_directory;
-        Some(copy_directory(data_directory, location.copy).join(IMAGE_FILE))
+        let entry = cluster.catalog.hosts.get(&location.host)?;
+        let drive = match cluster
+            .copy_report(location)
+            .map(|copy| (copy.drive, copy.state))
+        {
+            Some((Some(drive), _)) => entry.drives.in_use.get(&drive)?,
+            // Only its host can say which of several drives has a copy.
+            None | Some((None, CopyState::Missing | CopyState::Closed))
+                if !entry.drives.in_use.is_empty() =>
+            {
+                return None;
+            }
+            _ => &entry.registration.data_directory,
+        };
+        Some(copy_directory(drive, location.copy).join(IMAGE_FILE))
     });
     let problem = cluster.copy_report(location).and_then(|copy| {
         copy.error.clone().or(match copy.state {

@@ -6,6 +6,7 @@
 
 mod alerts;
 mod disks;
+mod drives;
 mod evacuations;
 mod guest_alerts;
 mod hosts;

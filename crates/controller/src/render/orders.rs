@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use tidewater_api::agent::Orders;
+use tidewater_api::agent::{CopyReport, Orders};
 use tidewater_ownership::{CopyId, HostName, Position};
 
 use crate::cluster::Cluster;
-use crate::decide;
+use crate::{assess, decide};
 
 /// The current orders of `host`.
 ///
@@ -38,8 +38,12 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         .into_iter()
         .flat_map(|status| status.copies.values());
     let tombstones = &cluster.catalog.tombstones;
+    // A copy on a missing drive may be opened by the time these orders arrive, and its report has said
+    // nothing about what it holds.
+    let is_known = |copy: &CopyReport| !(copy.is_unreadable && assess::has_drives(cluster, host));
     let (covered, spared): (Vec<_>, Vec<_>) = held
-        .filter_map(|copy| Some((copy.disk, tombstones.get(&copy.disk)?.covers(copy))))
+        .filter_map(|copy| Some((copy, tombstones.get(&copy.disk)?)))
+        .map(|(copy, tombstone)| (copy.disk, tombstone.covers(copy) && is_known(copy)))
         .partition(|(_, is_covered)| *is_covered);
     // An agent deletes all of its copies of a disk at once, so a disk is listed as deleted only if
     // its tombstone covers every one of them.
@@ -50,6 +54,15 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         mark: cluster.catalog.mark(),
         rack_grant: decide::rack_grant(cluster, host, peers.keys()),
         high_water_marks: high_water_marks_on(cluster, host),
+        drives: (cluster.catalog.hosts.get(host))
+            .map(|entry| entry.drives.clone())
+            .unwrap_or_default(),
+        placements: decide::placements(cluster, host),
+        peers_with_drives: (peers
+            .keys()
+            .filter(|peer| assess::has_drives(cluster, peer)))
+        .cloned()
+        .collect(),
         unsettled: unsettled.cloned().collect(),
         host_tasks: host_tasks
             .map(|(id, pending)| (*id, pending.host_task.clone()))
@@ -71,6 +84,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         &orders.unsettled,
         &orders.deleted,
         &orders.peers,
+        &orders.drives,
     )
         .hash(&mut hasher);
     let grant = orders.rack_grant.as_ref();

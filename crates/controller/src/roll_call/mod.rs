@@ -19,7 +19,7 @@ pub(crate) use updates::{record_unknown_disk, store_settlement};
 
 use crate::cluster::Cluster;
 use crate::fleet::{Seconds, UP_SECONDS};
-use crate::{changes, clock};
+use crate::{assess, changes, clock};
 
 /// No copy has really won an epoch above this. A host that says so could use up the numbers.
 const EPOCH_MAX: Epoch = Epoch(1 << 52);
@@ -160,6 +160,13 @@ pub(crate) fn hold<T>(
             answers.push(answer(cluster, location, copy));
         }
     }
+    // A host that has lost its index too does not know what its missing drive holds.
+    let unreported = record.copies().map(|(location, _)| location).filter(|at| {
+        cluster.copy_report(at).is_none()
+            && is_evidence(&at.host)
+            && assess::may_be_on_missing_drive(cluster, at)
+    });
+    unreadable.extend(unreported.cloned());
     let watched = record.standby_locations().chain([&record.owner]);
     let high_water_marks = watched.filter_map(|copy| cluster.high_water_mark(copy));
     decide(&RollCall {

@@ -12,6 +12,7 @@ use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_api::agent::{CopyReport, Registration};
+use tidewater_api::drives::DriveList;
 use tidewater_api::{EvacuationState, Problem, Revocation};
 use tidewater_ownership::{
     CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Move, MoveId, MoveStats,
@@ -172,6 +173,10 @@ pub(crate) struct EvacuationEntry {
 pub(crate) struct HostEntry {
     pub registration: Registration,
     pub cordoned: bool,
+    /// Every drive that any registration has listed, and those that operators have retired. It outlasts
+    /// an agent that has forgotten its drives.
+    #[serde(default, skip_serializing_if = "DriveList::is_empty")]
+    pub drives: DriveList,
 }
 
 /// The cap on what a rack's hosts together may send to other racks. A rack without a cap has no

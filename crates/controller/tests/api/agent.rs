@@ -56,6 +56,7 @@ impl Agent {
             peer_address: format!("{name}:7001"),
             nbd_address: format!("{name}:10809"),
             data_directory: format!("/data/{name}").into(),
+            drives: Default::default(),
             uplink_bytes_per_second: Some(100_000_000),
         };
         let name = name.parse().unwrap();
@@ -442,6 +443,7 @@ impl State {
             certificate_expires_at: None,
             capacity_bytes: 1 << 40,
             free_bytes: 1 << 40,
+            drives: Vec::new(),
             guests: BTreeMap::new(),
             forwarded_bytes_per_second: 0,
             failing_guests: Default::default(),
@@ -526,6 +528,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         attachments: Default::default(),
         cannot_open: false,
         is_unreadable: false,
+        drive: None,
         furthest: Position::default(),
         is_in_doubt: false,
         notes: ReplicaNotes::default(),

@@ -1,5 +1,6 @@
 //! The planner alone: single rounds, and whole evacuations in a fluid model.
 
+mod drives;
 mod evacuations;
 mod fluid;
 mod rounds;
@@ -41,6 +42,8 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         id: DiskId::from_u128(id),
         vm: None,
         owner: host(owner),
+        drive: None,
+        holdings: Default::default(),
         is_served: true,
         allocated_bytes: TERABYTE,
         write_bytes_per_second: 0,

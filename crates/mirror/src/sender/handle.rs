@@ -33,7 +33,7 @@ pub struct MirrorConfig {
     /// The token buckets of the shared links that the stream crosses. The host's uplink comes
     /// first.
     pub links: Vec<Arc<PriorityTokenBucket>>,
-    /// The host that the stream goes to. Streams to one host share its drive.
+    /// The host that the stream goes to, unless that has several drives. Streams to one host share its drive.
     pub to: Option<HostName>,
     /// The rate limit of this stream alone, if the operator has set one.
     pub limit_bytes_per_second: Option<u64>,

@@ -86,7 +86,8 @@ impl DiskRecord {
             && call.answers.iter().all(|answer| !answer.has_owned());
         if is_unborn {
             let has_no_data = |answer: &Answer| answer.furthest == Position::default();
-            if !verdict.is_overruled && call.answers.iter().all(has_no_data) {
+            let has_heard_all = !verdict.is_overruled && call.unreadable.is_empty();
+            if has_heard_all && call.answers.iter().all(has_no_data) {
                 next.confirm(call);
             } else {
                 // The disk may have been created and moved since, so it must not be created again.

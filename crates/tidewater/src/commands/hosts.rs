@@ -1,9 +1,10 @@
 //! The `host` and `rack` commands.
 
+use anyhow::Context;
 use clap::Subcommand;
 use serde_json::json;
-use tidewater_api::{Client, DiskFilter, HostFilter, Waive};
-use tidewater_ownership::HostName;
+use tidewater_api::{Client, DiskFilter, HostFilter, RetireDrive, Waive};
+use tidewater_ownership::{DriveId, HostName};
 
 use super::values::Cap;
 use crate::output::Output;
@@ -15,6 +16,21 @@ pub(crate) enum HostCommand {
         /// Only those in this rack
         #[arg(long)]
         rack: Option<String>,
+    },
+    /// List a host's drives, and say what is wrong with any
+    Drives {
+        /// The host's name
+        host: HostName,
+    },
+    /// Give up a drive for good. Its copies count as lost, and nothing on it is deleted
+    RetireDrive {
+        /// The host's name
+        host: HostName,
+        /// The drive's id, from `host drives`
+        drive: DriveId,
+        /// Even if it may still work, and hold copies that disks need
+        #[arg(long)]
+        force: bool,
     },
     /// Stop placing disks and standbys on a host
     Cordon {
@@ -52,6 +68,22 @@ impl HostCommand {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
         match self {
             Self::List { rack } => output.show(&client.hosts(&HostFilter { rack }).await?),
+            Self::Drives { host } => {
+                let mut hosts = client.hosts(&HostFilter::default()).await?.into_iter();
+                let found = hosts.find(|found| found.name == host).with_context(|| {
+                    format!("there is no host {host}. `tidewater host list` shows them all")
+                })?;
+                output.show(&found.drives)
+            }
+            Self::RetireDrive { host, drive, force } => {
+                let request = RetireDrive { drive, force };
+                let changed = client.retire_drive(&host, &request).await?;
+                let text = format!(
+                    "Retired. Before the agent of {host} next starts, mount a new drive in its \
+                     place, or take its path out of the flags."
+                );
+                output.answer(&changed, text)
+            }
             Self::Cordon { host } => output.show(&client.cordon_host(&host).await?),
             Self::Uncordon { host } => output.show(&client.uncordon_host(&host).await?),
             Self::Waive { hosts, silent } => {

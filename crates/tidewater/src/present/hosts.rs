@@ -1,7 +1,7 @@
 //! Hosts and racks.
 
 use tidewater_api::units::{show_link_rate, show_size};
-use tidewater_api::{Host, Rack};
+use tidewater_api::{Drive, Host, Rack};
 
 use super::layout::{Row, cells, or_dash, table};
 use crate::output::ForPeople;
@@ -22,6 +22,10 @@ impl Row for Host {
 
     fn cells(&self) -> Vec<String> {
         let state = if self.up { "up" } else { "down" };
+        let free_on = |drive: &Drive| match drive.problem {
+            Some(_) => "unavailable".to_owned(),
+            None => show_size(drive.free_bytes),
+        };
         cells![
             self.name,
             self.rack,
@@ -33,7 +37,10 @@ impl Row for Host {
             self.disks,
             self.standbys,
             self.guests,
-            show_size(self.free_bytes),
+            match &self.drives[..] {
+                [] => show_size(self.free_bytes),
+                drives => Vec::from_iter(drives.iter().map(free_on)).join(" + "),
+            },
             or_dash(self.uplink_bytes_per_second.map(show_link_rate)),
             if self.safe_to_power_off {
                 "safe"
@@ -47,6 +54,23 @@ impl Row for Host {
 impl ForPeople for Host {
     fn for_people(&self) -> String {
         table(Self::HEADINGS, [self.cells()])
+    }
+}
+
+impl Row for Drive {
+    const HEADINGS: &[&str] = &["DRIVE", "PATH", "COPIES", "SIZE", "FREE", "PROBLEM"];
+    const WHEN_NONE: &str = "The host has reported no drive beside its --data.";
+
+    fn cells(&self) -> Vec<String> {
+        let size = |bytes| or_dash(self.problem.is_none().then(|| show_size(bytes)));
+        cells![
+            or_dash(self.id),
+            self.path.display(),
+            or_dash((!self.is_missing).then_some(self.copies)),
+            size(self.capacity_bytes),
+            size(self.free_bytes),
+            or_dash(self.problem.as_ref()),
+        ]
     }
 }
 

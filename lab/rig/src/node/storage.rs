@@ -149,6 +149,12 @@ impl Node {
         volume.mount()
     }
 
+    /// Shuts down the file system of the agent's import volume, as the kernel does when a device dies.
+    /// Every operation on it then fails, until the next power cut.
+    pub fn fail_import_volume(&self) -> Result<()> {
+        self.import_volume()?.shut_down(PowerLoss::Total)
+    }
+
     fn copy_device(&self, mount: &LoopMount) -> Result<TempPath> {
         let copy = NamedTempFile::new_in(self.sandbox.path(""))?.into_temp_path();
         mount.copy_device_to(&copy)?;

@@ -22,6 +22,7 @@ use crate::config::Config;
 use crate::context::Context;
 use crate::control::orders::apply_orders;
 use crate::copy::{self, LocalCopy};
+use crate::drives::drive::Candidate;
 use crate::host::Host;
 use crate::peer;
 
@@ -184,8 +185,10 @@ impl Node {
         let volume = Volume::open(directory).unwrap().unwrap();
 
         let host = Host::new(Arc::clone(&context));
-        let disk = host.ensure_disk(record.id, Vec::new());
-        let copy = copy::start(&context, &disk.record_cache, volume);
+        let disk = host.ensure_disk(record.id);
+        let candidate = Candidate::inspect(data.path(), context.name(), false).unwrap();
+        let drive = Arc::new(candidate.open(None).unwrap());
+        let copy = copy::start(&context, &disk.record_cache, volume, drive, 0);
         disk.copies.send_modify(|copies| {
             copies.insert(copy.id(), Arc::clone(&copy));
         });

@@ -51,8 +51,8 @@ pub(crate) enum ImportError {
 pub(crate) struct ImportPolicy<'a> {
     /// The directories that images may come from. `None` allows every directory.
     pub allowed: Option<&'a [PathBuf]>,
-    /// The directory of the agent's own copies.
-    pub own_copies: &'a Path,
+    /// The directories of the agent's own copies.
+    pub own_copies: &'a [PathBuf],
     /// The copies that this host has already.
     pub copies: &'a [Identity],
 }
@@ -79,7 +79,8 @@ impl ImportPolicy<'_> {
             return Err(ImportError::NotAllowed);
         }
         let path = resolved?;
-        if !fs::symlink_metadata(&path)?.is_file() || path.starts_with(self.own_copies) {
+        let is_own = self.own_copies.iter().any(|own| path.starts_with(own));
+        if !fs::symlink_metadata(&path)?.is_file() || is_own {
             return Err(ImportError::NotAnImage);
         }
         // The agent must be able to write the file, but must not be a writer while it looks for others.

@@ -1,5 +1,6 @@
 //! The calls on hosts. This module shows and cordons them, and its submodules do the rest.
 
+pub(super) mod drives;
 pub(super) mod racks;
 pub(super) mod removal;
 pub(super) mod waivers;

@@ -27,6 +27,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
             peer_address: cedar.listen_address().to_string(),
             nbd_address: cedar.nbd_address().to_string(),
             data_directory: cedar.data_dir(),
+            drives: Default::default(),
             uplink_bytes_per_second: Some(u64::MAX),
         },
         incarnation: 1,
@@ -36,6 +37,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         certificate_expires_at: Some(u64::MAX),
         capacity_bytes: u64::MAX,
         free_bytes: u64::MAX,
+        drives: Vec::new(),
         guests: Default::default(),
         attachments: Default::default(),
         sockets: Default::default(),
@@ -55,6 +57,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         attachments: Default::default(),
         cannot_open: false,
         is_unreadable: false,
+        drive: None,
         is_in_doubt: false,
         furthest: Position {
             epoch: Epoch(u64::MAX),

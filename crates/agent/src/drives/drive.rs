@@ -1,0 +1,278 @@
+//! One drive's directory: its label, its lock, its reserve and the list of its copies. Everything here
+//! that returns a `Result` blocks.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::{fs, io};
+
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidewater_api::agent::copy_directory;
+use tidewater_api::drives::DriveList;
+use tidewater_ownership::{CopyId, DriveId, HostName};
+use tidewater_volume::storage::{Directory, LocalDirectory, Reserve, Slot, WithReserve};
+use tidewater_volume::{Identity, Volume};
+
+use super::space::Space;
+
+/// Names the host that a `--data` directory belongs to.
+pub(crate) const HOST_FILE: &str = "host";
+/// Holds a drive's [`Label`].
+const LABEL_FILE: &str = "drive";
+
+/// Says which drive of which host a directory is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub host: HostName,
+    pub id: DriveId,
+    /// All of the host's drives, as they were known when the label was written.
+    pub list: DriveList,
+}
+
+/// Why a directory in the flags is not used, or takes no new copies. The operator sees these messages.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Problem {
+    #[error("it has no label, and may be the mount point of the drive that is missing")]
+    MayBeMountPoint,
+    #[error(
+        "it is empty. Mount a new drive there or take it out of the flags, and restart the agent"
+    )]
+    AwaitsRestart,
+    #[error(
+        "its drive has been retired. Replace that or take it out of the flags, and restart the agent"
+    )]
+    Retired,
+    #[error("it belongs to host {0}")]
+    OtherHost(HostName),
+    #[error("it holds copies, and no label says whose they are")]
+    Unlabelled,
+    #[error("it has the same label as {}. Take the older one out of the flags", .0.display())]
+    Twin(PathBuf),
+    #[error("an agent is using it already")]
+    Locked,
+    #[error("it is no longer the directory that the agent opened")]
+    Replaced,
+    #[error("it does not respond")]
+    Hung,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A directory that belongs to this host or to nobody. Nothing in it has been changed.
+#[derive(Debug)]
+pub(crate) struct Candidate {
+    path: PathBuf,
+    directory: fs::File,
+    pub label: Option<Label>,
+    /// Whether no agent has used the directory.
+    pub is_new: bool,
+}
+
+/// A drive that is attached, or once was.
+#[derive(Debug)]
+pub(crate) struct Drive {
+    /// The directory, with every symbolic link resolved.
+    pub path: PathBuf,
+    /// The number of the device that holds the directory.
+    pub device: u64,
+    /// The space that is set aside on the drive.
+    pub reserve: Arc<Reserve>,
+    /// Holds the lock that keeps other agents out.
+    directory: fs::File,
+    id: OnceLock<DriveId>,
+    /// The label as it is stored.
+    label: Mutex<Option<Label>>,
+    /// The copies that have a directory here.
+    copies: Mutex<BTreeSet<CopyId>>,
+    /// Held while the drive's part of the index is changed.
+    pub(super) indexing: Mutex<()>,
+}
+
+/// Returns the directory under `drive` that holds one directory for each copy.
+pub(crate) fn copies_root(drive: &Path) -> PathBuf {
+    copy_directory(drive, CopyId(0)).with_file_name("")
+}
+
+/// Lists the entries of `directory` whose names are ids. There are none if it does not exist.
+pub(super) fn list_ids<Id: std::str::FromStr>(directory: &Path) -> io::Result<Vec<Id>> {
+    let entries = match fs::read_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?.collect::<io::Result<Vec<_>>>()?,
+    };
+    let id = |entry: fs::DirEntry| entry.file_name().to_str()?.parse().ok();
+    Ok(entries.into_iter().filter_map(id).collect())
+}
+
+pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
+    fs::File::open(path)?.sync_all()
+}
+
+/// Makes the name of a directory durable, which may be as new as its parents are.
+pub(crate) fn sync_parents(path: &Path) {
+    for parent in path.ancestors().skip(1) {
+        if let Err(error) = sync_directory(parent) {
+            tracing::debug!(path = %parent.display(), %error, "cannot sync a parent directory");
+        }
+    }
+}
+
+pub(super) fn read<T: Serialize + DeserializeOwned>(
+    directory: &Path,
+    name: &str,
+) -> io::Result<Option<T>> {
+    let slot = Slot::open(&LocalDirectory(directory.to_owned()), Path::new(name))?;
+    Ok(slot.map(|(_, value)| value))
+}
+
+/// Reads the label in `directory`, if there is one.
+pub(crate) fn read_label(directory: &Path) -> io::Result<Option<Label>> {
+    read(directory, LABEL_FILE)
+}
+
+impl Candidate {
+    /// Finds out whose the directory at `path` is. It is locked too, unless it `is_locked_already`.
+    pub(crate) fn inspect(
+        path: &Path,
+        host: &HostName,
+        is_locked_already: bool,
+    ) -> Result<Self, Problem> {
+        let path = fs::canonicalize(path)?;
+        let directory = fs::File::open(&path)?;
+        if !is_locked_already {
+            directory.try_lock().map_err(|error| match error {
+                fs::TryLockError::WouldBlock => Problem::Locked,
+                fs::TryLockError::Error(error) => error.into(),
+            })?;
+        }
+        let label = read_label(&path)?;
+        let owner = match &label {
+            Some(label) => Some(label.host.clone()),
+            None => read(&path, HOST_FILE)?,
+        };
+        match owner {
+            Some(other) if other != *host => Err(Problem::OtherHost(other)),
+            None if !list_ids::<CopyId>(&copies_root(&path))?.is_empty() => {
+                Err(Problem::Unlabelled)
+            }
+            owner => Ok(Self {
+                path,
+                directory,
+                label,
+                is_new: owner.is_none(),
+            }),
+        }
+    }
+
+    /// Makes the directory ready to hold copies. `reserve` is its reserve, if that is open already.
+    pub(crate) fn open(self, reserve: Option<Arc<Reserve>>) -> io::Result<Drive> {
+        let root = copies_root(&self.path);
+        if self.is_new && !root.is_dir() {
+            fs::DirBuilder::new().mode(0o700).create(&root)?;
+            sync_parents(&root);
+        }
+        // A drive that has lost this directory is damaged, and must not be taken for empty.
+        fs::read_dir(&root)?;
+        let reserve = match reserve {
+            Some(reserve) => reserve,
+            None => Arc::new(Reserve::open(Arc::new(LocalDirectory(self.path.clone())))?),
+        };
+        Ok(Drive {
+            device: self.directory.metadata()?.dev(),
+            reserve,
+            directory: self.directory,
+            id: (self.label.as_ref()).map_or_else(OnceLock::new, |label| label.id.into()),
+            label: self.label.into(),
+            copies: BTreeSet::from_iter(list_ids(&root)?).into(),
+            indexing: Mutex::default(),
+            path: self.path,
+        })
+    }
+}
+
+impl Drive {
+    /// Returns the id in the drive's label, if it has one.
+    pub(crate) fn id(&self) -> Option<DriveId> {
+        self.id.get().copied()
+    }
+
+    /// Returns the space of the drive's file system, which is all zeroes if it cannot be measured.
+    pub(crate) fn space(&self) -> Space {
+        Space::of(&self.path).unwrap_or_default()
+    }
+
+    pub(crate) fn holds(&self, copy: CopyId) -> bool {
+        self.copies.lock().contains(&copy)
+    }
+
+    pub(crate) fn copy_count(&self) -> u64 {
+        self.copies.lock().len() as u64
+    }
+
+    /// Records that a directory for `copy` has been made or removed.
+    pub(crate) fn set_held(&self, copy: CopyId, is_held: bool) {
+        let mut copies = self.copies.lock();
+        if is_held {
+            copies.insert(copy);
+        } else {
+            copies.remove(&copy);
+        }
+    }
+
+    /// Returns the directory at `path`, which is on this drive, with the use of the reserve.
+    pub(crate) fn with_reserve(&self, path: PathBuf) -> Arc<dyn Directory> {
+        Arc::new(WithReserve {
+            directory: LocalDirectory(path),
+            reserve: Arc::clone(&self.reserve),
+        })
+    }
+
+    /// Lists the copies whose identity can be read. Any other is left until a record names it.
+    pub(crate) fn identities(&self) -> io::Result<Vec<Identity>> {
+        let mut identities = Vec::new();
+        for copy in list_ids(&copies_root(&self.path))? {
+            let directory = LocalDirectory(copy_directory(&self.path, copy));
+            match Volume::identify(&directory) {
+                Ok(identity) => identities.extend(identity.filter(|found| found.copy == copy)),
+                Err(error) => {
+                    tracing::error!(path = %directory.0.display(), %error, "unreadable copy")
+                }
+            }
+        }
+        Ok(identities)
+    }
+
+    /// Fails unless the path still leads to this drive, and its file system can be written. A file that
+    /// was not found is really gone only if this succeeds afterwards.
+    pub(crate) fn check(&self) -> Result<(), Problem> {
+        if self.id().is_none() {
+            return Ok(());
+        }
+        let (opened, now) = (self.directory.metadata()?, fs::metadata(&self.path)?);
+        if (opened.dev(), opened.ino()) != (now.dev(), now.ino()) {
+            return Err(Problem::Replaced);
+        }
+        let label = self.path.join(LABEL_FILE);
+        Ok(fs::File::options().write(true).open(label).map(drop)?)
+    }
+
+    /// Returns whether the stored label has exactly this `list`.
+    pub(crate) fn has_stored(&self, list: &DriveList) -> bool {
+        (self.label.lock().as_ref()).is_some_and(|label| label.list == *list)
+    }
+
+    /// Writes the drive's label. A drive that has none gets its id here.
+    pub(crate) fn store_label(&self, host: &HostName, mut list: DriveList) -> io::Result<()> {
+        let id = self.id().unwrap_or_else(|| DriveId(fastrand::u64(..)));
+        list.in_use.insert(id, self.path.clone());
+        let host = host.clone();
+        let label = Label { host, id, list };
+        let directory = self.with_reserve(self.path.clone());
+        Slot::create(&*directory, Path::new(LABEL_FILE), &label)?;
+        self.id.get_or_init(|| id);
+        *self.label.lock() = Some(label);
+        Ok(())
+    }
+}

@@ -1,0 +1,169 @@
+//! Attaches the drive at each path in the flags, keeps its label current, and notices when it fails.
+//!
+//! Each path has a task of its own, so that a drive which hangs holds up no other. The rules are in
+//! [`crate::drives`].
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tidewater_volume::storage::{LocalDirectory, RESERVE_FILE};
+use tidewater_volume::{Identity, unblock};
+use tokio::time::{sleep, timeout};
+
+use super::{Host, reserve};
+use crate::context::Context;
+use crate::drives::Drive;
+use crate::drives::drive::{Candidate, Problem};
+
+/// How often each path is looked at. The value is a judgement.
+const INTERVAL: Duration = Duration::from_secs(1);
+/// A drive that takes longer than this to answer is reported, and an agent that is starting goes on
+/// without it. The value is a judgement.
+const HUNG_AFTER: Duration = Duration::from_secs(10);
+/// The number of the path of `--data`.
+const DATA: usize = 0;
+
+/// Attaches the drives that are there as the agent starts. Returns their copies, and those that the
+/// index lists on the missing drives. It fails only for a `--data` that cannot be read.
+pub(crate) async fn attach_all(context: &Arc<Context>) -> io::Result<Vec<Identity>> {
+    context.drives.learn_index(context.index().load()?);
+    let mounts = DATA..context.drives.paths().len();
+    // All labels are read first, because one may say that another drive is retired or is its twin.
+    let inspect = async |mount| drop(timeout(HUNG_AFTER, inspect(context, mount)).await);
+    join_all(mounts.clone().map(inspect)).await;
+    let attach = async |mount| {
+        let limit = if mount == DATA {
+            Duration::MAX
+        } else {
+            HUNG_AFTER
+        };
+        let attached = timeout(limit, attach(context, mount)).await;
+        (mount, attached.unwrap_or(Err(Problem::Hung)))
+    };
+    let mut found = Vec::new();
+    for (mount, result) in join_all(mounts.map(attach)).await {
+        match result {
+            Ok(identities) => found.extend(identities),
+            Err(Problem::Io(error)) if mount == DATA => return Err(error),
+            Err(problem) => publish(context, mount, Some(problem)),
+        }
+    }
+    found.extend(context.drives.copies_on_missing_drives());
+    Ok(found)
+}
+
+/// Watches one path for as long as the agent runs.
+pub(crate) async fn watch(host: Arc<Host>, mount: usize) {
+    let context = &host.context;
+    let mut changed = context.drives.subscribe();
+    loop {
+        let mut visit = pin!(visit(&host, mount));
+        let result = match timeout(HUNG_AFTER, &mut visit).await {
+            Ok(result) => result,
+            Err(_) => {
+                publish(context, mount, Some(Problem::Hung));
+                visit.await
+            }
+        };
+        publish(context, mount, result.err());
+        tokio::select! {
+            _ = changed.changed() => {}
+            () = sleep(INTERVAL) => {}
+        }
+    }
+}
+
+fn publish(context: &Context, mount: usize, problem: Option<Problem>) {
+    let text = problem.as_ref().map(ToString::to_string);
+    if context.drives.set_problem(mount, text) {
+        let path = &context.drives.paths()[mount];
+        match problem {
+            Some(problem) => tracing::error!(?path, %problem, "a drive cannot be used"),
+            None => tracing::info!(?path, "a drive can be used again"),
+        }
+        context.report_due.notify_one();
+    }
+}
+
+async fn visit(host: &Arc<Host>, mount: usize) -> Result<(), Problem> {
+    let context = &host.context;
+    let Some(drive) = context.drives.attached_at(mount) else {
+        // There is no `await` between the two steps, so no report has the drive without its copies.
+        host.add_found(attach(context, mount).await?);
+        return Ok(());
+    };
+    let needs_label = drive.id().is_none();
+    if needs_label && !context.drives.may_label() {
+        return Ok(());
+    }
+    let saved = unblock({
+        let (context, drive) = (Arc::clone(context), Arc::clone(&drive));
+        move || save(&context, &drive)
+    });
+    let result = saved.await;
+    if needs_label && drive.id().is_some() {
+        context.drives.attach(mount, &drive);
+    }
+    result
+}
+
+/// Reads what is at a path, and fails unless that may be attached.
+async fn inspect(context: &Context, mount: usize) -> Result<Candidate, Problem> {
+    let path = context.drives.paths().swap_remove(mount);
+    let host = context.name().clone();
+    let candidate = unblock(move || Candidate::inspect(&path, &host, mount == DATA)).await;
+    let label = candidate.as_ref().ok().and_then(|it| it.label.as_ref());
+    context.drives.learn_label(mount, label)?;
+    candidate
+}
+
+/// Attaches the drive at a path, and returns its copies. An empty directory may be left for later.
+async fn attach(context: &Arc<Context>, mount: usize) -> Result<Vec<Identity>, Problem> {
+    let candidate = inspect(context, mount).await?;
+    if candidate.is_new && !context.drives.may_adopt()? {
+        return Ok(Vec::new());
+    }
+    let shared = Arc::clone(context);
+    let opened = unblock(move || -> Result<_, Problem> {
+        let needs_saving = candidate.is_new || candidate.label.is_some();
+        let drive = candidate.open((mount == DATA).then(|| Arc::clone(&shared.reserve)))?;
+        if let Err(error) = reserve::prepare(&shared.config, &drive) {
+            tracing::warn!(path = ?drive.path, %error, "cannot set space aside; will try again");
+        }
+        if needs_saving {
+            save(&shared, &drive)?;
+            // The drive may have come back old, with a label that is current all the same.
+            shared.index().update(&drive)?;
+        }
+        warn_of_slow_storage(&drive);
+        Ok((drive.identities()?, Arc::new(drive)))
+    });
+    let (identities, drive) = opened.await?;
+    context.drives.attach(mount, &drive);
+    context.report_due.notify_one();
+    Ok(identities)
+}
+
+/// Checks the drive, and stores the host's list of drives on it if that has changed. A drive that has no
+/// label gets one. This blocks.
+fn save(context: &Context, drive: &Drive) -> Result<(), Problem> {
+    drive.check()?;
+    let list = context.drives.list();
+    if !drive.has_stored(&list) {
+        drive.store_label(context.name(), list)?;
+        context.index().update(drive)?;
+    }
+    Ok(())
+}
+
+fn warn_of_slow_storage(drive: &Drive) {
+    if let Ok(false) = LocalDirectory(drive.path.clone()).has_direct_io(RESERVE_FILE.as_ref()) {
+        tracing::warn!(
+            path = ?drive.path,
+            "this file system has no direct I/O, so every write is synced, which is slow"
+        );
+    }
+}

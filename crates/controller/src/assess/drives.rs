@@ -1,0 +1,38 @@
+//! Which of a host's drives are in use, and which are missing.
+
+use std::path::PathBuf;
+
+use tidewater_api::drives::DriveReport;
+use tidewater_ownership::{CopyLocation, DriveId, HostName};
+
+use crate::cluster::Cluster;
+
+/// Whether the registry knows `host` to have drives beside its data directory.
+pub(crate) fn has_drives(cluster: &Cluster, host: &HostName) -> bool {
+    let entry = cluster.catalog.hosts.get(host);
+    entry.is_some_and(|entry| !entry.drives.in_use.is_empty())
+}
+
+/// The directories that `host` last reported. There are none if it has only its data directory.
+pub(crate) fn reported_drives<'a>(cluster: &'a Cluster, host: &HostName) -> &'a [DriveReport] {
+    (cluster.host_status(host)).map_or(&[], |status| &status.drives)
+}
+
+/// The drives of `host` that its last report lacks, each with the path at which it was last seen. The
+/// report then says nothing about any copy that it does not list.
+pub(crate) fn missing_drives<'a>(
+    cluster: &'a Cluster,
+    host: &HostName,
+) -> impl Iterator<Item = (&'a DriveId, &'a PathBuf)> + use<'a> {
+    let reported = reported_drives(cluster, host);
+    let entry = (cluster.catalog.hosts.get(host)).filter(|_| cluster.host_status(host).is_some());
+    let in_use = entry.into_iter().flat_map(|entry| &entry.drives.in_use);
+    in_use.filter(move |(id, _)| reported.iter().all(|drive| drive.id != Some(**id)))
+}
+
+/// Whether the copy may be on a missing drive of its host.
+pub(crate) fn may_be_on_missing_drive(cluster: &Cluster, location: &CopyLocation) -> bool {
+    let report = cluster.copy_report(location);
+    report.is_none_or(|copy| copy.is_unreadable)
+        && missing_drives(cluster, &location.host).next().is_some()
+}

@@ -1,0 +1,90 @@
+//! Retires one of a host's drives.
+
+use axum::extract::{Path, State};
+use axum::{Extension, Json};
+use tidewater_api::{Host, RetireDrive};
+use tidewater_ownership::{CopyLocation, DiskRecord, DriveId, HostName, Role};
+use utoipa_axum::routes;
+
+use crate::cluster::Cluster;
+use crate::controller::Caller;
+use crate::failure::{ApiError, ApiResult};
+use crate::http::reply::{Reply, Routes, Shared};
+use crate::{assess, render};
+
+pub(in crate::http) fn routes() -> Routes {
+    Routes::new().routes(routes!(retire_drive))
+}
+
+/// Gives up a drive for good. Its copies count as lost, as if it had been emptied, and its host never
+/// uses it again. Nothing on it is deleted.
+#[utoipa::path(post, path = "/v1/hosts/{host}/retire-drive", tag = "hosts", params(("host" = String, Path)),
+    responses((status = OK, body = Host)))]
+async fn retire_drive(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(host): Path<HostName>,
+    Json(request): Json<RetireDrive>,
+) -> Reply<Host> {
+    controller.await_hosts().await;
+    let id = request.drive;
+    let decision = controller.decide(&caller, |cluster| {
+        let entry = cluster.host_entry(&host)?;
+        if entry.drives.retired.contains(&id) {
+            return Ok((cluster.new_update(), ()));
+        }
+        if !entry.drives.in_use.contains_key(&id) {
+            return Err(ApiError::not_found(format!(
+                "{host} has no drive {id}. `tidewater host drives {host}` lists them"
+            )));
+        }
+        if !request.force {
+            expect_unneeded(cluster, &host, id)?;
+        }
+        let mut changed = entry.value.clone();
+        changed.drives.retire(id);
+        let update = cluster.new_update().replace(&host, Some(entry), &changed);
+        Ok((update.note(format!("drive {id} of {host} is retired")), ()))
+    });
+    decision.await?;
+    let show = |cluster: &Cluster| Ok(render::host(cluster, &host, cluster.host_entry(&host)?));
+    controller.read_current(show).await.map(Json)
+}
+
+/// Fails unless the drive is known to be missing or to have failed, or holds no copy that a disk needs.
+fn expect_unneeded(cluster: &Cluster, host: &HostName, id: DriveId) -> ApiResult<()> {
+    let refuse = |why: String| {
+        ApiError::conflict(format!(
+            "cannot retire drive {id} of {host}: {why}, or pass --force to give up its copies"
+        ))
+    };
+    if !cluster.is_up(host) {
+        return Err(refuse(format!("{host} is down. Start its agent first")));
+    }
+    let mut drives = assess::reported_drives(cluster, host).iter();
+    if !drives.any(|drive| drive.id == Some(id) && drive.problem.is_none()) {
+        return Ok(());
+    }
+    // A copy that is not open may be on any drive.
+    let may_be_there = |location: &CopyLocation| {
+        let drive = cluster.copy_report(location).and_then(|copy| copy.drive);
+        location.host == *host && drive.is_none_or(|drive| drive == id)
+    };
+    let needs_it = |record: &DiskRecord| {
+        record.copies().any(|(location, role)| {
+            let is_needed = !matches!(role, Role::Retired | Role::Discarded)
+                || record.keep_reason(location.copy).is_some();
+            is_needed && may_be_there(location)
+        })
+    };
+    match cluster.catalog.on_host(host).find(|it| needs_it(it)) {
+        Some(record) => Err(refuse(format!(
+            "it works, and may hold a copy of {}. Move that away first",
+            record.name
+        ))),
+        None if cluster.has_unsettled_disks(host) => Err(refuse(
+            "it works, and its disks have yet to be settled. Wait for that".to_owned(),
+        )),
+        None => Ok(()),
+    }
+}
