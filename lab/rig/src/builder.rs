@@ -84,6 +84,8 @@ pub struct Builder {
     machines: HashMap<String, String>,
     /// The machines whose files are not in the sandbox, and the directory that holds them.
     drives: HashMap<String, PathBuf>,
+    /// The agents that are given a `--drive`.
+    with_second_drive: Vec<String>,
     has_adjustable_clocks: bool,
     args: Vec<(NodeSelector, OsString)>,
     env: Vec<(NodeSelector, (String, String))>,
@@ -108,6 +110,7 @@ impl Cluster {
             has_import_volumes: false,
             machines: HashMap::new(),
             drives: HashMap::new(),
+            with_second_drive: Vec::new(),
             has_adjustable_clocks: false,
             args: Vec::new(),
             env: Vec::new(),
@@ -216,6 +219,13 @@ impl Builder {
     /// Keeps the files of the agent `host` under `directory`, which the caller cleans up.
     pub fn drive(mut self, host: &str, directory: impl Into<PathBuf>) -> Self {
         self.drives.insert(host.into(), directory.into());
+        self
+    }
+
+    /// Gives the agent `host` a `--drive`. That lies inside its data directory, so that every fault and
+    /// snapshot of the node covers it.
+    pub fn second_drive(mut self, host: &str) -> Self {
+        self.with_second_drive.push(host.into());
         self
     }
 
@@ -383,6 +393,11 @@ impl Builder {
         };
         if self.has_nbd_sockets && node.role() == Role::Agent {
             args.extend(["--nbd-socket".into(), node.nbd_socket().into()]);
+        }
+        if (self.with_second_drive.iter()).any(|host| host == node.name()) {
+            let drive = node.data_dir().join("second-drive");
+            std::fs::create_dir(&drive)?;
+            args.extend(["--drive".into(), drive.into()]);
         }
         args.extend(chosen(&self.args, node));
         if self.are_agents_nice && node.role() == Role::Agent {

@@ -13,6 +13,13 @@ use tidewater_torture::{
     run::{Plan, Registry, Report, Saved, run},
 };
 
+/// The faults after which an agent starts with empty storage.
+const EMPTYING: [FaultKind; 3] = [
+    FaultKind::Emptied,
+    FaultKind::MachineEmptied,
+    FaultKind::HostGone,
+];
+
 /// Holds what guests and operators see under faults against Tidewater's promises.
 #[derive(Debug, Parser)]
 enum Command {
@@ -28,6 +35,10 @@ enum Command {
         registry: Vec<Registry>,
         #[arg(long)]
         tls: bool,
+        /// Give two of the hosts a second drive. No agent's storage is then emptied, because the rig's
+        /// operators do not retire drives.
+        #[arg(long)]
+        second_drives: bool,
         /// Where to keep the nodes' devices, and the logs. Many clusters need a fast one.
         #[arg(long, value_name = "DIR", default_value_os_t = env::temp_dir())]
         under: PathBuf,
@@ -95,6 +106,7 @@ fn main() -> Result<ExitCode> {
             clusters,
             registry,
             tls,
+            second_drives,
             under,
             mix,
             faults,
@@ -107,6 +119,7 @@ fn main() -> Result<ExitCode> {
             clusters,
             registries: registry,
             tls,
+            second_drives,
             under,
             disks: load.disks,
             mix,
@@ -116,6 +129,7 @@ fn main() -> Result<ExitCode> {
                 .filter(|kind| {
                     (faults.is_empty() || faults.contains(kind)) && !except.contains(kind)
                 })
+                .filter(|kind| !(second_drives && EMPTYING.contains(kind)))
                 .collect(),
             crash_points: crash_at,
             duration: Duration::from_secs(load.duration),

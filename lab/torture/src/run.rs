@@ -54,6 +54,8 @@ pub struct Plan {
     pub registries: Vec<Registry>,
     /// Whether every connection uses mutual TLS.
     pub tls: bool,
+    /// Whether ash and cedar have a second drive.
+    pub second_drives: bool,
     /// The number of disks that each cluster has at any one time.
     pub disks: usize,
     /// Decides the layout of the clusters, and how often each kind of round is chosen.
@@ -262,6 +264,9 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
         .file_systems(file_system, 1 << 30);
     for (host, rate) in LANES_ABOVE {
         builder = builder.args(host, &["--lanes-above", rate]);
+    }
+    if plan.second_drives {
+        builder = builder.second_drive("ash").second_drive("cedar");
     }
     if plan.mix == Mix::Rollbacks {
         // This is the guide's layout. Names of nodes that the cluster lacks are ignored.

@@ -32,6 +32,7 @@ fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> 
         clusters: 1,
         registries: vec![registry],
         tls,
+        second_drives: false,
         under: std::env::temp_dir(),
         disks: 3,
         mix,
