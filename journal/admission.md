@@ -48,7 +48,7 @@ start are all admitted, so the twentieth paid twenty times as long.
 | start when the token bucket first has room | Any stall of 4 ms in the first move starts the second, and a long move has many. |
 | **start shortly before the moves ahead run out, or when they keep leaving room** (kept) | One timer of 10 ms on a host where a move waits. |
 
-The rule is `mirror/pacing/turns.rs`. A move starts 150 ms, and a hundredth of its own time on the link, before those ahead of it would run out at
+The rule is `mirror/pacing/turns.rs`. A move starts 150 ms before those ahead of it would run out at
 the link's rate. It also looks every 10 ms whether the token buckets and the drives would have let it copy. It starts once that unused room adds
 up to a fiftieth of the wait that is left, which is at least 30 ms and at most 2 s. So the link loses at most about 2% of the time for which a guest is spared,
 or up to a seventeenth if the first move leaves room in short gaps all the time. Nobody waits for a move with a low `--limit` or a silent destination.

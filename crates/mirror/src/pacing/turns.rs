@@ -14,9 +14,6 @@ use std::time::Duration;
 
 /// A stream is given this long to connect, to start tracking and to reach its speed.
 const LEAD_TIME: Duration = Duration::from_millis(150);
-/// A large disk takes longer to get ready, because its extents are counted first. It is given this
-/// share of its own time on the link as well.
-const LEAD_SHARE: f64 = 0.01;
 /// A move that started less than this long ago is still speeding up, so the room that it leaves means
 /// nothing.
 const WARM_UP: Duration = Duration::from_millis(300);
@@ -96,12 +93,10 @@ fn next_stage(stage: Stage, own: &Observation, ahead: Ahead, elapsed: Duration) 
     let rate = own
         .link_bytes_per_second
         .unwrap_or(ASSUMED_BYTES_PER_SECOND);
-    let seconds_on_link = |bytes: u64| bytes as f64 / rate as f64;
-    let wait_seconds = seconds_on_link(ahead.bytes_remaining);
-    let lead_seconds = LEAD_TIME.as_secs_f64() + LEAD_SHARE * seconds_on_link(own.bytes_remaining);
+    let wait_seconds = ahead.bytes_remaining as f64 / rate as f64;
     let patience_seconds = (PATIENCE_SHARE * wait_seconds)
         .clamp(PATIENCE_MIN.as_secs_f64(), PATIENCE_MAX.as_secs_f64());
-    if wait_seconds <= lead_seconds || unused.as_secs_f64() >= patience_seconds {
+    if wait_seconds <= LEAD_TIME.as_secs_f64() || unused.as_secs_f64() >= patience_seconds {
         Stage::STARTED
     } else {
         Stage::Waiting { unused }
@@ -149,7 +144,7 @@ mod tests {
         let times = start_times([disk(3, 1), disk(2, 5), disk(1, 10)], |millis, seen| {
             seen[2].bytes_remaining = 10_000_u64.saturating_sub(millis) * LINK / 1000;
         });
-        assert_eq!(times, [None, Some(9800), Some(0)]);
+        assert_eq!(times, [None, Some(9850), Some(0)]);
     }
 
     #[test]
