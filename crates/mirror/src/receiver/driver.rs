@@ -219,7 +219,10 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         unsaved: &watch::Sender<Option<Checkpoint>>,
         retire: &watch::Sender<()>,
     ) -> io::Result<Box<CutoverMessage>> {
-        let (mut inbound, hello) = Inbound::open(self.volume, target.bytes_received())?;
+        // Opening may fold a whole catch-up, and other disks' streams may share this thread.
+        let (volume, bytes_received) = (Arc::clone(self.volume), target.bytes_received());
+        let open = move |_: &Volume| Inbound::open(&volume, bytes_received);
+        let (mut inbound, hello) = self.run_holding(&self.ordered_work, open).await?;
         self.reply(Reply::Hello(hello)).await?;
         let mut next = None;
         let mut is_catching_up = false;

@@ -1,0 +1,72 @@
+//! Streams share threads, so one must not block its thread for as long as its disk may need.
+
+use std::cell::Cell;
+use std::future::pending;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader};
+use tidewater_mirror::{DriveShare, HandoffTarget, LaneTable, Reply, receive};
+use tidewater_ownership::{CopyId, Epoch, Position, Sequence};
+use tidewater_simulation::{Disk, interleaved, new_identity};
+use tidewater_volume::{BLOCK_BYTES, RecoveryPoint, Volume, WriteOp};
+
+struct NoHandoff;
+
+impl HandoffTarget for NoHandoff {
+    async fn prepare(&self, _from: Epoch) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn heard(&self, _bytes_received: u64) {}
+
+    fn bytes_received(&self) -> u64 {
+        0
+    }
+
+    fn drive(&self) -> Arc<DriveShare> {
+        Arc::default()
+    }
+}
+
+#[test]
+fn a_new_stream_folds_what_the_last_one_left_on_another_thread() {
+    let identity = new_identity(CopyId(2));
+    let volume = Volume::create(Arc::new(Disk::default()), &identity, BLOCK_BYTES);
+    let volume = Arc::new(volume.unwrap());
+    for mark in [1, 2] {
+        let data = vec![mark; 4096].into();
+        let position = Position {
+            epoch: Epoch(1),
+            sequence: Sequence(mark.into()),
+        };
+        let point = RecoveryPoint {
+            position,
+            taken_at: 0,
+        };
+        let replica = volume.replica();
+        replica.apply(WriteOp::Data { offset: 0, data }).unwrap();
+        replica.seal_point(point, true).unwrap();
+    }
+
+    let until_hello = async {
+        let (near, far) = tokio::io::duplex(4096);
+        let lanes = LaneTable::default();
+        let mut replies = FrameReader::new(near, FRAME_BYTES_MAX);
+        tokio::select! {
+            _ = receive(far, &lanes, &volume, &NoHandoff, pending()) => panic!("the stream ended"),
+            reply = replies.read() => assert!(matches!(reply, Ok((Reply::Hello(_), _)))),
+        }
+    };
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_all().build().unwrap();
+    let operations = Rc::new(Cell::new(0));
+    let counter = Rc::clone(&operations);
+    interleaved(
+        move || counter.update(|count| count + 1),
+        || runtime.block_on(until_hello),
+    );
+    assert_eq!(volume.image().read(0..BLOCK_BYTES).unwrap(), [2; 4096]);
+    assert_eq!(operations.get(), 0, "operations on the stream's own thread");
+}
