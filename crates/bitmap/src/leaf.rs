@@ -77,9 +77,14 @@ impl Leaf {
     /// must be the first bit of a word.
     pub(crate) fn set_words(&mut self, bits: Range<usize>, words: impl Iterator<Item = u64>) {
         self.edit_words(|mixed| {
-            for (index, word) in word_indices(&bits).zip(words) {
-                mixed.store(index, mixed.words[index] | word & mask(&bits, index));
+            let indices = word_indices(&bits);
+            let last = indices.end - 1;
+            let past_end = !mask(&bits, last) & !mixed.words[last];
+            for (old, word) in mixed.words[indices].iter_mut().zip(words) {
+                *old |= word;
             }
+            mixed.words[last] &= !past_end;
+            mixed.recount();
         });
     }
 
@@ -109,10 +114,18 @@ impl Leaf {
                 packer.push(number(run.start.max(within.start))..number(run.end.min(within.end)))
             }
             Self::Mixed(mixed) => {
-                let indices = word_indices(&within);
-                let start = number(indices.start * WORD_BITS);
-                let words = indices.map(|index| mixed.words[index] & mask(&within, index));
-                packer.push_words(start, words);
+                // Only the first and the last word can have bits that are not wanted.
+                let whole = within.start.div_ceil(WORD_BITS)..within.end / WORD_BITS;
+                let (mut index, end) = (within.start / WORD_BITS, within.end.div_ceil(WORD_BITS));
+                while index < end {
+                    let part = [mixed.words[index] & mask(&within, index)];
+                    let words = match whole.contains(&index) {
+                        true => &mixed.words[whole.clone()],
+                        false => &part,
+                    };
+                    packer.push_words(number(index * WORD_BITS), words);
+                    index += words.len();
+                }
             }
         }
     }
@@ -158,16 +171,25 @@ fn difference(run: &Range<usize>, bits: &Range<usize>) -> Option<Range<usize>> {
 impl Words {
     fn assign(&mut self, bits: Range<usize>, value: bool) {
         for index in word_indices(&bits) {
-            let word = assign_mask(self.words[index], mask(&bits, index), value);
-            self.store(index, word);
+            let old = self.words[index];
+            let new = assign_mask(old, mask(&bits, index), value);
+            self.words[index] = new;
+            self.count = self.count + new.count_ones() as usize - old.count_ones() as usize;
+            let summary = &mut self.summary[index / WORD_BITS];
+            *summary = assign_mask(*summary, 1 << (index % WORD_BITS), new != 0);
         }
     }
 
-    fn store(&mut self, index: usize, word: u64) {
-        let old = std::mem::replace(&mut self.words[index], word);
-        self.count = self.count + word.count_ones() as usize - old.count_ones() as usize;
-        let summary = &mut self.summary[index / WORD_BITS];
-        *summary = assign_mask(*summary, 1 << (index % WORD_BITS), word != 0);
+    /// Works out the count and the summary from the words.
+    fn recount(&mut self) {
+        self.count = self
+            .words
+            .iter()
+            .map(|word| word.count_ones() as usize)
+            .sum();
+        for (summary, words) in self.summary.iter_mut().zip(self.words.chunks(WORD_BITS)) {
+            *summary = (words.iter().rev()).fold(0, |bits, word| bits << 1 | u64::from(*word != 0));
+        }
     }
 
     /// Returns the first set bit at or after `from`.
@@ -201,6 +223,7 @@ fn mask(bits: &Range<usize>, index: usize) -> u64 {
 }
 
 /// Returns the runs of set bits in `word`, whose lowest bit stands for the number `first`.
+#[inline]
 pub(crate) fn runs_of_word(mut word: u64, first: u64) -> impl Iterator<Item = Range<u64>> {
     iter::from_fn(move || {
         let start = (word != 0).then(|| word.trailing_zeros())?;

@@ -47,8 +47,8 @@ impl Packer {
         Self::new(4)
     }
 
-    /// Returns a packer that prefers plain bits sooner. Its result may be four times as long, but a
-    /// bitmap of any density is packed and unpacked at a hundred megabytes of bits a second or more.
+    /// Returns a packer that prefers plain bits sooner. Its result may be four times as long, but the
+    /// time to pack or unpack it is bounded by one run for each word of the bitmap.
     pub fn for_speed() -> Self {
         Self::new(1)
     }
@@ -87,19 +87,20 @@ impl Packer {
     }
 
     /// Adds the set bits of `words`, whose first bit stands for `start`. They must be of one leaf.
-    pub(crate) fn push_words(&mut self, start: u64, words: impl Iterator<Item = u64> + Clone) {
-        let (word_count, run_count) = words.clone().fold((0, 0), |(count, runs), word| {
-            let starts = word & !(word << 1);
-            (count + 1, runs + starts.count_ones() as usize)
-        });
-        if run_count > word_count * self.runs_per_word_max {
+    pub(crate) fn push_words(&mut self, start: u64, words: &[u64]) {
+        let runs_in = |word: &u64| (word & !(word << 1)).count_ones() as usize;
+        if words.iter().map(runs_in).sum::<usize>() > words.len() * self.runs_per_word_max {
             self.close_run();
-            self.put_head(&(start..start + (word_count * WORD_BITS) as u64), true);
-            words.for_each(|word| self.bytes.extend_from_slice(&word.to_le_bytes()));
+            self.put_head(&(start..start + (words.len() * WORD_BITS) as u64), true);
+            let length = self.bytes.len();
+            self.bytes.resize(length + size_of_val(words), 0);
+            let (room, _) = self.bytes[length..].as_chunks_mut::<WORD_BYTES>();
+            iter::zip(room, words).for_each(|(bytes, word)| *bytes = word.to_le_bytes());
             return;
         }
-        for (word, first) in words.zip((start..).step_by(WORD_BITS)) {
-            runs_of_word(word, first).for_each(|run| self.push(run));
+        for (index, word) in words.iter().enumerate().filter(|(_, word)| **word != 0) {
+            let first = start + (index * WORD_BITS) as u64;
+            runs_of_word(*word, first).for_each(|run| self.push(run));
         }
     }
 

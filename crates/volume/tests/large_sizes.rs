@@ -77,24 +77,25 @@ fn the_intent_log_of_a_peer_that_is_far_behind_is_no_larger_than_a_bitmap() {
     let volume = create(folder.path(), blocks);
     let lacking: Runs = (0..blocks).step_by(12).map(BlockRange::single).collect();
     let lacking_bytes = lacking.len() as u64 * BLOCK_BYTES;
-    volume
-        .track(|tracker| {
-            tracker.sync_image()?;
-            tracker.reset_peer_tracker(scanned(blocks), lacking)
-        })
-        .unwrap();
-    drop(volume);
-
-    // The first opening writes a snapshot, and the second reads it.
+    let tracker = volume.track(|tracker| Ok(Arc::clone(tracker))).unwrap();
+    // The second list makes the log long enough to be compacted, which the batches then do.
     for _ in 0..2 {
-        let directory = Arc::new(LocalDirectory(folder.path().into()));
-        let volume = Volume::open(directory).unwrap().unwrap();
-        let peer_tracker = volume.tracker().unwrap().peer_tracker(PEER).unwrap();
-        assert_eq!(peer_tracker.backlog().dirty_bytes(), lacking_bytes);
-        let logs = ["intents.0", "intents.1"].map(|name| folder.path().join(name).metadata());
-        let log_bytes: u64 = logs.iter().flatten().map(|log| log.len()).sum();
-        assert!(log_bytes < blocks / 8 + (2 << 20), "{log_bytes}");
+        (tracker.reset_peer_tracker(scanned(blocks), lacking.clone())).unwrap();
     }
+    for _ in 0..10 {
+        trim(&volume, 0);
+        volume.apply_staged().unwrap();
+        tracker.sync_image().unwrap();
+    }
+    let logs = ["intents.0", "intents.1"].map(|name| folder.path().join(name).metadata());
+    let log_bytes: u64 = logs.iter().flatten().map(|log| log.len()).sum();
+    assert!(log_bytes < blocks / 8 + (2 << 20), "{log_bytes}");
+    drop((tracker, volume));
+
+    let directory = Arc::new(LocalDirectory(folder.path().into()));
+    let volume = Volume::open(directory).unwrap().unwrap();
+    let peer_tracker = volume.tracker().unwrap().peer_tracker(PEER).unwrap();
+    assert_eq!(peer_tracker.backlog().dirty_bytes(), lacking_bytes);
 }
 
 #[test]

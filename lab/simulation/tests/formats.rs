@@ -114,6 +114,22 @@ fn a_torn_log_keeps_what_was_synced_and_an_unbroken_run_of_the_rest() {
 }
 
 #[test]
+fn a_log_that_goes_on_after_a_tear_never_brings_back_a_record_from_past_it() {
+    seeds(0..500, || {
+        let (disk, mut writer) = log();
+        (3..9_u64).for_each(|number| writer.append(&number, &[1; 600]).unwrap());
+        cut_power(&disk);
+        let mut expected = records(&disk, SALT).unwrap();
+        let mut reader = Reader::new(disk.open(name()).unwrap().unwrap(), SALT);
+        while reader.read::<u64>().unwrap().is_some() {}
+        let mut writer = reader.finish_and_erase(disk.reserve()).unwrap();
+        writer.append(&99_u64, &[1; 600]).unwrap();
+        expected.push(99);
+        assert_eq!(records(&disk, SALT).unwrap(), expected);
+    });
+}
+
+#[test]
 fn damage_to_any_byte_of_a_synced_record_is_an_error() {
     const MARK_BYTES: u64 = 28;
     for offset in 0..log().1.length() - MARK_BYTES {

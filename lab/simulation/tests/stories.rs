@@ -292,6 +292,8 @@ fn a_long_catch_up_stages_each_block_once() {
         for _ in 0..10 {
             world.write(0..64);
             world.flush();
+            // A flush that goes through the commit log leaves this to the tracker's task.
+            world.volume(None).apply_staged().unwrap();
             world.exchange(Standby);
         }
         let spill = world

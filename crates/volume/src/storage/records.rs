@@ -210,6 +210,36 @@ impl Reader {
     /// has returned `None`. It fails if a later record shows that more of the file had been
     /// durable.
     pub fn finish(self) -> io::Result<Writer> {
+        self.check_torn_tail()?;
+        Ok(self.into_writer())
+    }
+
+    /// Like [`Reader::finish`], but first erases the records that a power cut has left past a torn one.
+    /// They would otherwise become valid again, if a new record happened to end where one starts.
+    pub fn finish_and_erase(self, reserve: Arc<Reserve>) -> io::Result<Writer> {
+        let headers = self.check_torn_tail()?;
+        let mut writer = self.into_writer();
+        writer.set_reserve(Some(reserve));
+        for offset in &headers {
+            writer.write_at(&[&[0; HEADER_BYTES]], *offset)?;
+        }
+        if !headers.is_empty() {
+            writer.file.sync()?;
+        }
+        Ok(writer)
+    }
+
+    fn into_writer(self) -> Writer {
+        Writer {
+            end: self.offset,
+            ..Writer::new(self.file, self.salt)
+        }
+    }
+
+    /// Returns the offsets of the headers that follow the last valid record, unless one of them shows
+    /// that the file is damaged.
+    fn check_torn_tail(&self) -> io::Result<Vec<u64>> {
+        let mut offsets = Vec::new();
         let salt = self.salt.to_le_bytes();
         let mut window = vec![0; 64 << 10];
         let stride = window.len() - HEADER_BYTES + 1;
@@ -217,20 +247,18 @@ impl Reader {
             self.file.read_at(&mut window, start)?;
             let later = memchr::memchr_iter(salt[0], &window[..stride])
                 .map(|at| (&window[at..at + HEADER_BYTES], start + at as u64));
-            let mut headers = later
+            let headers = later
                 .filter(|(bytes, _)| bytes.starts_with(&salt))
-                .filter_map(|(bytes, offset)| self.parse(bytes, offset));
-            if headers.any(|header| header.durable > self.offset) {
-                return Err(Corruption::DamagedLog {
-                    offset: self.offset,
+                .filter_map(|(bytes, offset)| Some((self.parse(bytes, offset)?, offset)));
+            for (header, offset) in headers {
+                if header.durable > self.offset {
+                    let offset = self.offset;
+                    return Err(Corruption::DamagedLog { offset }.into());
                 }
-                .into());
+                offsets.push(offset);
             }
         }
-        Ok(Writer {
-            end: self.offset,
-            ..Writer::new(self.file, self.salt)
-        })
+        Ok(offsets)
     }
 
     /// Reads to the end, cuts off a torn tail, and marks all before it as durable. From then on,

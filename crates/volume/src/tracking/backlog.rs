@@ -452,6 +452,11 @@ impl Backlog {
         }
     }
 
+    /// Whether a checkpoint up to `number` has begun, and has yet to be completed.
+    pub(crate) fn has_checkpoint_up_to(&self, number: u64) -> bool {
+        (self.pending_checkpoints.front()).is_some_and(|checkpoint| checkpoint.number <= number)
+    }
+
     /// Completes one part of the checkpoints up to `number`, which the peer has made durable, and
     /// returns what must be added to the intent log. Returns `None` once no part is left.
     ///
@@ -459,7 +464,14 @@ impl Backlog {
     /// order of its blocks. Anything may happen between two parts, even a power cut. Each part
     /// therefore moves the durable cursor only over the blocks that it and the earlier parts account
     /// for.
-    pub(crate) fn complete_checkpoint(&mut self, number: u64) -> Option<CheckpointDelta> {
+    ///
+    /// `unrecorded` are the blocks of the batches that have been logged but not yet recorded here. The
+    /// log must not forget those with the rest.
+    pub(crate) fn complete_checkpoint(
+        &mut self,
+        number: u64,
+        unrecorded: impl Iterator<Item = BlockRange>,
+    ) -> Option<CheckpointDelta> {
         let mut checkpoint = self
             .pending_checkpoints
             .pop_front_if(|checkpoint| checkpoint.number <= number)?;
@@ -475,6 +487,10 @@ impl Backlog {
         }
         let next_block = slices.next().map(|slice| slice.start);
         drop(slices);
+        let part = BlockRange::new(checkpoint.completed_until, next_block.unwrap_or(u64::MAX));
+        unrecorded
+            .filter_map(|run| run.overlap(part))
+            .for_each(|run| keep.push(run.numbers()));
 
         let resume_state = &mut self.resume_state;
         resume_state.durable_checkpoint = checkpoint.number;

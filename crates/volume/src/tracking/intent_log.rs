@@ -54,6 +54,9 @@ pub(crate) enum Entry {
     CheckpointCompleted(CheckpointDelta),
     /// A peer is no longer tracked.
     Dropped { peer: CopyId },
+    /// The copy has been recovered, and goes on with this log. The batches since the last sync may have
+    /// been lost, and the image is now durable.
+    Reopened { staging_salt: u64 },
 }
 
 impl Entry {
@@ -112,6 +115,14 @@ struct Draft {
     snapshot_bytes: u64,
 }
 
+/// A log that recovery has read to its end.
+#[derive(Debug)]
+pub(crate) struct RecoveredLog {
+    pub writer: Writer,
+    /// Where the log's tail starts.
+    pub snapshot_bytes: u64,
+}
+
 /// A log that has been replaced. Dropping it frees its file, which can take milliseconds.
 #[derive(Debug)]
 pub(crate) struct Predecessor {
@@ -119,7 +130,7 @@ pub(crate) struct Predecessor {
 }
 
 impl IntentLog {
-    /// There is no file until the first [`IntentLog::rewrite`].
+    /// There is no file until [`IntentLog::rewrite`] or [`IntentLog::reopen`].
     pub(crate) fn new(
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
@@ -135,6 +146,16 @@ impl IntentLog {
             snapshot_bytes: 0,
             successor: None,
         }
+    }
+
+    /// Goes on with a recovered log, so that guests need not wait for a new snapshot. The image must be
+    /// durable.
+    pub(crate) fn reopen(&mut self, log: RecoveredLog) -> io::Result<()> {
+        self.snapshot_bytes = log.snapshot_bytes;
+        self.current = Some(log.writer);
+        self.record(&[Entry::Reopened {
+            staging_salt: self.staging_salt,
+        }])
     }
 
     /// Whether the log must be rewritten before it can take another entry.

@@ -29,6 +29,7 @@ mod intent_log;
 mod mirror_queue;
 mod peer_tracker;
 mod recovery;
+mod replayed_bitmap;
 mod rewrites;
 mod staging_log;
 mod tracker;

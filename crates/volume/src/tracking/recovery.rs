@@ -9,7 +9,8 @@ use tidewater_ownership::{CopyId, Sequence};
 
 use super::backlog::ResumeState;
 use super::commit_log;
-use super::intent_log::{Entry, file_name};
+use super::intent_log::{Entry, RecoveredLog, file_name};
+use super::replayed_bitmap::ReplayedBitmap;
 use super::staging_log::Batch;
 use crate::error::Corruption;
 use crate::image::Image;
@@ -24,24 +25,27 @@ use crate::write_op::WriteOp;
 pub(crate) struct Recovered {
     pub sequence: Sequence,
     pub peer_trackers: BTreeMap<CopyId, RecoveredPeer>,
+    /// `None` if tracking starts afresh.
+    pub log: Option<RecoveredLog>,
 }
 
 /// What the intent log says about one peer.
 #[derive(Debug)]
-pub(crate) struct RecoveredPeer {
+pub(crate) struct RecoveredPeer<Bitmap = BlockBitmap> {
     pub resume_state: ResumeState,
     /// The blocks before the durable cursor that the peer may lack.
-    pub unreplicated: BlockBitmap,
+    pub unreplicated: Bitmap,
 }
 
 /// The state that builds up while the intent log is read, one entry at a time.
 #[derive(Debug)]
 struct Replay {
     blocks: u64,
+    staging_salt: u64,
     sequence: Sequence,
     /// The last two batches in the log, oldest first. All earlier ones have been applied.
     last_batches: VecDeque<(Sequence, Runs)>,
-    peer_trackers: BTreeMap<CopyId, RecoveredPeer>,
+    peer_trackers: BTreeMap<CopyId, RecoveredPeer<ReplayedBitmap>>,
     /// Batches that the image may have lost to a power cut, though a peer has them.
     unsynced: VecDeque<(Sequence, Runs)>,
     ever_synced: bool,
@@ -102,12 +106,16 @@ pub(crate) fn recover(
     else {
         return Err(Corruption::IntentLogWithoutBeginning.into());
     };
-    let mut replay = Replay::new(block_count(image.size_bytes()), sequence);
+    let mut replay = Replay::new(block_count(image.size_bytes()), staging_salt, sequence);
+    let mut snapshot_bytes = 0;
     while let Some((entry, _)) = reader.read()? {
+        if matches!(entry, Entry::Unreplicated { .. }) {
+            snapshot_bytes = reader.offset();
+        }
         replay.step(entry);
     }
-    let mut log = reader.finish()?;
-    log.set_reserve(Some(directory.reserve()));
+    let staging_salt = replay.staging_salt;
+    let mut log = reader.finish_and_erase(directory.reserve())?;
     commits.retain(
         |entry| matches!(entry, Entry::Batch { sequence, .. } if *sequence > replay.sequence),
     );
@@ -168,13 +176,17 @@ pub(crate) fn recover(
         }
     }
     image.sync()?;
-    Ok(replay.finish())
+    Ok(replay.finish(RecoveredLog {
+        writer: log,
+        snapshot_bytes,
+    }))
 }
 
 impl Replay {
-    fn new(blocks: u64, sequence: Sequence) -> Self {
+    fn new(blocks: u64, staging_salt: u64, sequence: Sequence) -> Self {
         Self {
             blocks,
+            staging_salt,
             sequence,
             last_batches: VecDeque::new(),
             peer_trackers: BTreeMap::new(),
@@ -189,7 +201,7 @@ impl Replay {
 
             Entry::Batch { sequence, runs } => {
                 self.peer_trackers
-                    .values()
+                    .values_mut()
                     .for_each(|recovered| recovered.mark(&runs));
                 self.sequence = sequence;
                 if self.last_batches.len() == 2 {
@@ -207,16 +219,16 @@ impl Replay {
                 unreplicated,
             } => {
                 resume_state.durable_cursor = resume_state.durable_cursor.min(self.blocks);
-                let recovered = RecoveredPeer {
+                let mut recovered = RecoveredPeer {
                     resume_state,
-                    unreplicated: BlockBitmap::new(self.blocks),
+                    unreplicated: ReplayedBitmap::new(self.blocks),
                 };
                 recovered.mark_packed(&unreplicated);
                 self.peer_trackers.insert(resume_state.peer, recovered);
             }
             Entry::Unreplicated { peer, blocks } => self
                 .peer_trackers
-                .get(&peer)
+                .get_mut(&peer)
                 .into_iter()
                 .for_each(|recovered| recovered.mark_packed(&blocks)),
             Entry::CheckpointCompleted(delta) => {
@@ -226,48 +238,67 @@ impl Replay {
                 recovered.resume_state = delta.resume_state;
                 recovered.resume_state.durable_cursor =
                     recovered.resume_state.durable_cursor.min(self.blocks);
-                (delta.forget.runs()).for_each(|run| recovered.unreplicated.clear(run));
+                for run in delta.forget.runs() {
+                    recovered.unreplicated.assign(run, self.blocks, false);
+                }
                 recovered.mark_packed(&delta.keep);
             }
             Entry::Dropped { peer } => {
                 self.peer_trackers.remove(&peer);
             }
+            Entry::Reopened { staging_salt } => {
+                self.account_for_crash();
+                self.staging_salt = staging_salt;
+                self.last_batches.clear();
+            }
         }
     }
 
-    fn finish(mut self) -> Recovered {
+    /// Marks what the image may have lost when the copy stopped, and takes the image for durable since.
+    fn account_for_crash(&mut self) {
         for recovered in self.peer_trackers.values_mut() {
             self.unsynced
                 .iter()
                 .for_each(|(_, runs)| recovered.mark(runs));
-
             if !self.ever_synced {
                 // Writes from before tracking began may have been sent and then lost, unrecorded.
-                recovered.resume_state = ResumeState {
-                    durable_checkpoint: 0,
-                    durable_cursor: 0,
-                    ..recovered.resume_state
-                };
+                recovered.resume_state.durable_checkpoint = 0;
+                recovered.resume_state.durable_cursor = 0;
             }
         }
+        self.unsynced.clear();
+        self.ever_synced = true;
+    }
+
+    fn finish(mut self, log: RecoveredLog) -> Recovered {
+        self.account_for_crash();
+        let peer_trackers = self.peer_trackers.into_iter().map(|(peer, replayed)| {
+            let recovered = RecoveredPeer {
+                resume_state: replayed.resume_state,
+                unreplicated: replayed.unreplicated.finish(),
+            };
+            (peer, recovered)
+        });
         Recovered {
             sequence: self.sequence,
-            peer_trackers: self.peer_trackers,
+            peer_trackers: peer_trackers.collect(),
+            log: Some(log),
         }
     }
 }
 
-impl RecoveredPeer {
+impl RecoveredPeer<ReplayedBitmap> {
     /// Marks the parts of `runs` that lie before the durable cursor. Later blocks are unreplicated
     /// anyway, and the checkpoint that moves the cursor past them lists those that still are.
-    fn mark(&self, runs: &Runs) {
-        runs.iter()
-            .filter_map(|run| run.before(self.resume_state.durable_cursor))
-            .for_each(|run| self.unreplicated.set(run));
+    fn mark(&mut self, runs: &Runs) {
+        for run in runs {
+            self.unreplicated
+                .assign(*run, self.resume_state.durable_cursor, true);
+        }
     }
 
     /// Like [`RecoveredPeer::mark`].
-    fn mark_packed(&self, blocks: &PackedBlocks) {
+    fn mark_packed(&mut self, blocks: &PackedBlocks) {
         self.unreplicated
             .set_packed(blocks, self.resume_state.durable_cursor);
     }

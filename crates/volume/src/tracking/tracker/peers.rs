@@ -13,6 +13,7 @@ use crate::tracking::backlog::{AppliedBatch, Backlog, ResumeState};
 use crate::tracking::intent_log::Entry;
 use crate::tracking::peer_tracker::PeerTracker;
 use crate::units::{BlockBitmap, PackedBlocks, block_count};
+use crate::write_op::WriteOp;
 
 impl Tracker {
     /// Durably gives `resume_state.peer` a new backlog, in place of any that it had. The backlog
@@ -68,16 +69,22 @@ impl Tracker {
         number: u64,
     ) -> io::Result<()> {
         // The logs are released after each part, so that batches can go on.
-        loop {
-            // A batch that is logged but not in the backlog would be forgotten with the rest.
-            let mut logs = block_on(self.lock_logs_between_batches())?;
+        while peer_tracker.backlog().has_checkpoint_up_to(number) {
+            let mut logs = block_on(self.lock_logs());
+            if logs.intents.is_broken() {
+                block_on(self.apply_logged(&logs))?;
+            }
             let is_live = self
                 .peer_tracker(peer_tracker.peer())
                 .is_some_and(|live| Arc::ptr_eq(&live, peer_tracker));
-            let Some(delta) = peer_tracker.backlog().complete_checkpoint(number) else {
-                return Ok(());
-            };
-            if is_live {
+            let batches = self.pipeline.lock().logged_batches();
+            let mut backlog = peer_tracker.backlog();
+            let recorded = backlog.sequence();
+            let unrecorded = batches.iter().filter(|batch| batch.sequence > recorded);
+            let unrecorded = unrecorded.flat_map(|batch| &batch.writes);
+            let delta = backlog.complete_checkpoint(number, unrecorded.map(WriteOp::blocks));
+            drop(backlog);
+            if let Some(delta) = delta.filter(|_| is_live) {
                 crash::point("checkpoint-before-settle");
                 self.record(&mut logs, [Entry::CheckpointCompleted(delta)])?;
                 crash::point("checkpoint-after-settle");
@@ -88,5 +95,6 @@ impl Tracker {
             drop(logs);
             block_on(self.compact_if_urgent());
         }
+        Ok(())
     }
 }

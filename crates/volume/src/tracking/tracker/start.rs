@@ -36,8 +36,9 @@ impl Tracker {
         let fresh = Recovered {
             sequence: state.get().sequence,
             peer_trackers: Default::default(),
+            log: None,
         };
-        Self::start(directory, state, image, backpressure, fresh, false)
+        Self::start(directory, state, image, backpressure, fresh)
     }
 
     /// Recovers the tracker of a copy that had one when it stopped. Returns `None` if it had none,
@@ -56,7 +57,7 @@ impl Tracker {
         match recover(&**directory, image, state, salt, commits) {
             Ok(recovered) => {
                 state.update(|state| state.sequence = recovered.sequence)?;
-                match Self::start(directory, state, image, backpressure, recovered, true) {
+                match Self::start(directory, state, image, backpressure, recovered) {
                     // The image is durable and has every write, so the copy can serve untracked.
                     Err(error) if is_out_of_space(&error) => {
                         tracing::error!(%error, "no room to track changes; peers will be compared by hash");
@@ -89,7 +90,7 @@ impl Tracker {
         }
     }
 
-    /// Writes new logs for the `Recovered` state. `is_synced` says whether the image is durable.
+    /// Makes the logs ready for the batch that follows the `Recovered` state.
     fn start(
         directory: &Arc<dyn Directory>,
         state: &Arc<StateFile>,
@@ -98,8 +99,8 @@ impl Tracker {
         Recovered {
             sequence,
             peer_trackers,
+            log,
         }: Recovered,
-        is_synced: bool,
     ) -> io::Result<Arc<Self>> {
         let cost_bytes = backpressure.written();
         let peer_trackers: Vec<_> = (peer_trackers.into_values())
@@ -119,7 +120,12 @@ impl Tracker {
         let staging_salt = directory.salt()?;
         let staging_files = StagingFiles::create(&**directory, staging_salt, sequence)?;
         let mut intents = IntentLog::new(directory, state, staging_salt);
-        intents.rewrite(&peer_trackers, sequence, is_synced)?;
+        // Recovery has synced the image.
+        let is_synced = log.is_some();
+        match log {
+            Some(log) => intents.reopen(log)?,
+            None => intents.rewrite(&peer_trackers, sequence, false)?,
+        }
         let batch_bytes = directory.limits().batch_bytes;
         let pipeline = Pipeline::new(sequence, cost_bytes, is_synced, batch_bytes, Instant::now());
         let logs = Logs {
