@@ -9,10 +9,12 @@ mod guest;
 mod handoff;
 mod ledger;
 mod limits;
+mod long_move;
 mod memory;
 mod qemu;
 mod recovery;
 mod report;
+mod restart;
 mod serving;
 mod setup;
 mod standby;
@@ -63,6 +65,15 @@ enum Benchmark {
     Footprint(footprint::Options),
     /// A standby's true lag, and its cost
     Standby(standby::Options),
+    /// How soon a killed agent serves again, when a move and a standby are far behind
+    Restart(restart::Options),
+    /// A move of ten minutes: its rate, the agents' memory and the guest's latency over time
+    LongMove(long_move::Options),
+    /// Draw the samples that `long-move` has printed, as SVG on standard output
+    Plot {
+        /// A file that holds them, among any other lines
+        samples: PathBuf,
+    },
 }
 
 fn main() -> Result<()> {
@@ -72,6 +83,10 @@ fn main() -> Result<()> {
         repeat,
         json,
     } = Arguments::parse();
+    if let Benchmark::Plot { samples } = &benchmark {
+        print!("{}", long_move::plot(&fs::read_to_string(samples)?)?);
+        return Ok(());
+    }
     ensure!(
         tidewater_rig::have_root(),
         "the benchmarks make network namespaces: run them as root"
@@ -87,6 +102,9 @@ fn main() -> Result<()> {
         Benchmark::Memory(options) => memory::round(&setup, options, &mut report),
         Benchmark::Footprint(options) => footprint::round(&setup, options, &mut report),
         Benchmark::Standby(options) => standby::round(&setup, options, &mut report),
+        Benchmark::Restart(options) => restart::round(&setup, options, &mut report),
+        Benchmark::LongMove(options) => long_move::round(&setup, options, &mut report),
+        Benchmark::Plot { .. } => unreachable!("plotting is no benchmark"),
     });
     // The runs before a failure took long, and are still worth having.
     print!("{report}");

@@ -52,6 +52,11 @@ impl Timeline {
         &self.completions[position(span.start)..position(span.end.max(span.start))]
     }
 
+    /// When the first request completed.
+    pub(crate) fn first_answer(&self) -> f64 {
+        self.completions[0].at
+    }
+
     pub(crate) fn bytes(&self, span: &Range<f64>) -> u64 {
         self.during(span).iter().map(|done| done.bytes).sum()
     }
