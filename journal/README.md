@@ -15,6 +15,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [roll-call-model](roll-call-model.md) | a model of reboots and rollbacks around the shipped `settle`, and the thirteen corrections that it led to |
 | [bitmap](bitmap.md) | locked, freeable leaves; the lock-free rival is c697fd6 |
 | [tracking](tracking.md) | staged writes and exact intents; the rivals are in f142a75 |
+| [durable-bitmap](durable-bitmap.md) | the intent log is a packed bitmap and a short tail, and is compacted beside the batches |
 | [convergence](convergence.md) | mirror while it is free, then passes; hot regions last; how a link is shared, and its rate found |
 | [large-writes](large-writes.md) | why moves of thin disks under 32 MiB writes never ended; a trip back that survives a crash |
 | [forwarding](forwarding.md) | forwarded requests are paced, and no sender runs a link into debt |

@@ -12,7 +12,7 @@ The first pass takes an empty 2 TiB disk as one hole, so seven million scattered
 Raising the limit only moves the failure, and rewriting the whole log instead would stall the guest. So a checkpoint is now stored in parts of
 about 16,000 runs, with one sync. A power cut may keep only the first parts. They are written in block order, and each moves the horizon of the
 first pass only over the blocks that it accounts for, so any prefix errs towards sending too much. The format is unchanged. The simulation's
-small limits split most checkpoints.
+small limits split most checkpoints. (The parts have since become smaller, with a sync each: see [durable-bitmap](durable-bitmap.md).)
 
 The other records are bounded: a batch by its 16 MiB staging file, an inherited backlog by the 8 MiB frame that brought it, and snapshots and
 the spill's index by being written in slices. A record that is too long is now an error, which makes the log start over, and not an abort.
