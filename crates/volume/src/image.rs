@@ -447,11 +447,21 @@ impl Image {
     }
 
     /// Records a failed sync.
-    pub(crate) fn fail(&self, error: &io::Error) {
+    fn fail(&self, error: &io::Error) {
+        self.note_failure(error);
+        self.store_failure();
+    }
+
+    /// Records a failed sync in memory, without blocking. [`Image::store_failure`] must follow.
+    pub(crate) fn note_failure(&self, error: &io::Error) {
         self.failure
             .get_or_init(|| format!("syncing the image failed: {error}"));
-        // The kernel reports a failed sync only once, so the next process must read of it here.
-        if let Some(state) = &self.state
+    }
+
+    /// Stores that a sync has failed, if one has. The kernel reports that only once, so the next
+    /// process must read of it in the state file.
+    pub(crate) fn store_failure(&self) {
+        if let Some(state) = self.failure.get().and(self.state.as_ref())
             && let Err(error) = state.update(|state| state.cache = Cache::Lost)
         {
             tracing::error!(%error, "cannot store that unflushed writes may have been lost");

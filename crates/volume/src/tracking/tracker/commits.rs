@@ -40,7 +40,22 @@ impl Tracker {
     /// This never blocks, so a guest's flush does it on its own thread. If it is cancelled, the
     /// commit log counts as full, and is closed before the batch is logged again.
     pub(super) async fn commit_through(&self, wanted: Sequence) -> io::Result<()> {
-        let logs = &mut *self.logs.lock().await;
+        let mut logs = self.logs.lock().await;
+        let committed = self.commit_each(&mut logs, wanted).await;
+        drop(logs);
+        if committed.is_err() {
+            self.store_failure().await;
+        }
+        committed
+    }
+
+    /// The logs must not be held, because the threads that may block could all be waiting for them.
+    pub(super) async fn store_failure(&self) {
+        let image = Arc::clone(&self.image);
+        unblock(move || image.store_failure()).await;
+    }
+
+    async fn commit_each(&self, logs: &mut Logs, wanted: Sequence) -> io::Result<()> {
         while logs.commits.is_open
             && let Some(batch) = self.seal(logs, wanted).await?
             && self.wants_commit(logs, &batch)
@@ -68,19 +83,16 @@ impl Tracker {
     }
 
     /// Makes `batch` durable in the commit log, which must be open. Returns `false` if that is full.
+    /// After an error the caller must release the logs, and then call [`Tracker::store_failure`].
     pub(super) async fn commit(&self, logs: &mut Logs, batch: &Batch) -> io::Result<bool> {
         self.check_running()?;
         self.image.check()?;
         let log = logs.commits.log.as_mut().expect("an open log has a file");
-        match log.append(batch.sequence, &batch.writes).await {
-            Ok(true) => {}
-            Ok(false) => return Ok(false),
-            // A durable write that fails is a failed sync, which may have cost the image earlier
-            // commits. They are put back when the copy is opened anew.
-            Err(error) => {
-                let image = Arc::clone(&self.image);
-                return unblock(move || Err(error).inspect_err(|error| image.fail(error))).await;
-            }
+        // A durable write that fails is a failed sync, which may have cost the image earlier commits.
+        // They are put back when the copy is opened anew.
+        let appended = log.append(batch.sequence, &batch.writes).await;
+        if !appended.inspect_err(|error| self.image.note_failure(error))? {
+            return Ok(false);
         }
         crash::point("batch-after-commit");
         logs.commits.intents.push(batch.intent());

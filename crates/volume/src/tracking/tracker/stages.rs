@@ -90,9 +90,11 @@ impl Tracker {
             let logs = self.lock_logs().await;
             if let Some(batch) = self.seal(&logs, wanted).await? {
                 let sequence = batch.sequence;
-                (self.log(logs, batch).await).inspect_err(|error| {
-                    self.advance(|pipeline| pipeline.fail_log(sequence, error));
-                })?;
+                if let Err(error) = self.log(logs, batch).await {
+                    self.advance(|pipeline| pipeline.fail_log(sequence, &error));
+                    self.store_failure().await;
+                    return Err(error);
+                }
             }
         }
         Ok(())
