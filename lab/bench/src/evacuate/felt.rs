@@ -12,6 +12,8 @@ use crate::{
 
 /// How long after a guest is refused the bench may take to hear of the handoff.
 const NEWS_SECONDS: f64 = 0.5;
+/// A guest that keeps less than this after its disk has left is named.
+const SHARE_AFTERWARDS_MIN: f64 = 0.9;
 
 /// Every figure is that of the guest for whom it is worst.
 pub(super) fn report_guests(
@@ -43,8 +45,12 @@ pub(super) fn report_guests(
             );
             let afterwards = left..course.ended.min(timeline.life.end);
             if afterwards.end - afterwards.start >= NEWS_SECONDS {
-                shares_afterwards
-                    .push(timeline.bytes_per_second(&afterwards) / felt.bytes_per_second_before);
+                let share = timeline.bytes_per_second(&afterwards) / felt.bytes_per_second_before;
+                if share < SHARE_AFTERWARDS_MIN {
+                    let seconds = afterwards.end - afterwards.start;
+                    eprintln!("disk-{disk}: share {share:.2} in the {seconds:.1} s after leaving");
+                }
+                shares_afterwards.push(share);
             }
             if felt.has_suffered() {
                 let Felt {
