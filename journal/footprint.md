@@ -19,29 +19,30 @@ number alone, by sending many trims or flushes at once.
 
 ## The limits
 
-Threads start when they are needed, and end when they are idle. A *helper* is a thread for blocking calls.
+Threads start when they are needed, and end when they are idle. A *helper* is a thread for blocking calls. Where the table says "for each drive",
+only connections to the same drive share a thread. Guests whose disks are on other hosts when they connect count as one more drive.
 
 | work | threads | helpers for each |
 | --- | --- | --- |
-| guests on vhost-user-blk | 8 | 8 |
+| guests on vhost-user-blk, for each drive | 8 | 8 |
 | guests on NBD | 32 | 8 |
-| guests that other hosts forward | 4 | 8 |
-| streams that are sent | 8 | 12 |
-| streams that are received | 16 | 8 |
+| guests that other hosts forward, for each drive | 8 | 8 |
+| streams that are sent, for each drive | 8 | 12 |
+| streams that are received, for each drive | 16 | 8 |
 | lanes, in each direction | 6 | none |
-| lending a standby to an owner that is rebuilt | 8 | 8 |
+| lending a standby to an owner that is rebuilt, for each drive | 8 | 8 |
 | trackers, for each drive | 4 | 8 |
 | transfers that an io_uring cannot make, for each file system | 8 | none |
 | decisions, reports and the copies' small files | 1 | 512 |
 
-The kernel adds up to four workers to each thread that has an io_uring, and a helper that compares blocks briefly starts threads of its own. The
+The kernel adds up to four workers to each thread that has an io_uring, or two to a helper, and a helper that compares blocks briefly starts threads of its own. The
 limits are judgements. Their sum is far above what a host uses, because a helper exists only while a call blocks.
 
 ## What neighbours do to each other
 
 - **A busy guest** gives up its thread after each batch of 16 requests or 128 KiB. Guests that share a thread share one core.
 - **A slow or hung file** has at most 128 transfers in its thread's io_uring, and other files are counted apart. One disk's guests use at most two
-  helpers for flushes and two for trims.
+  helpers for flushes and two for trims. Such work may take six of a thread's helpers, so two hung disks can keep their neighbours' flushes waiting.
 - **A hypervisor that stops** halfway through a message, or that reads no replies, blocks nobody (`vhost/message.rs`).
 - **A thread that blocks stops all of its connections.** That is the price of the bound. Staging a write can block on a file system that has hung, a
   guest's memory may have been swapped out, and a hypervisor that means harm can supply memory or descriptors that block. A new connection that such a

@@ -1,5 +1,8 @@
 //! The pools of threads that run this host's connections. The NBD server has one more of its own.
 //! `journal/footprint.md` gives the reasons for the limits.
+//!
+//! A connection's group is the device of its copy's drive, so that a drive which hangs blocks no
+//! thread of another drive's disks.
 
 use tidewater_nbd::HELPERS_MAX;
 use tidewater_transport::ThreadPool;
@@ -8,10 +11,13 @@ use tidewater_volume::storage::DEPENDENT_JOBS_MAX;
 // Every pool that runs guests' requests has the same number of helpers.
 const _: () = assert!(HELPERS_MAX > DEPENDENT_JOBS_MAX);
 
+/// The group of the connections that use no drive of this host.
+pub(crate) const NO_DRIVE: u64 = 0;
+
 /// Serves hypervisors over vhost-user-blk.
 pub(crate) static VHOST: ThreadPool = ThreadPool::new("vhost", 8, HELPERS_MAX);
 /// Serves the guests' requests that other hosts forward.
-pub(crate) static FORWARDED: ThreadPool = ThreadPool::new("forwarded", 4, HELPERS_MAX);
+pub(crate) static FORWARDED: ThreadPool = ThreadPool::new("forwarded", 8, HELPERS_MAX);
 /// Sends streams to replicas. A stream that hashes or compresses uses eight helpers.
 pub(crate) static SEND: ThreadPool = ThreadPool::new("send", 8, 12);
 /// Receives streams from owners. These threads sync standbys' journals themselves, so there are more.

@@ -28,7 +28,9 @@ const STUCK_AFTER: Duration = Duration::from_millis(500);
 /// directly, and it ends with its last connection.
 ///
 /// Whatever blocks a thread delays all of its connections. A thread that is stuck gets no new ones,
-/// and does not count against the limit until it runs again.
+/// and does not count against the limit until it runs again. Connections that must not delay each
+/// other, such as those to different drives, belong in different *groups*. Each group has threads of
+/// its own, up to the pool's limit.
 #[derive(Debug)]
 pub struct ThreadPool {
     name: &'static str,
@@ -39,6 +41,7 @@ pub struct ThreadPool {
 
 #[derive(Debug)]
 struct Thread {
+    group: u64,
     /// Each of the thread's connections holds one strong sender.
     inbox: mpsc::WeakUnboundedSender<Offer>,
     is_stuck: Arc<AtomicBool>,
@@ -67,6 +70,7 @@ impl ThreadPool {
     /// Like [`ThreadPool::run`], for `work` that uses `connection`.
     pub fn serve<Start, Work>(
         &'static self,
+        group: u64,
         mut connection: Connection,
         work: Start,
     ) -> impl Future<Output = io::Result<Work::Output>> + Send + use<Start, Work>
@@ -74,19 +78,20 @@ impl ThreadPool {
         Start: FnOnce(Connection) -> Work + Send + 'static,
         Work: Future<Output: Send + 'static> + 'static,
     {
-        let served = self.run(async move || {
+        let served = self.run(group, async move || {
             connection.reregister()?;
             Ok(work(connection).await)
         });
         async move { served.await? }
     }
 
-    /// Starts `work` at once on one of the pool's threads. Dropping the returned future leaves it
+    /// Starts `work` at once on one of the threads of `group`. Dropping the returned future leaves it
     /// running. Tasks that `work` spawns may outlive it, or may end when it does.
     ///
     /// Once the pool is full, this must be called inside a runtime that has timers.
     pub fn run<Start, Work>(
         &'static self,
+        group: u64,
         work: Start,
     ) -> impl Future<Output = io::Result<Work::Output>> + Send + use<Start, Work>
     where
@@ -101,7 +106,7 @@ impl ThreadPool {
                 tracing::trace!("nobody is waiting for a connection's end");
             }
         };
-        let placed = self.place(Box::new(move || Box::pin(job())));
+        let placed = self.place(group, Box::new(move || Box::pin(job())));
         async move {
             placed?;
             let why = "the connection's thread could not start, or has panicked";
@@ -110,16 +115,19 @@ impl ThreadPool {
     }
 
     /// Gives `job` a new thread, or else offers it to the one that has the fewest connections.
-    fn place(&'static self, job: Job) -> io::Result<()> {
+    fn place(&'static self, group: u64, job: Job) -> io::Result<()> {
         let mut threads = self.threads.lock();
         threads.retain(|thread| thread.inbox.strong_count() > 0);
-        let sound = || (threads.iter()).filter(|thread| !thread.is_stuck.load(Ordering::Relaxed));
+        let sound = || {
+            (threads.iter())
+                .filter(|thread| thread.group == group && !thread.is_stuck.load(Ordering::Relaxed))
+        };
         let shared = sound()
             .min_by_key(|thread| thread.inbox.strong_count())
             .filter(|_| sound().count() >= self.threads_max)
             .and_then(|thread| Some((thread.inbox.upgrade()?, Arc::clone(&thread.is_stuck))));
         let Some((inbox, is_stuck)) = shared else {
-            threads.push(self.start_thread(job)?);
+            threads.push(self.start_thread(group, job)?);
             return Ok(());
         };
         drop(threads);
@@ -130,17 +138,18 @@ impl ThreadPool {
                 return;
             };
             tracing::warn!(pool = self.name, "a thread that connections share is stuck");
-            if let Err(error) = self.place(job) {
+            if let Err(error) = self.place(group, job) {
                 tracing::warn!(%error, "cannot start a thread for a connection");
             }
         });
         Ok(())
     }
 
-    fn start_thread(&self, job: Job) -> io::Result<Thread> {
+    fn start_thread(&self, group: u64, job: Job) -> io::Result<Thread> {
         let (inbox, offers) = mpsc::unbounded_channel();
         Offer::send(job, &inbox);
         let thread = Thread {
+            group,
             inbox: inbox.downgrade(),
             is_stuck: Arc::default(),
         };
@@ -200,9 +209,9 @@ mod tests {
     use super::*;
 
     /// Starts a connection that never ends, and returns its thread.
-    async fn occupy(pool: &'static ThreadPool) -> ThreadId {
+    async fn occupy(pool: &'static ThreadPool, group: u64) -> ThreadId {
         let (started, thread) = oneshot::channel();
-        drop(pool.run(async move || {
+        drop(pool.run(group, async move || {
             started.send(thread::current().id()).unwrap();
             pending::<()>().await;
         }));
@@ -214,10 +223,16 @@ mod tests {
         static POOL: ThreadPool = ThreadPool::new("test", 3, 1);
         let mut threads = Vec::new();
         for _ in 0..9 {
-            threads.push(occupy(&POOL).await);
+            threads.push(occupy(&POOL, 0).await);
         }
         assert_eq!(HashSet::<_>::from_iter(&threads[..3]).len(), 3);
         assert_eq!(HashSet::<_>::from_iter(&threads).len(), 3);
+    }
+
+    #[tokio::test]
+    async fn groups_never_share_a_thread() {
+        static POOL: ThreadPool = ThreadPool::new("test", 1, 1);
+        assert_ne!(occupy(&POOL, 0).await, occupy(&POOL, 1).await);
     }
 
     #[tokio::test]
@@ -225,13 +240,13 @@ mod tests {
         static POOL: ThreadPool = ThreadPool::new("test", 1, 1);
         let (release, released) = std::sync::mpsc::channel();
         let (started, has_started) = oneshot::channel();
-        let stuck = POOL.run(async move || {
+        let stuck = POOL.run(0, async move || {
             started.send(()).unwrap();
             released.recv().unwrap();
             thread::current().id()
         });
         has_started.await.unwrap();
-        let other = occupy(&POOL).await;
+        let other = occupy(&POOL, 0).await;
         release.send(()).unwrap();
         assert_ne!(stuck.await.unwrap(), other);
     }

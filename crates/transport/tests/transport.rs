@@ -330,11 +330,11 @@ fn a_connection_on_its_own_thread_needs_nothing_of_the_runtime_that_accepted_it(
     let sent = message.clone();
     // Nobody waits for the sender, and the receiver is not `Send`.
     static POOL: ThreadPool = ThreadPool::new("test", 2, 1);
-    drop(POOL.serve(near, async move |mut near| {
+    drop(POOL.serve(0, near, async move |mut near| {
         near.write_all(&sent).await.unwrap();
         near.shutdown().await.unwrap();
     }));
-    let received = POOL.serve(far, async |mut far| {
+    let received = POOL.serve(0, far, async |mut far| {
         let _local = Rc::new(());
         let mut bytes = Vec::new();
         far.read_to_end(&mut bytes).await.unwrap();

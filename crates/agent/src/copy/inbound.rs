@@ -36,6 +36,7 @@ impl InboundSlot {
     pub(super) fn start<Work: Future<Output = io::Result<()>> + 'static>(
         &mut self,
         pool: &'static ThreadPool,
+        group: u64,
         connection: Connection,
         serve: impl FnOnce(Connection, CancellationToken, oneshot::Sender<ArrivedCutover>) -> Work
         + Send
@@ -45,7 +46,7 @@ impl InboundSlot {
         let stop = CancellationToken::new();
         let (result, ended) = oneshot::channel();
         self.0 = Some((stop.clone().drop_guard(), ended));
-        let serving = pool.serve(connection, move |connection| {
+        let serving = pool.serve(group, connection, move |connection| {
             serve(connection, stop, result)
         });
         let logged = async move {
@@ -135,7 +136,7 @@ pub(crate) async fn take_lane(
     send_response(&mut connection, &PeerResponse::Mirror).await?;
     let revoked = copy.context.security.revoked(connection.peer());
     threads::RECEIVE_LANE
-        .serve(connection, async move |connection| {
+        .serve(threads::NO_DRIVE, connection, async move |connection| {
             tokio::select! {
                 biased;
                 () = revoked => {}
@@ -189,7 +190,12 @@ impl CopyTask {
         let receiver = Receiver(Arc::clone(&self.copy));
         let revoked = self.copy.context.security.revoked(connection.peer());
         let serve = move |connection, stop, result| receiver.run(connection, revoked, stop, result);
-        self.inbound.start(&threads::RECEIVE, *connection, serve);
+        self.inbound.start(
+            &threads::RECEIVE,
+            self.copy.drive.device,
+            *connection,
+            serve,
+        );
         Ok(())
     }
 

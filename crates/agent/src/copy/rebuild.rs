@@ -27,6 +27,7 @@ use super::task::{Command, CopyTask};
 use crate::context::Backoff;
 use crate::export::snapshot::SnapshotDevice;
 use crate::peer::handshake::{DialError, PeerRequest, PeerResponse, dial, send_response};
+use crate::threads;
 
 /// The size of one read from the standby. The constants of a rebuild are judgements, and were not
 /// tuned.
@@ -101,7 +102,7 @@ impl CopyTask {
             stop.run_until_cancelled(served).await.unwrap_or(Ok(()))
         };
         self.inbound
-            .start(&crate::threads::LEND, *connection, serve);
+            .start(&threads::LEND, self.copy.drive.device, *connection, serve);
         Ok(())
     }
 

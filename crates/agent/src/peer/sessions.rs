@@ -85,11 +85,12 @@ impl Sessions {
             no_loss_since,
             size_bytes: copy.volume.size_bytes(),
         };
+        let drive = copy.drive.device;
         let requester = open.session.requester;
         let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
         let device = connections.add(&open.disk, requester, device);
         threads::FORWARDED
-            .serve(connection, async move |mut connection| {
+            .serve(drive, connection, async move |mut connection| {
                 device.set_socket(connection.as_fd().try_clone_to_owned()?.into());
                 send_response(&mut connection, &response).await?;
                 tidewater_nbd::transmit(connection, &device, stop).await

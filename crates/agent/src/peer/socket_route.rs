@@ -114,7 +114,7 @@ impl LaneDialer for SocketRoute {
         (self.lane_sockets.lock()).extend(socket.as_ref().map(Arc::downgrade));
         let revoked = self.context.security.revoked(connection.peer());
         threads::SEND_LANE
-            .serve(connection, async move |connection| {
+            .serve(threads::NO_DRIVE, connection, async move |connection| {
                 tokio::select! {
                     biased;
                     () = revoked => Err(io::Error::other("the peer has been revoked")),

@@ -123,7 +123,7 @@ async fn serve_on_pool(
     let span = tracing::info_span!("nbd", export = export.name);
     let revoked = security.revoked(connection.peer());
     let served = async move {
-        let outcome = THREADS.serve(connection, async move |connection| {
+        let outcome = THREADS.serve(0, connection, async move |connection| {
             // All of `export` moves here, so that it is counted for as long as it is served.
             let export = export;
             transmission::run(connection, &export.device, dialect, revoked).await

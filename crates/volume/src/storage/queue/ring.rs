@@ -23,6 +23,8 @@ const SUBMIT_BATCH: usize = 8;
 /// The most kernel threads that work for one ring. They take the transfers that would block, such as
 /// writes into holes, and those mostly wait for the same lock.
 const WORKERS_MAX: u32 = 4;
+/// The same limit for a thread that blocks on its transfers, and so works for one disk at a time.
+const WORKERS_OF_BLOCKING_MAX: u32 = 2;
 
 thread_local! {
     /// Holds `None` where io_uring is missing or forbidden.
@@ -91,7 +93,12 @@ impl Ring {
         let ring = (IoUring::builder().setup_coop_taskrun().build(DEPTH_MAX))
             .or_else(|_| IoUring::new(DEPTH_MAX))?;
         let submitter = ring.submitter();
-        if let Err(error) = submitter.register_iowq_max_workers(&mut [WORKERS_MAX; 2]) {
+        let workers_max = if super::is_blocking() {
+            WORKERS_OF_BLOCKING_MAX
+        } else {
+            WORKERS_MAX
+        };
+        if let Err(error) = submitter.register_iowq_max_workers(&mut [workers_max; 2]) {
             tracing::debug!(%error, "cannot limit the kernel's threads for an io_uring");
         }
         Ok(Self {
@@ -203,6 +210,10 @@ impl Ring {
         // which moves with it. It stays in `in_flight` until the request has completed.
         while unsafe { self.ring.submission().push(&request) }.is_err() {
             self.enter(0);
+            // An old kernel takes no requests while it keeps completions that did not fit.
+            if self.ring.submission().is_full() {
+                self.take_completions();
+            }
         }
     }
 
