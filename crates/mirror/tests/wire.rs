@@ -4,8 +4,9 @@ use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
 use tidewater_mirror::Reply;
-use tidewater_mirror::wire::{FrameReader, FrameWriter, VERSION, exchange_versions};
+use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{CopyId, CopyLocation, DiskId, DiskRecord, Origin};
+use tidewater_version::Version;
 
 async fn frames(count: u8) -> Vec<u8> {
     let mut sent = Vec::new();
@@ -79,26 +80,23 @@ async fn a_frame_that_is_too_large_is_refused_from_its_header_alone() {
 }
 
 #[tokio::test]
-async fn another_version_or_protocol_is_refused() {
+async fn consecutive_versions_speak_the_older_and_others_are_refused() {
     let handshake = async |magic: &[u8], version: u32| {
         let theirs = io::Cursor::new([magic, &version.to_le_bytes()].concat());
         exchange_versions(&mut tokio::io::join(theirs, Vec::new())).await
     };
-    handshake(b"TIDE", VERSION).await.unwrap();
-    assert!(
-        handshake(b"TIDE", VERSION + 1)
-            .await
-            .unwrap_err()
-            .to_string()
-            .contains("upgrade")
-    );
-    assert!(
-        handshake(b"HTTP", VERSION)
-            .await
-            .unwrap_err()
-            .to_string()
-            .contains("not a Tidewater")
-    );
+    let Version(ours) = Version::CURRENT;
+    for (theirs, agreed) in [(ours - 1, ours - 1), (ours, ours), (ours + 1, ours)] {
+        assert_eq!(handshake(b"TIDE", theirs).await.unwrap(), Version(agreed));
+    }
+    for (magic, theirs, advice) in [
+        (b"TIDE", ours + 2, "Upgrade the older"),
+        (b"TIDE", 7, "Start a new cluster"),
+        (b"HTTP", ours, "not a Tidewater"),
+    ] {
+        let refusal = handshake(magic, theirs).await.unwrap_err().to_string();
+        assert!(refusal.contains(advice), "{refusal}");
+    }
 }
 
 #[tokio::test]

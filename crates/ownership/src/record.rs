@@ -24,9 +24,6 @@ pub type UnixSeconds = u64;
 /// - The epoch never falls, and no two copies own the disk in the same epoch.
 /// - A copy has one role at a time.
 /// - At most one move is under way, and there is at most one standby.
-///
-/// Agents send records to each other in a format without field names, so serialization must never
-/// skip a field.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DiskRecord {
     /// The disk's permanent identity.

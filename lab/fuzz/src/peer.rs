@@ -4,9 +4,10 @@ use std::sync::LazyLock;
 
 use serde::de::DeserializeOwned;
 use tidewater_agent::handshake::{PeerHello, PeerRequest, PeerResponse, read_hello};
-use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter, VERSION};
+use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_mirror::{Message, Reply};
 use tidewater_transport::{Role, Security, authority};
+use tidewater_version::Version;
 
 use crate::block_on;
 use crate::stored::Raw;
@@ -53,7 +54,7 @@ pub fn greeting(input: &[u8]) {
         let [bare, framed] = bare_and_framed(input).await;
         for stream in [
             bare,
-            [b"TIDE", &VERSION.to_le_bytes()[..], &framed].concat(),
+            [b"TIDE", &Version::CURRENT.0.to_le_bytes()[..], &framed].concat(),
         ] {
             let heard = read_hello(&mut tokio::io::join(&stream[..], tokio::io::sink())).await;
             if let Ok(PeerHello {

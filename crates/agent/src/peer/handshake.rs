@@ -1,8 +1,10 @@
 //! The handshake with which every connection between two agents begins.
 //!
-//! After TLS, both sides exchange protocol versions. The caller sends one [`PeerHello`], and the
-//! other agent sends one [`PeerResponse`]. The connection then carries a replication stream or NBD,
-//! as the request says. These types are encoded by position, so the order of their fields and
+//! After TLS, both sides exchange their versions, and from then on speak the older one. The caller
+//! sends one [`PeerHello`], and the other agent sends one [`PeerResponse`]. The connection then
+//! carries a replication stream or NBD, as the request says.
+//!
+//! These types are encoded by position, so the order of their fields and
 //! variants is part of the protocol.
 
 use std::io;
@@ -16,6 +18,7 @@ use tidewater_ownership::{
     AttachmentNumber, CopyId, CopyLocation, DiskId, Epoch, Gaps, HostName, Position, Requester,
 };
 use tidewater_transport::{ClientCertProof, Connection};
+use tidewater_version::Version;
 use tidewater_volume::RecoveryPoint;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -190,6 +193,16 @@ pub(crate) async fn dial(
     to: &CopyLocation,
     hello: &PeerHello,
 ) -> Result<(Connection, PeerResponse), DialError> {
+    let (connection, response, _) = dial_with_version(context, to, hello).await?;
+    Ok((connection, response))
+}
+
+/// Like [`dial`], but also returns the version that both agents speak on the connection.
+pub(crate) async fn dial_with_version(
+    context: &Context,
+    to: &CopyLocation,
+    hello: &PeerHello,
+) -> Result<(Connection, PeerResponse, Version), DialError> {
     let host = &to.host;
     let address = context
         .address_of(host)
@@ -208,7 +221,7 @@ async fn connect(
     host: &HostName,
     address: &str,
     hello: &PeerHello,
-) -> Result<(Connection, PeerResponse), HandshakeError> {
+) -> Result<(Connection, PeerResponse, Version), HandshakeError> {
     let security = &context.security;
     let mut connection = match hello.request {
         PeerRequest::Mirror { .. } | PeerRequest::Lane { .. } => {
@@ -219,10 +232,11 @@ async fn connect(
     // Closing resets the connection, so that bytes which are still unsent cannot arrive later.
     SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
     let shorten = |reason: String| reason.chars().take(REASON_CHARS_MAX).collect();
-    match send_hello(&mut connection, hello).await? {
+    let version = exchange_versions(&mut connection).await?;
+    match ask(&mut connection, hello).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
         PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),
-        response => Ok((connection, response)),
+        response => Ok((connection, response, version)),
     }
 }
 
@@ -232,6 +246,14 @@ pub async fn send_hello(
     hello: &PeerHello,
 ) -> io::Result<PeerResponse> {
     exchange_versions(connection).await?;
+    ask(connection, hello).await
+}
+
+/// Sends the hello on a connection whose version has been agreed, and returns the response.
+async fn ask(
+    connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    hello: &PeerHello,
+) -> io::Result<PeerResponse> {
     FrameWriter::new(&mut *connection).write(hello, &[]).await?;
     Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
 }

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use tidewater_version::{Mismatch, Version};
+
 /// The other end of a connection sent something that the protocol does not allow.
 ///
 /// The cause may be damage in transit, another version of Tidewater, a bug or a hostile peer. In
@@ -12,13 +14,16 @@ pub enum ProtocolError {
     /// The connection did not begin with Tidewater's magic number.
     #[error("the other end is not a Tidewater agent, or only one end uses TLS")]
     NotTidewater,
-    /// The two agents have different values of [`crate::wire::VERSION`].
-    #[error("the other agent speaks protocol {theirs}, and this one {ours}; upgrade the older")]
+    /// The two agents have versions that do not work together.
+    #[error(
+        "the other agent speaks protocol {theirs}, and this one {}. {why}",
+        Version::CURRENT
+    )]
     VersionMismatch {
-        /// The version of this agent.
-        ours: u32,
         /// The version of the other agent.
-        theirs: u32,
+        theirs: Version,
+        /// What an operator must do.
+        why: Mismatch,
     },
     /// The header of the frame with this number is damaged, or a frame was lost or repeated.
     #[error("the header of frame {0} fails its checksum")]

@@ -3,8 +3,8 @@
 //! The receiver begins with [`Reply::Hello`], and the sender continues with [`Message::Start`].
 //! After that the receiver acknowledges each frame, in order, with [`Reply::Applied`].
 //!
-//! The encoding stores the positions of fields and variants, and not their names. Adding, removing
-//! or reordering any of them needs a new [`crate::wire::VERSION`].
+//! The encoding stores the positions of fields and variants, and not their names. So a new version
+//! may only append variants, and may send those only if [`crate::Route::version`] allows it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -154,7 +154,7 @@ pub enum Reply {
         durable: Position,
     },
     /// The response to the cutover message: the disk record after the receiver's compare-and-swap.
-    CasResult(Box<DiskRecord>),
+    CasResult(#[serde(with = "super::as_json")] Box<DiskRecord>),
     /// The receiver is ending the stream, for the reason given.
     Failed(String),
     /// The receiver is waiting for its disk. The connection works, so a new one would not help.

@@ -3,6 +3,7 @@
 //! [`message`] defines the messages and replies, [`wire`] puts them into checksummed frames, and
 //! [`compression`] shrinks copied blocks. Nothing here depends on the sender or the receiver.
 
+mod as_json;
 pub(crate) mod compression;
 pub(crate) mod error;
 pub(crate) mod lane;

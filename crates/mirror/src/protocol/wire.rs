@@ -13,13 +13,11 @@ use bytes::{Buf, BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewater_version::Version;
 use tidewater_volume::Buffer;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::protocol::error::ProtocolError;
-
-/// The version of the protocol between agents. Agents with different versions refuse each other.
-pub const VERSION: u32 = 7;
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
 const HEADER_BYTES: usize = 16;
@@ -27,28 +25,22 @@ const HEADER_BYTES: usize = 16;
 /// The limit on a mirror stream's frames. It applies to the value and to the payload separately.
 pub const FRAME_BYTES_MAX: usize = 8 << 20;
 
-/// Sends this agent's protocol version, and checks the other agent's. Both ends call this first.
-/// Its eight bytes must keep their layout in every version.
+/// Sends this agent's version, reads the other agent's, and returns the version that both then speak.
+/// Both ends call this first. Its eight bytes must keep their layout in every version.
 pub async fn exchange_versions(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-) -> io::Result<()> {
+) -> io::Result<Version> {
     stream
-        .write_u64_le(u64::from(VERSION) << 32 | u64::from(MAGIC))
+        .write_u64_le(u64::from(Version::CURRENT.0) << 32 | u64::from(MAGIC))
         .await?;
     stream.flush().await?;
     let magic = stream.read_u32_le().await?;
-    let version = stream.read_u32_le().await?;
+    let theirs = Version(stream.read_u32_le().await?);
     if magic != MAGIC {
         return Err(ProtocolError::NotTidewater.into());
     }
-    if version != VERSION {
-        return Err(ProtocolError::VersionMismatch {
-            ours: VERSION,
-            theirs: version,
-        }
-        .into());
-    }
-    Ok(())
+    let agreed = Version::CURRENT.agree(theirs);
+    Ok(agreed.map_err(|why| ProtocolError::VersionMismatch { theirs, why })?)
 }
 
 fn header_crc(fields: &[u8], number: u64) -> u32 {

@@ -58,7 +58,7 @@ fn a_move_to_an_agent_of_another_protocol_says_so_and_waits_for_its_upgrade() ->
             });
             let has_said_so = wait_until("the move to say why it waits", TIMEOUT, || {
                 let error = cli.move_show(&job.id)?.error.unwrap_or_default();
-                Ok(error.contains("speaks protocol 999") && error.contains("upgrade the older"))
+                Ok(error.contains("speaks protocol 999") && error.contains("Upgrade the older"))
             });
             // A connection that sends nothing tells the fake agent to stop.
             TcpStream::connect(birch.listen_address())?;

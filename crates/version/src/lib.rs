@@ -1,0 +1,146 @@
+//! Decides which versions of Tidewater work together.
+//!
+//! One number covers the protocol between agents, the HTTP API and the registry's entries. The files
+//! on a host have a number of their own, because only that host reads them. There are two rules:
+//!
+//! 1. Two programs that talk to each other may be one version apart, and then both speak the older
+//!    version ([`Version::agree`]).
+//! 2. The registry stores the *cluster's version*, and every daemon runs that version or the next
+//!    ([`Version::admit`]). An operator raises it once every daemon has been upgraded. Until then no
+//!    daemon stores anything that only the next version understands.
+//!
+//! CONTRIBUTING.md says how to change a format.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A version of the formats in which Tidewater's programs talk to each other and share the registry.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(transparent)]
+pub struct Version(pub u32);
+
+/// Why two versions cannot work together. The message says what an operator must do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Mismatch {
+    /// One version is older than [`Version::FIRST`].
+    #[error(
+        "Versions before {} work with no other, and cannot be upgraded in place. Start a new \
+         cluster, and import the disks' images into it",
+        Version::FIRST
+    )]
+    Unsupported,
+    /// The versions are two or more apart.
+    #[error(
+        "Only consecutive versions work together. Upgrade the older to version {next} first, or go \
+         back to that version on the newer"
+    )]
+    TooFarApart {
+        /// The version that follows the older one.
+        next: Version,
+    },
+    /// A daemon is older than the cluster's version.
+    #[error("It has missed an upgrade. Upgrade it to version {next}")]
+    BehindCluster {
+        /// The version that follows the daemon's.
+        next: Version,
+    },
+    /// A daemon is two or more versions newer than the cluster's version.
+    #[error(
+        "A cluster is upgraded one version at a time. Run version {next} everywhere first, and then \
+         `tidewater upgrade finish`"
+    )]
+    AheadOfCluster {
+        /// The version that follows the cluster's.
+        next: Version,
+    },
+}
+
+impl Version {
+    /// The first version that works with any other.
+    pub const FIRST: Self = Self(8);
+
+    /// The first version whose streams may carry data that is compressed with zstd.
+    pub const ZSTD: Self = Self(9);
+
+    /// The version of this build.
+    pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
+
+    /// Returns the version that follows this one.
+    #[must_use]
+    pub const fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// Returns the version that two programs speak with each other. Both reach the same result, so
+    /// the older one accepts a newer peer without knowing anything about that peer's formats.
+    pub fn agree(self, other: Self) -> Result<Self, Mismatch> {
+        let (older, newer) = (self.min(other), self.max(other));
+        if older < Self::FIRST {
+            Err(Mismatch::Unsupported)
+        } else if newer > older.next() {
+            Err(Mismatch::TooFarApart { next: older.next() })
+        } else {
+            Ok(older)
+        }
+    }
+
+    /// Fails unless a cluster of this version may have a controller or an agent of version `daemon`.
+    pub fn admit(self, daemon: Self) -> Result<(), Mismatch> {
+        if self.min(daemon) < Self::FIRST {
+            Err(Mismatch::Unsupported)
+        } else if daemon < self {
+            let next = daemon.next();
+            Err(Mismatch::BehindCluster { next })
+        } else if daemon > self.next() {
+            Err(Mismatch::AheadOfCluster { next: self.next() })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn versions() -> impl Iterator<Item = Version> {
+        (0..14).chain([u32::MAX]).map(Version)
+    }
+
+    #[test]
+    fn consecutive_versions_speak_the_older_and_others_are_refused() {
+        assert_eq!(Version(9).agree(Version(9)), Ok(Version(9)));
+        assert_eq!(Version(9).agree(Version(8)), Ok(Version(8)));
+        assert_eq!(Version(8).agree(Version(7)), Err(Mismatch::Unsupported));
+        assert_eq!(
+            Version(8).agree(Version(10)),
+            Err(Mismatch::TooFarApart { next: Version(9) })
+        );
+    }
+
+    #[test]
+    fn both_ends_of_a_connection_reach_the_same_result() {
+        for (one, other) in versions().flat_map(|one| versions().map(move |other| (one, other))) {
+            assert_eq!(one.agree(other), other.agree(one));
+        }
+    }
+
+    #[test]
+    fn any_two_daemons_that_a_cluster_admits_can_speak_its_version_or_a_later_one() {
+        for cluster in versions() {
+            let admitted = || versions().filter(move |daemon| cluster.admit(*daemon).is_ok());
+            for (one, other) in admitted().flat_map(|one| admitted().map(move |it| (one, it))) {
+                assert!(one.agree(other).unwrap() >= cluster);
+            }
+        }
+    }
+}
