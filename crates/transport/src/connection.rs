@@ -10,6 +10,7 @@ use tokio_rustls::TlsStream;
 
 use crate::cert_proof::ClientCertProof;
 use crate::identity::Identity;
+use crate::read_ahead::ReadAhead;
 use crate::socket::{Socket, forward_io};
 
 /// How much data TLS may encrypt before the socket takes it, and so how much can be sent in one
@@ -33,7 +34,7 @@ pub struct Connection {
 #[derive(Debug)]
 enum Stream {
     Plain(Socket),
-    Tls(Box<TlsStream<Socket>>),
+    Tls(Box<TlsStream<ReadAhead>>),
 }
 
 impl Connection {
@@ -63,7 +64,7 @@ impl Connection {
 
     /// Wraps a stream whose TLS handshake has succeeded.
     pub(crate) fn secured(
-        mut stream: TlsStream<Socket>,
+        mut stream: TlsStream<ReadAhead>,
         cert_proof: Option<ClientCertProof>,
     ) -> Self {
         match &mut stream {
@@ -93,10 +94,10 @@ impl Connection {
         }
     }
 
-    /// Returns the bare socket, on which a TLS handshake can start.
-    pub(crate) fn into_socket(self) -> io::Result<Socket> {
+    /// Returns the socket, on which a TLS handshake can start.
+    pub(crate) fn into_socket(self) -> io::Result<ReadAhead> {
         match self.stream {
-            Stream::Plain(socket) => Ok(socket),
+            Stream::Plain(socket) => Ok(ReadAhead::new(socket)),
             Stream::Tls(_) => Err(io::Error::other("the connection already uses TLS")),
         }
     }
@@ -105,14 +106,14 @@ impl Connection {
     pub(crate) fn reregister(&mut self) -> io::Result<()> {
         match &mut self.stream {
             Stream::Plain(socket) => socket.reregister(),
-            Stream::Tls(tls) => tls.get_mut().0.reregister(),
+            Stream::Tls(tls) => tls.get_mut().0.socket.reregister(),
         }
     }
 
     fn socket(&self) -> &Socket {
         match &self.stream {
             Stream::Plain(socket) => socket,
-            Stream::Tls(tls) => tls.get_ref().0,
+            Stream::Tls(tls) => &tls.get_ref().0.socket,
         }
     }
 }

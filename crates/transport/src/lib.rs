@@ -21,6 +21,7 @@ mod handshake_limiter;
 mod identity;
 mod liveness;
 mod low_water;
+mod read_ahead;
 mod revocation;
 mod security;
 mod socket;

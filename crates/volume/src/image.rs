@@ -10,11 +10,13 @@ use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tidewater_device::Buffer;
 
+use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
 use crate::heat_map::WriteHeatMap;
 use crate::state::{Cache, StateFile};
 use crate::storage::{
-    Completion, File, Operation, Reservation, Reserve, block_on, data_in, is_out_of_space, unblock,
+    Access, Completion, File, Operation, Reservation, Reserve, block_on, data_in, is_out_of_space,
+    unblock,
 };
 use crate::sync_counter::SyncCounter;
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory};
@@ -240,10 +242,27 @@ impl Image {
     /// No write is put over a later one, even for a moment. After an error any of them may have
     /// landed.
     pub(crate) fn apply_all(&self, writes: &[WriteOp]) -> io::Result<()> {
+        self.apply_in_turns(writes, &CopyQueue::default())
+    }
+
+    /// Like [`Image::apply_all`], on a drive that is shared.
+    pub(crate) fn apply_in_turns(&self, writes: &[WriteOp], turns: &CopyQueue) -> io::Result<()> {
         let (data, trims) = net_data_and_trims(writes);
         trims.iter().try_for_each(|trim| self.apply(trim))?;
-        let without_space = block_on(self.write_at_depth(&data, |_| {}))?;
-        without_space.iter().try_for_each(|write| self.apply(write))
+        let request_bytes = turns.request_bytes(Access::Write);
+        let data = data
+            .into_iter()
+            .flat_map(|write| write.split(request_bytes));
+        let data: Vec<_> = data.collect();
+        let results = adjacent_runs(&data, request_bytes).map(|(run, bytes)| {
+            turns.in_turn(Access::Write, bytes, async move || {
+                let parts = run.iter().filter_map(WriteOp::data).cloned().collect();
+                self.submit_write(run[0].bytes().start, parts).await
+            })
+        });
+        // Every write has ended by the time that this returns, also after an error.
+        let results = stream::iter(results).buffer_unordered(WRITE_DEPTH);
+        block_on(results.fold(Ok(()), async |all, result| all.and(result)))
     }
 
     /// Like [`Image::apply_all`], for writes that must not fail for lack of space.
@@ -282,7 +301,7 @@ impl Image {
             data.is_sorted_by(|write, next| write.bytes().end <= next.bytes().start),
             "overlapping writes are never in flight together"
         );
-        let mut runs = adjacent_runs(data).peekable();
+        let mut runs = adjacent_runs(data, JOINED_BYTES_MAX).peekable();
         let mut without_space = Vec::new();
         let mut result = Ok(());
         let mut in_flight = FuturesUnordered::new();
@@ -485,13 +504,16 @@ fn net_data_and_trims(writes: &[WriteOp]) -> (Vec<WriteOp>, Vec<WriteOp>) {
 
 /// Groups `writes`, which are sorted data, into runs that can each be one write. Each comes with its
 /// size.
-fn adjacent_runs(mut writes: &[WriteOp]) -> impl Iterator<Item = (&[WriteOp], u64)> {
+fn adjacent_runs(
+    mut writes: &[WriteOp],
+    bytes_max: u64,
+) -> impl Iterator<Item = (&[WriteOp], u64)> {
     std::iter::from_fn(move || {
         let mut bytes = writes.first()?.bytes();
         let mut count = 1;
         while let Some(next) = writes.get(count).map(WriteOp::bytes)
             && next.start == bytes.end
-            && next.end - bytes.start <= JOINED_BYTES_MAX
+            && next.end - bytes.start <= bytes_max
             && count < JOINED_PARTS_MAX
         {
             bytes.end = next.end;

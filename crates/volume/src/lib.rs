@@ -17,6 +17,7 @@
 mod attachments;
 pub mod crash;
 mod doubt;
+mod drive_queue;
 mod error;
 mod extents;
 mod fingerprint;
@@ -37,6 +38,7 @@ mod units;
 mod volume;
 mod write_op;
 
+pub use drive_queue::{CopyQueue, DriveQueue, GuestRequest};
 pub use error::{Corruption, VolumeError};
 pub use gate::Gate;
 pub use image::Image;

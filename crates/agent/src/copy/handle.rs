@@ -188,12 +188,9 @@ impl LocalCopy {
         request: Request,
         hung_up: impl Future<Output = ()>,
     ) -> Result<Reply, Error> {
-        if matches!(
-            request,
-            Request::Read { .. } | Request::Flush | Request::Write { fua: true, .. }
-        ) {
-            self.drive_share.note_waiting_guest(Instant::now());
-        }
+        let is_staged =
+            matches!(request, Request::Write { fua: false, .. }) && self.volume.is_tracked();
+        let _on_drive = (!is_staged).then(|| self.drive_share.queue.begin_guest_request());
         let is_replaced = |record: &DiskRecord| {
             record.owner.copy != self.id() && record.epoch > self.volume.epochs().won
         };

@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::message::Key;
 
-/// How many lanes a stream may have.
-pub(crate) const LANES: u8 = 3;
+/// How many lanes a stream may have. On an older processor one carries about 8 Gb/s, so this leaves
+/// some to spare at 25 Gb/s.
+pub(crate) const LANES: u8 = 5;
 
 /// Names one lane of one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,11 +13,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidewater_ownership::{DiskRecord, Epoch};
-use tidewater_volume::{Buffer, Checkpoint, Runs, Volume, crash, unblock};
+use tidewater_volume::{Buffer, Checkpoint, CopyQueue, Runs, Volume, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, WriteHalf};
 use tokio::sync::{Mutex, mpsc, watch};
 
-use crate::pacing::drive_share::{DriveShare, WRITE_TURN_BYTES};
+use crate::pacing::drive_share::DriveShare;
 use crate::protocol::lane::StreamId;
 use crate::protocol::message::{Content, CutoverMessage, Message, Reply};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
@@ -87,7 +87,6 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
     let (reader, writer) = tokio::io::split(connection);
     let receiver = Receiver {
         volume,
-        drive: target.drive(),
         replies: Mutex::new(FrameWriter::new(writer)),
         background_work: Arc::default(),
         ordered_work: Arc::default(),
@@ -178,31 +177,9 @@ async fn read_frame(
     }
 }
 
-/// Applies `batch` at once if no guest waits for the drive, and otherwise a few frames in each turn.
-fn apply_beside_guests(
-    inbound: &mut Inbound,
-    mut batch: Vec<Arrival>,
-    drive: &DriveShare,
-) -> io::Result<Vec<Runs>> {
-    let mut differing = Vec::new();
-    while !batch.is_empty() && drive.has_waiting_guests(Instant::now()) {
-        let mut bytes = 0;
-        let fitting = batch.iter().take_while(|(_, payload)| {
-            bytes += payload.len() as u64;
-            bytes <= WRITE_TURN_BYTES
-        });
-        let count = fitting.count().max(1);
-        let part = batch.drain(..count).collect();
-        differing.extend(drive.in_turn(bytes.min(WRITE_TURN_BYTES), || inbound.apply_batch(part))?);
-    }
-    differing.extend(inbound.apply_batch(batch)?);
-    Ok(differing)
-}
-
 /// What the loops of one stream share.
 struct Receiver<'a, W> {
     volume: &'a Arc<Volume>,
-    drive: Arc<DriveShare>,
     replies: Mutex<FrameWriter<W>>,
     /// Held by work on another thread that overlaps with later frames.
     background_work: Arc<Mutex<()>>,
@@ -223,6 +200,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         let (volume, bytes_received) = (Arc::clone(self.volume), target.bytes_received());
         let open = move |_: &Volume| Inbound::open(&volume, bytes_received);
         let (mut inbound, hello) = self.run_holding(&self.ordered_work, open).await?;
+        inbound.share_drive(CopyQueue::new(&target.drive().queue));
         self.reply(Reply::Hello(hello)).await?;
         let mut next = None;
         let mut is_catching_up = false;
@@ -314,14 +292,8 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 .map(|(_, payload)| payload.len())
                 .sum::<usize>()
                 <= INLINE_BYTES_MAX;
-        // A standby's stream does not make room for guests, because a guest may be waiting for it.
-        let shares_drive = !is_quick && self.volume.replica().point().is_none();
-        let drive = shares_drive.then(|| Arc::clone(&self.drive));
         let apply = move |_: &Volume| {
-            let differing = match drive {
-                Some(drive) => apply_beside_guests(&mut inbound, batch, &drive)?,
-                None => inbound.apply_batch(batch)?,
-            };
+            let differing = inbound.apply_batch(batch)?;
             Ok((inbound, differing))
         };
         let (inbound, differing) = self.run_in_order(is_quick, apply).await?;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_ownership::Epoch;
 use tidewater_volume::{
-    BLOCK_BYTES, COUNT_MAX, Checkpoint, PackedBlocks, Replica, ResumeState, Runs, Volume, WriteOp,
-    block_count, crash,
+    BLOCK_BYTES, COUNT_MAX, Checkpoint, CopyQueue, PackedBlocks, ResumeState, Runs, Volume,
+    WriteOp, block_count, crash,
 };
 
 use crate::protocol::compression::decompress;
@@ -64,6 +64,7 @@ pub struct Inbound {
     frames: u64,
     /// Whether this stream has sealed a recovery point. The first one is always made durable.
     has_sealed_point: bool,
+    turns: CopyQueue,
 }
 
 /// Writes from one or more frames, which will be given to the drive together.
@@ -74,21 +75,21 @@ struct PendingWrites {
 }
 
 impl PendingWrites {
-    fn push(&mut self, write: WriteOp, replica: &Replica) -> io::Result<()> {
+    fn push(&mut self, write: WriteOp, inbound: &Inbound) -> io::Result<()> {
         self.cost_bytes += write.cost_bytes();
         self.writes.push(write);
         if self.cost_bytes < PENDING_BYTES_MAX {
             return Ok(());
         }
-        self.write(replica)
+        self.write(inbound)
     }
 
-    fn write(&mut self, replica: &Replica) -> io::Result<()> {
+    fn write(&mut self, inbound: &Inbound) -> io::Result<()> {
         let Self { writes, .. } = std::mem::take(self);
         if writes.is_empty() {
             return Ok(());
         }
-        replica.apply_all(writes)
+        (inbound.volume.replica()).apply_in_turns(writes, &inbound.turns)
     }
 }
 
@@ -112,9 +113,15 @@ impl Inbound {
                 start: None,
                 frames: 0,
                 has_sealed_point: false,
+                turns: CopyQueue::default(),
             },
             hello,
         ))
+    }
+
+    /// Makes the stream's writes to the image take turns on a drive that is shared.
+    pub(crate) fn share_drive(&mut self, turns: CopyQueue) {
+        self.turns = turns;
     }
 
     /// Returns whether every [`Step::Save`] must have finished before `message` is applied.
@@ -183,11 +190,11 @@ impl Inbound {
             if let [(spans, payload)] = group {
                 differing.push(self.apply_spans(spans, payload.clone(), &key, &mut pending)?);
             } else {
-                pending.write(self.volume.replica())?;
+                pending.write(self)?;
                 differing.extend(self.compare_together(group, &key)?);
             }
         }
-        pending.write(self.volume.replica())?;
+        pending.write(self)?;
         Ok(differing)
     }
 
@@ -347,18 +354,18 @@ impl Inbound {
             let offset = bytes.start;
             let length = bytes.end - bytes.start;
             if matches!(content, Content::Hashes | Content::ExpectZeroes) {
-                pending.write(replica)?;
+                pending.write(self)?;
             }
             match content {
                 Content::Data => {
                     let data = take(length)?;
-                    pending.push(WriteOp::Data { offset, data }, replica)?;
+                    pending.push(WriteOp::Data { offset, data }, self)?;
                 }
                 Content::Compressed(compressed_bytes) => {
                     let data = decompress(&take(*compressed_bytes)?, length)?;
-                    pending.push(WriteOp::Data { offset, data }, replica)?;
+                    pending.push(WriteOp::Data { offset, data }, self)?;
                 }
-                Content::Zeroes => pending.push(WriteOp::Zero { offset, length }, replica)?,
+                Content::Zeroes => pending.push(WriteOp::Zero { offset, length }, self)?,
                 Content::Hashes => {
                     compared_bytes += length;
                     if compared_bytes > COMPARED_BYTES_MAX || !offset.is_multiple_of(BLOCK_BYTES) {

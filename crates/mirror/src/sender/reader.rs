@@ -3,9 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_volume::{CopyBatch, PeerTracker, WriteOp, crash};
+use tidewater_volume::{CopyBatch, CopyQueue, PeerTracker, WriteOp, block_on, crash};
 
-use crate::pacing::drive_share::DriveShare;
 use crate::protocol::compression::Compressor;
 use crate::protocol::message::{Blocks, Frame, Key};
 
@@ -23,22 +22,18 @@ impl Reader {
     ///
     /// This blocks. Copy batches may be read in any order, but must be sent in the planned order.
     pub fn read(&self, copy_batch: &CopyBatch) -> io::Result<Frame> {
-        Ok(self.encode(copy_batch, self.read_image(copy_batch)?))
+        block_on(self.read_in_turns(copy_batch, &CopyQueue::default()))
     }
 
-    /// Like [`Reader::read`], but first waits for a turn on `drive`.
-    pub(crate) fn read_in_turn(
+    /// Like [`Reader::read`], on a drive that is shared. One thread may run several of these.
+    pub(crate) async fn read_in_turns(
         &self,
         copy_batch: &CopyBatch,
-        drive: &DriveShare,
+        turns: &CopyQueue,
     ) -> io::Result<Frame> {
-        let writes = drive.in_turn(copy_batch.data_bytes(), || self.read_image(copy_batch))?;
-        Ok(self.encode(copy_batch, writes))
-    }
-
-    fn read_image(&self, copy_batch: &CopyBatch) -> io::Result<Vec<WriteOp>> {
         crash::point("claim-before-read");
-        self.peer_tracker.read(copy_batch)
+        let writes = self.peer_tracker.read(copy_batch, turns).await?;
+        Ok(self.encode(copy_batch, writes))
     }
 
     fn encode(&self, copy_batch: &CopyBatch, writes: Vec<WriteOp>) -> Frame {

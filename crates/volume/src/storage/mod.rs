@@ -34,6 +34,7 @@ pub use limits::Limits;
 pub use local::{ImportedFile, LocalDirectory, OtherUsers};
 pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, unblock};
 pub(crate) use queue::{Worker, on_blocking_thread};
+pub(crate) use range_lock::Access;
 pub use records::{Reader, Writer};
 pub(crate) use reserve::Reservation;
 pub use reserve::{RESERVE_FILE, Reserve, WithReserve};

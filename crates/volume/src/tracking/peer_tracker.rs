@@ -4,15 +4,17 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesOrdered;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_ownership::CopyId;
 use tokio::sync::Notify;
 
 use super::backlog::Backlog;
+use crate::drive_queue::CopyQueue;
 use crate::image::Image;
-use crate::storage::{block_on, unblock};
-use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count};
+use crate::storage::{Access, unblock};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, pieces};
 use crate::write_op::WriteOp;
 
 /// The most runs in one copy batch, so that scattered blocks do not make it slow to read. The value
@@ -21,9 +23,6 @@ const RUNS_MAX: usize = 128;
 /// A dirty run this long may be part of a trim, which is far quicker to skip than to read. The
 /// value is a judgement, and was not measured.
 const TRIM_BLOCKS_MIN: u64 = 16;
-/// How many of a copy batch's runs are read at once. A drive needs about this many small reads to
-/// reach its rate.
-const READ_DEPTH: usize = 32;
 /// What is left of a first pass is estimated from this many equal slices, and from the first
 /// [`SAMPLED_EXTENTS`] of each. A thin disk of 2 TiB can have tens of millions of extents, and the
 /// peer would give the stream up before all were counted. Both values are judgements.
@@ -246,8 +245,13 @@ impl PeerTracker {
         Ok(Some(Next::Data(run)))
     }
 
-    /// Reads a copy batch. The caller then closes it with [`Backlog::close_copy_batch`].
-    pub fn read(&self, copy_batch: &CopyBatch) -> io::Result<Vec<WriteOp>> {
+    /// Reads a copy batch, on a thread that may block. The caller then closes it with
+    /// [`Backlog::close_copy_batch`].
+    pub async fn read(
+        &self,
+        copy_batch: &CopyBatch,
+        turns: &CopyQueue,
+    ) -> io::Result<Vec<WriteOp>> {
         let mut writes = Vec::with_capacity(copy_batch.holes.len() + copy_batch.data.len());
         for &hole in &copy_batch.holes {
             // A write that landed here just before the batch was taken left no mark, so look again.
@@ -256,23 +260,27 @@ impl PeerTracker {
             }
             writes.push(WriteOp::zero(self.bytes(hole)));
         }
-        writes.extend(self.read_data(copy_batch)?);
+        writes.extend(self.read_data(copy_batch, turns).await?);
         // After a failed sync, what was read may be older than what was written.
         self.image.check().map(|()| writes)
     }
 
-    fn read_data(&self, copy_batch: &CopyBatch) -> io::Result<Vec<WriteOp>> {
-        let reads = copy_batch.data.iter().map(|run| {
-            let bytes = self.bytes(*run);
+    async fn read_data(
+        &self,
+        copy_batch: &CopyBatch,
+        turns: &CopyQueue,
+    ) -> io::Result<Vec<WriteOp>> {
+        let request_bytes = turns.request_bytes(Access::Read);
+        let read = |bytes: ByteRange| {
             let offset = bytes.start;
-            self.image
-                .submit_read(bytes)
-                .map_ok(move |buffer| WriteOp::Data {
-                    offset,
-                    data: buffer.freeze(),
-                })
-        });
-        block_on(stream::iter(reads).buffered(READ_DEPTH).try_collect())
+            turns.in_turn(Access::Read, bytes.end - offset, async move || {
+                let data = self.image.submit_read(bytes).await?.freeze();
+                Ok(WriteOp::Data { offset, data })
+            })
+        };
+        let runs = copy_batch.data.iter().map(|run| self.bytes(*run));
+        let reads = runs.flat_map(|run| pieces(run, request_bytes)).map(read);
+        reads.collect::<FuturesOrdered<_>>().try_collect().await
     }
 
     fn bytes(&self, blocks: BlockRange) -> ByteRange {

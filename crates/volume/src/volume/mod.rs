@@ -237,6 +237,11 @@ impl Volume {
         self.tracker.read().clone()
     }
 
+    /// Whether writes are tracked, and so are acknowledged before the drive has them.
+    pub fn is_tracked(&self) -> bool {
+        self.tracker.read().is_some()
+    }
+
     /// Returns the epochs that were last made durable. This never waits for a sync.
     pub fn epochs(&self) -> DurableEpochs {
         self.state.get().epochs

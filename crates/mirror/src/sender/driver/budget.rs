@@ -21,6 +21,8 @@ use crate::sender::planner::SendAllowance;
 const FRAME_TIME: Duration = Duration::from_millis(3);
 /// On a slow link, frames stay large enough that their headers and system calls cost little.
 const FRAME_DATA_BYTES_MIN: u64 = 16 << 10;
+/// On a fast link, larger frames would only wait longer for their last byte.
+const FRAME_DATA_BYTES_MAX: u64 = 512 << 10;
 /// After a wait for a shared link, that link counts as the bottleneck for this long.
 const LINK_BOUND_TIME: Duration = Duration::from_millis(500);
 /// The longest sleep for tokens, so that a change of rate is soon noticed.
@@ -109,10 +111,7 @@ impl<'a> Budget<'a> {
         SendAllowance {
             frame_bytes: 1
                 << frame_bytes
-                    .clamp(
-                        FRAME_DATA_BYTES_MIN,
-                        self.mirror.drive.depth(now).request_bytes,
-                    )
+                    .clamp(FRAME_DATA_BYTES_MIN, FRAME_DATA_BYTES_MAX)
                     .ilog2(),
             may_copy: self.copy_delay(now).is_zero(),
             bytes_per_second: links().filter_map(PriorityTokenBucket::guest_share).min(),

@@ -144,7 +144,7 @@ impl<'a> ControlLoop<'a> {
             return Err(Error::PeerSilent(SILENCE_TIMEOUT));
         }
         if outbound.tracker().applied_until() + STAGED_WRITES_LATE < now {
-            self.stream.mirror.drive.note_waiting_guest(now);
+            self.stream.mirror.drive.queue.note_late_writes(now);
         }
         let allowance = budget.allowance(now);
         outbound.share_memory_with(budget.other_busy_standbys(outbound.is_busy_standby()));
@@ -266,7 +266,7 @@ impl<'a> ControlLoop<'a> {
                         budget.charge_copy_batch(bytes, now);
                     }
                     may_prepay = may_prepay && budget.copy_delay(now).is_zero();
-                    Queued::Reading(self.stream.reads.push(copy_batch, now), prepaid)
+                    Queued::Reading(self.stream.reads.push(copy_batch), prepaid)
                 }
             };
             self.queue
@@ -302,7 +302,7 @@ impl<'a> ControlLoop<'a> {
         let bytes_remaining = outbound.bytes_remaining();
         let reading_since = self.stream.reading_since.get();
         let is_yielding = reading_since.is_some()
-            && mirror.drive.has_waiting_guests(now)
+            && mirror.drive.queue.is_limited_by_guests(now)
             && !self.stream.budget.is_link_bound(now);
         {
             let mut stats = mirror.stats.lock();

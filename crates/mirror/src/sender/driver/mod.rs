@@ -102,7 +102,7 @@ impl Mirror {
         let stream = Stream {
             mirror: self,
             lanes: Lanes::new(id, lanes_above, Instant::now()),
-            reads: ReadQueue::new(outbound.reader(), &self.drive),
+            reads: ReadQueue::new(outbound.reader(), &self.drive.queue),
             outbound: outbound.into(),
             budget: Budget::new(self, route),
             started: Instant::now(),

@@ -1,21 +1,25 @@
-//! Reads a stream's copy batches on a few other threads, in the order in which they were planned.
+//! Reads a stream's copy batches on other threads, in the order in which they were planned.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidewater_volume::CopyBatch;
+use tidewater_volume::{CopyBatch, CopyQueue, DriveQueue, block_on};
 use tokio::sync::oneshot;
 
-use crate::pacing::drive_share::DriveShare;
 use crate::protocol::message::Frame;
 use crate::sender::reader::Reader;
 
-/// Hashing or compressing a batch takes longer than reading it, so it gets this many more threads.
-/// The value is a judgement.
-const ENCODING_THREADS: usize = 4;
+/// While one thread wakes and handles what it has read, the other keeps the drive busy.
+const READING_THREADS: usize = 2;
+/// Each reads this many batches together, which makes more than the drive is given at once.
+const OPEN_BATCHES_MAX: usize = 3;
+/// Hashing or compressing a batch takes longer than reading it, so up to this many threads do that,
+/// with one batch each. The value is a judgement.
+const ENCODING_THREADS: usize = 8;
 
 /// The frame of a copy batch, once that has been read. Dropping it cancels a read that has not begun.
 pub(super) type PendingFrame = oneshot::Receiver<io::Result<Frame>>;
@@ -25,19 +29,46 @@ pub(super) type PendingFrame = oneshot::Receiver<io::Result<Frame>>;
 /// A thread goes from one batch to the next without being woken, and ends when none is left.
 pub(super) struct ReadQueue {
     reader: Arc<Reader>,
-    drive: Arc<DriveShare>,
+    drive: Arc<DriveQueue>,
     state: Mutex<State>,
 }
 
+type Job = (CopyBatch, oneshot::Sender<io::Result<Frame>>);
+
 #[derive(Default)]
 struct State {
-    waiting: VecDeque<(CopyBatch, oneshot::Sender<io::Result<Frame>>)>,
+    waiting: VecDeque<Job>,
     threads: usize,
-    threads_max: usize,
+    /// Whether the newest batch is to be hashed or compressed.
+    must_encode: bool,
+}
+
+impl State {
+    fn threads_max(&self) -> usize {
+        if self.must_encode {
+            ENCODING_THREADS
+        } else {
+            READING_THREADS
+        }
+    }
+
+    /// Returns the next batch for a thread that is reading `open` batches, if it should take one. A
+    /// thread that is left with none must end, and is no longer counted.
+    fn take(&mut self, open: usize) -> Option<Job> {
+        let open_max = if self.must_encode {
+            1
+        } else {
+            OPEN_BATCHES_MAX
+        };
+        let may_take = open < open_max && self.threads <= self.threads_max();
+        let job = self.waiting.pop_front_if(|_| may_take);
+        self.threads -= usize::from(job.is_none() && open == 0);
+        job
+    }
 }
 
 impl ReadQueue {
-    pub(super) fn new(reader: &Arc<Reader>, drive: &Arc<DriveShare>) -> Arc<Self> {
+    pub(super) fn new(reader: &Arc<Reader>, drive: &Arc<DriveQueue>) -> Arc<Self> {
         Arc::new(Self {
             reader: Arc::clone(reader),
             drive: Arc::clone(drive),
@@ -45,17 +76,15 @@ impl ReadQueue {
         })
     }
 
-    pub(super) fn push(self: &Arc<Self>, copy_batch: CopyBatch, now: Instant) -> PendingFrame {
+    pub(super) fn push(self: &Arc<Self>, copy_batch: CopyBatch) -> PendingFrame {
         let (frame, pending) = oneshot::channel();
-        let must_encode = copy_batch.compare || self.reader.compressor.is_compressing();
         let mut state = self.state.lock();
-        state.threads_max =
-            self.drive.depth(now).requests + usize::from(must_encode) * ENCODING_THREADS;
+        state.must_encode = copy_batch.compare || self.reader.compressor.is_compressing();
         state.waiting.push_back((copy_batch, frame));
-        if state.threads < state.threads_max {
+        if state.threads < state.threads_max() {
             state.threads += 1;
             let queue = Arc::clone(self);
-            tokio::task::spawn_blocking(move || queue.read_waiting());
+            tokio::task::spawn_blocking(move || block_on(queue.read_waiting()));
         }
         pending
     }
@@ -65,20 +94,23 @@ impl ReadQueue {
         !self.state.lock().waiting.is_empty()
     }
 
-    fn read_waiting(&self) {
+    async fn read_waiting(&self) {
+        let turns = CopyQueue::new(&self.drive);
+        let mut open = FuturesUnordered::new();
         loop {
-            let mut state = self.state.lock();
-            let is_needed = state.threads <= state.threads_max;
-            let Some((copy_batch, frame)) = state.waiting.pop_front_if(|_| is_needed) else {
-                state.threads -= 1;
+            let job = self.state.lock().take(open.len());
+            if let Some(job) = job {
+                open.push(self.read(job, &turns));
+            } else if open.next().await.is_none() {
                 return;
-            };
-            drop(state);
-            if !frame.is_closed() {
-                frame
-                    .send(self.reader.read_in_turn(&copy_batch, &self.drive))
-                    .ok();
             }
+        }
+    }
+
+    async fn read(&self, (copy_batch, frame): Job, turns: &CopyQueue) {
+        if !frame.is_closed() {
+            let result = self.reader.read_in_turns(&copy_batch, turns).await;
+            frame.send(result).ok();
         }
     }
 }

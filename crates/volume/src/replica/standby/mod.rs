@@ -15,6 +15,7 @@ use super::journal::{JOURNAL_FILES, Journal, Segment};
 use super::snapshot::CopyOnWriteImage;
 use super::spill::{SPILL_FILES, Spill};
 use crate::crash;
+use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
@@ -242,12 +243,18 @@ impl Replica {
 
     /// Has the effect of [`Replica::apply`] for each of `writes` in order, but is faster.
     pub fn apply_all(&self, writes: Vec<WriteOp>) -> io::Result<()> {
+        self.apply_in_turns(writes, &CopyQueue::default())
+    }
+
+    /// Like [`Replica::apply_all`], on a drive that is shared. Staged writes do not wait for their
+    /// turn, because a guest may be waiting for them.
+    pub fn apply_in_turns(&self, writes: Vec<WriteOp>, turns: &CopyQueue) -> io::Result<()> {
         self.wait_for_folding()?;
         let must_spill = self.run_step(|inner| {
             self.admit_write(inner, writes.iter().map(WriteOp::cost_bytes).sum())?;
             match &mut inner.area {
                 StagingArea::Spill(spill) => spill.push_all(&writes, &self.image)?,
-                _ if self.point().is_none() => self.image.apply_all(&writes)?,
+                _ if self.point().is_none() => self.image.apply_in_turns(&writes, turns)?,
                 _ => {
                     let journal = self.journal(inner)?;
                     journal.push(&writes)?;
