@@ -116,7 +116,7 @@ mod tests {
         for _ in 0..2 {
             for sent in [&bulk[..]].into_iter().chain(bulk.chunks(7).take(100)) {
                 writer.write_all(sent).await.unwrap();
-                let mut received = Vec::new();
+                let mut received: Vec<u8> = Vec::new();
                 while received.len() < sent.len() {
                     let mut piece = [0; 4096];
                     let length = reader.read(&mut piece).await.unwrap();

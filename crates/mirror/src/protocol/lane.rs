@@ -16,7 +16,7 @@ use crate::protocol::message::Key;
 
 /// How many lanes a stream may have. On an older processor one carries about 8 Gb/s, so this leaves
 /// some to spare at 25 Gb/s.
-pub(crate) const LANES: u8 = 5;
+pub(crate) const LANES: u8 = 4;
 
 /// Names one lane of one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,9 +23,6 @@ const LOST_AFTER: Duration = Duration::from_millis(1500);
 /// The final throttle has done its work once the writes that the peer lacks would take this long to
 /// send. That time becomes part of the guest's pause. The value is a judgement.
 const SMALL_LAG_TIME: Duration = Duration::from_millis(4);
-/// Staged writes that have waited this long are held up by the drive, so copying makes room for them.
-/// At 300 MB/s that is a little over 4 MiB of writes (`journal/device.md`).
-const STAGED_WRITES_LATE: Duration = Duration::from_millis(15);
 
 /// A lag of this size always counts as small, however slow the link is.
 const SMALL_LAG_BYTES_MIN: u64 = 64 << 10;
@@ -143,9 +140,8 @@ impl<'a> ControlLoop<'a> {
         {
             return Err(Error::PeerSilent(SILENCE_TIMEOUT));
         }
-        if outbound.tracker().applied_until() + STAGED_WRITES_LATE < now {
-            self.stream.mirror.drive.queue.note_late_writes(now);
-        }
+        let staged_wait = now.saturating_duration_since(outbound.tracker().applied_until());
+        (self.stream.mirror.drive.queue).note_staged_wait(staged_wait, now);
         let allowance = budget.allowance(now);
         outbound.share_memory_with(budget.other_busy_standbys(outbound.is_busy_standby()));
         outbound

@@ -1,0 +1,196 @@
+//! Shares a drive between copying and guests.
+//!
+//! Guests only say what they have on the drive, and never wait here. Each request of a copy waits for
+//! its turn, as the [`rule`] decides.
+
+mod guest_waits;
+mod rule;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+
+use self::guest_waits::Waits;
+use self::rule::{Rule, Verdict};
+use crate::storage::Access;
+
+/// A smaller request counts as this large, because it takes the drive about as long.
+const COST_BYTES_MIN: u64 = 32 << 10;
+/// A write counts as this many times smaller. It spends most of its time in the file system, which
+/// must find blocks for it, and not on the drive.
+const WRITE_DISCOUNT: u64 = 4;
+/// The size of the copies' requests. Smaller ones would waste the drive's time, and larger ones gain
+/// nothing.
+const REQUEST_BYTES_MIN: u64 = 128 << 10;
+const REQUEST_BYTES_MAX: u64 = 512 << 10;
+/// Guests' requests come in bursts, so the rule goes by the most that they have had at once, in this
+/// period and the one before. The value is a judgement.
+const PERIOD: Duration = Duration::from_millis(10);
+
+/// What guests and copies have queued on one drive.
+#[derive(Debug, Default)]
+pub struct DriveQueue {
+    guest_requests: AtomicU64,
+    /// The highest value of `guest_requests` in the current period.
+    guest_peak: AtomicU64,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    rule: Rule,
+    period_end: Option<Instant>,
+    last_guest_peak: u64,
+}
+
+/// The requests of one disk's guests on a drive.
+#[derive(Debug)]
+pub struct GuestQueue {
+    drive: Arc<DriveQueue>,
+    waits: Mutex<Waits>,
+}
+
+/// Counts as one request of a guest until it is dropped.
+#[derive(Debug)]
+pub struct GuestRequest<'a>(&'a GuestQueue);
+
+/// The requests of one copying thread, which take turns on a drive in their order of arrival.
+///
+/// A thread never waits for another thread's requests. One that hangs can therefore slow other copies,
+/// but not stop them. The default has a drive to itself.
+#[derive(Debug, Default)]
+pub struct CopyQueue {
+    drive: Arc<DriveQueue>,
+    /// Held by the request that is next.
+    front: tokio::sync::Mutex<()>,
+    requests: AtomicU64,
+    request_ended: Notify,
+}
+
+/// Counts as one request of a copy until it is dropped.
+struct Turn<'a> {
+    queue: &'a CopyQueue,
+    cost_bytes: u64,
+}
+
+impl DriveQueue {
+    /// Records that the oldest staged write of a disk on this drive has `waited` this long.
+    pub fn note_staged_wait(&self, waited: Duration, now: Instant) {
+        self.state.lock().rule.note_staged_wait(waited, now);
+    }
+
+    /// Returns whether guests keep the copies from using the drive fully.
+    pub fn is_limited_by_guests(&self, now: Instant) -> bool {
+        self.state(now).rule.is_limited(now)
+    }
+
+    /// Locks the state, and tells the rule how many requests guests have.
+    fn state(&self, now: Instant) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        if state.period_end.is_none_or(|end| now >= end) {
+            let requests = self.guest_requests.load(Relaxed);
+            state.last_guest_peak = self.guest_peak.swap(requests, Relaxed);
+            state.period_end = Some(now + PERIOD);
+        }
+        state.rule.guest_requests = self.guest_peak.load(Relaxed).max(state.last_guest_peak);
+        state
+    }
+}
+
+impl GuestQueue {
+    /// Creates the queue of a disk whose image is on `drive`.
+    pub fn new(drive: &Arc<DriveQueue>) -> Self {
+        Self {
+            drive: Arc::clone(drive),
+            waits: Mutex::default(),
+        }
+    }
+
+    /// Records that a guest waits for the drive.
+    pub fn begin(&self) -> GuestRequest<'_> {
+        self.waits.lock().begin(Instant::now);
+        let requests = self.drive.guest_requests.fetch_add(1, Relaxed) + 1;
+        if requests > self.drive.guest_peak.load(Relaxed) {
+            self.drive.guest_peak.fetch_max(requests, Relaxed);
+        }
+        GuestRequest(self)
+    }
+}
+
+impl Drop for GuestRequest<'_> {
+    fn drop(&mut self) {
+        let GuestQueue { drive, waits } = self.0;
+        drive.guest_requests.fetch_sub(1, Relaxed);
+        let serial_at = waits.lock().end(Instant::now);
+        if let Some(now) = serial_at {
+            drive.state.lock().rule.note_serial_guest(now);
+        }
+    }
+}
+
+impl CopyQueue {
+    /// Creates the queue of a thread that reads or writes `drive`.
+    pub fn new(drive: &Arc<DriveQueue>) -> Self {
+        Self {
+            drive: Arc::clone(drive),
+            ..Self::default()
+        }
+    }
+
+    /// Returns how large a request should be, so that at least two fit on the drive.
+    pub(crate) fn request_bytes(&self, access: Access) -> u64 {
+        let now = Instant::now();
+        let limit_bytes = self.drive.state(now).rule.limit_bytes(now) * discount(access);
+        let bytes = (limit_bytes / 2).clamp(REQUEST_BYTES_MIN, REQUEST_BYTES_MAX);
+        1 << bytes.ilog2()
+    }
+
+    /// Waits until the drive has room for a request of `bytes`, and then makes it with `submit`. It
+    /// may block, but only while this queue has nothing on the drive.
+    pub(crate) async fn in_turn<T>(
+        &self,
+        access: Access,
+        bytes: u64,
+        submit: impl AsyncFnOnce() -> T,
+    ) -> T {
+        let cost_bytes = bytes.max(COST_BYTES_MIN) / discount(access);
+        let front = self.front.lock().await;
+        loop {
+            let request_ended = self.request_ended.notified();
+            let has_requests = self.requests.load(Relaxed) > 0;
+            let now = Instant::now();
+            let verdict = (self.drive.state(now).rule).begin(cost_bytes, has_requests, now);
+            match verdict {
+                Verdict::Go => break,
+                Verdict::Wait => request_ended.await,
+                Verdict::RestUntil(end) => std::thread::sleep(end - now),
+            }
+        }
+        self.requests.fetch_add(1, Relaxed);
+        let _turn = Turn {
+            queue: self,
+            cost_bytes,
+        };
+        drop(front);
+        submit().await
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let Self { queue, cost_bytes } = *self;
+        (queue.drive.state.lock().rule).end(cost_bytes, Instant::now());
+        queue.requests.fetch_sub(1, Relaxed);
+        queue.request_ended.notify_waiters();
+    }
+}
+
+fn discount(access: Access) -> u64 {
+    match access {
+        Access::Read => 1,
+        Access::Write => WRITE_DISCOUNT,
+    }
+}
