@@ -166,6 +166,14 @@ pub(crate) fn while_mirrored(setup: &Setup, options: &Options, report: &mut Repo
     };
     for product in setup.products()? {
         let mut columns = Vec::new();
+        if is_chosen("bare", &options.only) {
+            let mut outcomes = Vec::new();
+            for pattern in &patterns {
+                outcomes.extend(comparison.bare(slice::from_ref(pattern))?);
+            }
+            let label = "bare".into();
+            columns.push(Column { label, outcomes });
+        }
         for (name, state) in [ALONE, HELD_MOVE, ASYNC_STANDBY, SYNC_STANDBY] {
             let label = format!("{} {name}", product.label);
             if is_chosen(&label, &options.only) {
