@@ -13,7 +13,8 @@ use tokio::sync::MutexGuard;
 use crate::extents::extents;
 use crate::gate::GatePermit;
 use crate::storage::{block_on, is_out_of_space, on_blocking_thread};
-use crate::tracking::{PIECE_BYTES_MAX, Patience, Staged, Tracker};
+use crate::sync_ack::StandbyProgress;
+use crate::tracking::{Front, PIECE_BYTES_MAX, Patience, Staged, Tracker};
 use crate::units::{ByteRange, pieces, within};
 use crate::volume::Volume;
 use crate::write_op::WriteOp;
@@ -53,6 +54,11 @@ impl Volume {
             Request::Flush | Request::Write { fua: true, .. } | Request::Zero { fua: true, .. }
         );
         let mut reply = Reply::Done;
+        // A read may take effect at any moment after it has arrived, so the standby's sign of life
+        // can travel while the drive works.
+        let ticket = matches!(request, Request::Read { .. })
+            .then(|| self.sync_acks().ask(StandbyProgress::default()))
+            .flatten();
         match request {
             Request::Read { offset, length } => {
                 reply = Reply::Data(
@@ -92,19 +98,16 @@ impl Volume {
         if reply != Reply::Done && self.tracker().is_some() {
             self.image().check_readable()?;
         }
-        let mut flushed_sequence = Sequence::ZERO;
+        let mut needed = StandbyProgress::default();
         if durably {
             self.flushes.fetch_add(1, Ordering::Relaxed);
-            let flushed = self.flush_for_guest();
-            let (flushed, confirmed) = tokio::join!(flushed, self.wait_for_standby(true));
-            flushed_sequence = flushed?;
-            confirmed?;
+            needed.durable = self.flush_for_guest().await?;
+            // An empty batch follows the flush, and the standby must receive it: see `mark_flush`.
+            needed.received = self.front().map_or(Sequence::ZERO, |front| front.logged);
         }
-        // Every request waits here for the sync standby, if there is one. For a flush this is the
-        // second wait, and it has two reasons. An empty batch follows the flush, and the standby
-        // must receive it: see `mark_flush`. Synchronous replication may also have begun
-        // while the flush ran.
-        self.wait_for_standby_to_sync(|_| flushed_sequence).await?;
+        // Even a read waits until the standby has every write that it may have seen.
+        needed.written = self.backpressure.written();
+        self.sync_acks().wait(needed, ticket).await?;
         Ok(reply)
     }
 
@@ -144,24 +147,19 @@ impl Volume {
     /// Returns once the sync standby, if guests wait for one, has every write made so far. With
     /// `durably`, the standby must also have synced those writes.
     pub async fn wait_for_standby(&self, durably: bool) -> Result<(), Error> {
-        self.wait_for_standby_to_sync(|newest| if durably { newest } else { Sequence::ZERO })
-            .await
+        let newest = self.front().map_or(Sequence::ZERO, |front| front.newest);
+        let needed = StandbyProgress {
+            written: self.backpressure.written(),
+            received: newest,
+            durable: if durably { newest } else { Sequence::ZERO },
+            ticket: 0,
+        };
+        self.request_apply();
+        self.sync_acks().wait(needed, None).await
     }
 
-    /// Like [`Volume::wait_for_standby`]. The function `durable` is given the newest sequence
-    /// number, and returns the one up to which the standby must also have synced.
-    async fn wait_for_standby_to_sync(
-        &self,
-        durable: impl Fn(Sequence) -> Sequence,
-    ) -> Result<(), Error> {
-        if self.sync_acks().standby().is_none() {
-            return Ok(());
-        }
-        let newest = self
-            .tracker()
-            .map_or(Sequence::ZERO, |tracker| tracker.newest_sequence());
-        self.request_apply();
-        self.sync_acks().wait(newest, durable(newest)).await
+    fn front(&self) -> Option<Front> {
+        self.tracker().map(|tracker| tracker.front())
     }
 
     /// Whether any of the guests' work is waiting for this copy's own device. This never blocks.
@@ -185,21 +183,29 @@ impl Volume {
     pub async fn flush_for_guest(self: &Arc<Self>) -> io::Result<Sequence> {
         let writes = self.writes.load(Ordering::Acquire);
         let Some(tracker) = self.tracker() else {
-            return self.flush_on_thread(writes).await;
+            self.flush_on_thread().await?;
+            // Tracking, and even synchronous replication, may have begun while the flush ran.
+            let Some(tracker) = self.tracker() else {
+                return Ok(Sequence::ZERO);
+            };
+            let flushed = tracker.newest_sequence();
+            return self.mark_flush(&tracker, writes).await.map(|()| flushed);
         };
-        let wait = self.io_wait.begin();
-        tracker.flush().await?;
-        drop(wait);
+        let _wait = self.io_wait.begin();
+        // The standby can sync as soon as the writes are logged, while this copy finishes its part.
+        self.sync_acks().ask(StandbyProgress {
+            durable: tracker.newest_sequence(),
+            ..StandbyProgress::default()
+        });
+        let flushed = tracker.flush().await?;
         self.flushed_since_bump.store(true, Ordering::Release);
-        if self.sync_acks().standby().is_none() {
-            return Ok(tracker.newest_sequence());
-        }
-        self.run_blocking(move |volume| volume.mark_flush(writes))
-            .await
+        self.sync_acks().wake_stream();
+        self.mark_flush(&tracker, writes).await?;
+        Ok(flushed)
     }
 
-    /// Like [`Volume::flush_for_guest`], for a disk that was not tracked when the flush came.
-    async fn flush_on_thread(self: &Arc<Self>, writes: u64) -> io::Result<Sequence> {
+    /// Flushes a disk that was not tracked when the flush came.
+    async fn flush_on_thread(self: &Arc<Self>) -> io::Result<()> {
         // Only without a tracker is every acknowledged write among those that the image has counted.
         let in_image = (self.tracker().is_none()).then(|| self.image().write_count());
         let _wait = self.io_wait.begin();
@@ -208,12 +214,12 @@ impl Volume {
         {
             self.image().check()?;
             self.flushed_since_bump.store(true, Ordering::Release);
-            return Ok(Sequence::ZERO);
+            return Ok(());
         }
         let volume = Arc::clone(self);
         on_blocking_thread(async move {
             let _share = share;
-            volume.flush().and_then(|()| volume.mark_flush(writes))
+            volume.flush()
         })
         .await
     }
@@ -221,7 +227,7 @@ impl Volume {
     /// Makes every write made so far durable. It blocks.
     pub fn flush(&self) -> io::Result<()> {
         match self.tracker() {
-            Some(tracker) => block_on(tracker.flush())?,
+            Some(tracker) => block_on(tracker.flush()).map(drop)?,
             // No replica has these writes, so the sync counter can wait for the next report.
             None => self.image().sync_data_only()?,
         }

@@ -43,13 +43,13 @@ pub use error::{Corruption, VolumeError};
 pub use gate::Gate;
 pub use image::Image;
 pub use notes::{MoveBaseline, Notes, NotesFile};
-pub use replica::{Replica, SnapshotReader};
+pub use replica::{EarlyWrites, Replica, SnapshotReader};
 pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint};
 pub use storage::{block_on, unblock};
 pub use sync_ack::{StandbyProgress, SyncAckWaiter};
 pub use tidewater_device::Buffer;
 pub use tracking::{
-    Backlog, Backpressure, CopyBatch, PeerTracker, ResumeState, Staged, Tracker, TrackerTask,
+    Backlog, Backpressure, CopyBatch, Front, PeerTracker, ResumeState, Staged, Tracker, TrackerTask,
 };
 pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,

@@ -12,9 +12,11 @@ use tokio::sync::Notify;
 /// How far a standby has got, or must get.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StandbyProgress {
-    /// The standby has every write up to this sequence number.
+    /// The standby has every write up to this value of [`crate::Backpressure::written`].
+    pub written: u64,
+    /// The standby has a recovery point whose position has this sequence number.
     pub received: Sequence,
-    /// The standby has synced every write up to this sequence number.
+    /// The standby has synced such a point, and so every write up to this sequence number.
     pub durable: Sequence,
     /// Each waiting request takes the next ticket number. The standby still accepted this owner's
     /// stream after this one was taken, which is what makes a read safe to answer.
@@ -31,11 +33,19 @@ impl StandbyProgress {
     #[must_use]
     pub fn join(self, other: Self) -> Self {
         Self {
+            written: self.written.max(other.written),
             received: self.received.max(other.received),
             durable: self.durable.max(other.durable),
             ticket: self.ticket.max(other.ticket),
         }
     }
+}
+
+/// A request's place among those that have asked the standby for a sign of life.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ticket {
+    term: u64,
+    number: u64,
 }
 
 /// Where guests' requests and the stream to a sync standby meet.
@@ -109,25 +119,55 @@ impl SyncAckWaiter {
         }
     }
 
-    /// Waits until the standby has every write up to `received`, has synced every write up to
-    /// `durable`, and has acknowledged something that was sent after this call.
-    pub(crate) async fn wait(&self, received: Sequence, durable: Sequence) -> Result<(), Error> {
-        let (term, needed) = {
-            let mut state = self.state.lock();
-            let needed = StandbyProgress {
-                received,
-                durable,
-                ticket: state.wanted.ticket + 1,
-            };
-            state.wanted = state.wanted.join(needed);
-            (state.standby.map(|_| state.term), needed)
+    /// Asks the standby for `needed` and for a sign of life, without waiting. Returns `None` if guests
+    /// wait for no standby.
+    pub(crate) fn ask(&self, needed: StandbyProgress) -> Option<Ticket> {
+        self.ask_with(needed, None)
+    }
+
+    /// Tells the stream that it may now be able to send what has been asked for.
+    pub(crate) fn wake_stream(&self) {
+        if self.standby().is_some() {
+            self.wanted.notify_waiters();
+        }
+    }
+
+    fn ask_with(&self, needed: StandbyProgress, earlier: Option<Ticket>) -> Option<Ticket> {
+        let mut state = self.state.lock();
+        state.standby?;
+        let ticket = (earlier.filter(|ticket| ticket.term == state.term)).unwrap_or(Ticket {
+            term: state.term,
+            number: state.wanted.ticket + 1,
+        });
+        let wanted = state.wanted.join(StandbyProgress {
+            ticket: ticket.number,
+            ..needed
+        });
+        let has_changed = std::mem::replace(&mut state.wanted, wanted) != wanted;
+        drop(state);
+        if has_changed {
+            self.wanted.notify_waiters();
+        }
+        Some(ticket)
+    }
+
+    /// Waits until the standby has got as far as `needed`, and has acknowledged something that was
+    /// sent after the request began. That is after its `earlier` ticket was taken, or else after this
+    /// call.
+    pub(crate) async fn wait(
+        &self,
+        mut needed: StandbyProgress,
+        earlier: Option<Ticket>,
+    ) -> Result<(), Error> {
+        let Some(ticket) = self.ask_with(needed, earlier) else {
+            return Ok(());
         };
-        self.wanted.notify_waiters();
+        needed.ticket = ticket.number;
         loop {
             let confirmed = self.confirmed.notified();
             {
                 let state = self.state.lock();
-                if term != Some(state.term) || state.confirmed.covers(needed) {
+                if ticket.term != state.term || state.confirmed.covers(needed) {
                     return Ok(());
                 }
                 if state.abandoned {

@@ -102,6 +102,9 @@ pub(crate) struct Guest {
     /// The disk's content at each position. One position can have several, because writes do not
     /// raise the position while no peer is tracked.
     history: BTreeMap<Position, Vec<Stamps>>,
+    /// The disk's content after each write, with that write's batch. It is kept only in histories in
+    /// which the standby may be sent early writes.
+    pub instants: Option<Vec<(Position, Stamps)>>,
 }
 
 impl Guest {
@@ -111,6 +114,7 @@ impl Guest {
             unflushed: vec![vec![0]; sectors],
             doubtful: Vec::new(),
             history: BTreeMap::new(),
+            instants: None,
         }
     }
 
@@ -147,6 +151,9 @@ impl Guest {
         }
         if let Some(position) = batch {
             self.history.insert(position, vec![self.current.clone()]);
+            if let Some(instants) = &mut self.instants {
+                instants.push((position, self.current.clone()));
+            }
         }
     }
 
@@ -207,14 +214,18 @@ impl Guest {
         self.doubtful.clear();
     }
 
-    /// Checks that a standby's image equals the disk as it was at `position`.
+    /// Checks that a standby's image equals the disk as it was at `position`. With early writes it
+    /// may instead equal the disk after a later write of the same epoch.
     pub(crate) fn expect_point(&self, found: &Stamps, position: Position) {
         let promise = format!("a standby equals the disk at its point ({position})");
         let known = self
             .history
             .get(&position)
             .unwrap_or_else(|| panic!("{promise}: the disk was never there"));
-        if !known.contains(found) {
+        let is_early = self.instants.iter().flatten().any(|(batch, content)| {
+            batch.epoch == position.epoch && *batch > position && content == found
+        });
+        if !known.contains(found) && !is_early {
             expect_equal(found, &known[0], &promise);
         }
     }

@@ -45,5 +45,8 @@ mod world;
 pub use disk::{Disk, Fault, ImageSnapshot, interleaved};
 pub use failover::explore_failover;
 pub use host::new_identity;
-pub use random::{explore, explore_growth, explore_owner_rollback, explore_pipelining, seeds};
+pub use random::{
+    explore, explore_early_writes, explore_growth, explore_owner_rollback, explore_pipelining,
+    seeds,
+};
 pub use world::{Peer, Snapshot, World};

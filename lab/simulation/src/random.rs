@@ -31,6 +31,8 @@ enum Action {
     Read,
     ApplyStaged,
     RunTrackerTask,
+    /// Starts or stops sending early writes to the standby, and then lets it get some.
+    SendEarly,
     SyncImage,
     BumpSequence,
     Forget,
@@ -143,6 +145,15 @@ pub fn explore_growth() {
 /// Like [`explore`], with the tracker's task running now and then, so that batches overlap.
 pub fn explore_pipelining() {
     explore_with(&[Action::RunTrackerTask; 16]);
+}
+
+/// Like [`explore_pipelining`], with a standby that is often sent writes before they are logged.
+pub fn explore_early_writes() {
+    let more = [&[Action::SendEarly; 24][..], &[Action::RunTrackerTask; 4]];
+    let (world, actions) = random_world(&more.concat());
+    world.borrow_mut().guest.instants = Some(Vec::new());
+    take_steps(&world, &actions, STEPS);
+    world.borrow_mut().finish();
 }
 
 /// Runs one random history, and then reverts the owner's device to an earlier moment of it.
@@ -298,6 +309,15 @@ impl World {
                         break;
                     }
                 }
+            }
+            Action::SendEarly => {
+                self.set_sync(fastrand::u8(..8) > 0);
+                self.connect(Peer::Standby);
+                for _ in 0..any(&[1, 2, 6]) {
+                    self.exchange(Peer::Standby);
+                    self.submit_write(&self.guest.random_write());
+                }
+                self.plan_round(Peer::Standby);
             }
             Action::Read => self.read(),
             Action::Grow => self.grow(any(&[1, 3, 8, 45])),

@@ -1,7 +1,8 @@
 //! Random histories. `TIDEWATER_SEEDS=0..1000000` runs more of them.
 
 use tidewater_simulation::{
-    explore, explore_failover, explore_growth, explore_owner_rollback, explore_pipelining, seeds,
+    explore, explore_early_writes, explore_failover, explore_growth, explore_owner_rollback,
+    explore_pipelining, seeds,
 };
 
 #[test]
@@ -12,6 +13,11 @@ fn every_promise_holds_through_random_faults() {
 #[test]
 fn every_promise_holds_while_batches_overlap() {
     seeds(0..1500, explore_pipelining);
+}
+
+#[test]
+fn every_promise_holds_while_a_standby_gets_early_writes() {
+    seeds(0..1500, explore_early_writes);
 }
 
 #[test]

@@ -78,6 +78,9 @@ pub enum ProtocolError {
     /// A frame's spans need more payload than the frame has.
     #[error("the sender sent a frame that is short of its payload")]
     ShortPayload,
+    /// An early recovery point came first in its stream, or ended a catch-up.
+    #[error("the sender ran ahead of its logs before the standby had caught up")]
+    EarlyPointTooSoon,
     /// A span is empty, or ends beyond the disk.
     #[error("the sender named bytes outside the disk")]
     SpanOutsideDisk,

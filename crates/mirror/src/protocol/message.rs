@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{DiskRecord, Epoch, MoveId, MoveStats, Position};
 use tidewater_volume::{
-    ByteRange, Checkpoint, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
+    ByteRange, Checkpoint, EarlyWrites, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
 };
 
 /// How many bytes of a block's keyed BLAKE3 hash are sent.
@@ -36,6 +36,9 @@ pub struct ReceiverHello {
     /// How far the sender's count of bytes sent had come in the last frame that arrived. A sender
     /// that has restarted corrects its count with this.
     pub bytes_received: u64,
+    /// The blocks that must be sent again, because the receiver has writes to them which the sender
+    /// may not have logged.
+    pub early_blocks: Runs,
 }
 
 /// What the sender puts into a frame.
@@ -87,6 +90,23 @@ pub enum Message {
         /// The lane on which the payload is the next to arrive.
         index: u8,
     },
+    /// Like [`Message::Point`], at an instant that may be later than the point's position. It must
+    /// follow another point of the same stream, with no catch-up in between.
+    EarlyPoint {
+        /// The position that the sender has logged, and the time of the instant.
+        point: RecoveryPoint,
+        /// Whether the standby must sync the recovery point before it acknowledges this frame.
+        durably: bool,
+        /// The writes beyond that position.
+        early: EarlyWrites,
+    },
+}
+
+impl Message {
+    /// Whether this marks a recovery point.
+    pub fn is_point(&self) -> bool {
+        matches!(self, Self::Point { .. } | Self::EarlyPoint { .. })
+    }
 }
 
 /// A range of the disk within a [`Message::Blocks`], and what the frame carries for it.

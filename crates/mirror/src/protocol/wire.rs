@@ -58,6 +58,8 @@ fn body_crc<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> u64 {
 pub struct FrameWriter<W> {
     stream: W,
     number: u64,
+    /// Frames that will go out with the next write.
+    held: Vec<u8>,
 }
 
 /// Reads the frames of a [`FrameWriter`]. It never returns a frame that is damaged or out of order.
@@ -72,13 +74,18 @@ pub struct FrameReader<R> {
 impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     /// Starts with frame number zero.
     pub fn new(stream: W) -> Self {
-        Self { stream, number: 0 }
+        Self {
+            stream,
+            number: 0,
+            held: Vec::new(),
+        }
     }
 
     /// Sends and flushes one frame, and returns its size in bytes. If this is cancelled, the
     /// connection must not be used again.
     pub async fn write(&mut self, value: &impl Serialize, payload: &[Bytes]) -> io::Result<u64> {
-        let mut head = Vec::new();
+        let mut head = std::mem::take(&mut self.held);
+        let held_bytes = head.len();
         self.append_head(&mut head, value, payload)?;
         let payload_bytes: usize = payload.iter().map(Bytes::len).sum();
         let parts = [&head[..]]
@@ -96,18 +103,23 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
             }
         }
         self.stream.flush().await?;
-        Ok((head.len() + payload_bytes) as u64)
+        Ok((head.len() - held_bytes + payload_bytes) as u64)
     }
 
-    /// Like [`FrameWriter::write`], for several frames that have no payload. They go in one write.
-    pub(crate) async fn write_all(
-        &mut self,
-        values: impl IntoIterator<Item = impl Serialize>,
-    ) -> io::Result<()> {
-        let mut frames = Vec::new();
-        for value in values {
-            self.append_head(&mut frames, &value, &[])?;
-        }
+    /// Like [`FrameWriter::write`], but copies the frame and leaves it for the next write, so that the
+    /// two share a packet.
+    pub(crate) fn hold(&mut self, value: &impl Serialize, payload: &[Bytes]) -> io::Result<u64> {
+        let mut held = std::mem::take(&mut self.held);
+        let held_bytes = held.len();
+        self.append_head(&mut held, value, payload)?;
+        payload.iter().for_each(|part| held.extend_from_slice(part));
+        self.held = held;
+        Ok((self.held.len() - held_bytes) as u64)
+    }
+
+    /// Sends and flushes the frames that have been held.
+    pub(crate) async fn write_held(&mut self) -> io::Result<()> {
+        let frames = std::mem::take(&mut self.held);
         self.stream.write_all(&frames).await?;
         self.stream.flush().await
     }

@@ -203,7 +203,6 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         inbound.share_drive(CopyQueue::new(&target.drive().queue));
         self.reply(Reply::Hello(hello)).await?;
         let mut next = None;
-        let mut is_catching_up = false;
         loop {
             if next.is_none() {
                 next = arrivals.recv().await;
@@ -218,7 +217,12 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 next = arrivals.try_recv().ok();
             }
             if !batch.is_empty() {
+                let is_point_next = matches!(&next, Some(Ok((message, _))) if message.is_point());
                 inbound = self.apply_batch(inbound, batch).await?;
+                // The acknowledgement of a recovery point takes those of its writes along.
+                if !is_point_next || inbound.is_catching_up() {
+                    self.replies.lock().await.write_held().await?;
+                }
                 continue;
             }
             let (message, payload) = next.take().ok_or(io::ErrorKind::BrokenPipe)??;
@@ -235,7 +239,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             // A guest may be waiting for a recovery point, so it is sealed on this thread. The one
             // that ends a catch-up can take long, and is not.
             let is_quick = match message {
-                Message::Point { .. } => !std::mem::take(&mut is_catching_up),
+                Message::Point { .. } | Message::EarlyPoint { .. } => !inbound.is_catching_up(),
                 Message::Ping | Message::Checkpoint(_) => true,
                 // The sync at the cutover may be slow, and the sender must not take that for
                 // silence.
@@ -247,7 +251,6 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 | Message::Prepare(_)
                 | Message::Cutover(_) => false,
             };
-            is_catching_up |= matches!(message, Message::CatchUp);
             let apply =
                 move |_: &Volume| inbound.apply(message, payload).map(|step| (inbound, step));
             let step;
@@ -283,7 +286,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         }
     }
 
-    /// Applies frames that had queued up, and acknowledges each of them.
+    /// Applies frames that had queued up, and holds an acknowledgement ready for each of them.
     async fn apply_batch(&self, mut inbound: Inbound, batch: Vec<Arrival>) -> io::Result<Inbound> {
         let is_plain_data = |(message, _): &Arrival| matches!(message, Message::Blocks(spans) if spans.iter().all(|span| span.content == Content::Data));
         let is_quick = batch.iter().all(is_plain_data)
@@ -298,11 +301,10 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         };
         let (inbound, differing) = self.run_in_order(is_quick, apply).await?;
         let durable = self.volume.durable_position();
-        let acknowledge = |differing| Reply::Applied { differing, durable };
         let mut replies = self.replies.lock().await;
-        replies
-            .write_all(differing.into_iter().map(acknowledge))
-            .await?;
+        for differing in differing {
+            replies.hold(&Reply::Applied { differing, durable }, &[])?;
+        }
         Ok(inbound)
     }
 

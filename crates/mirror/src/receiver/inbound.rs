@@ -65,6 +65,8 @@ pub struct Inbound {
     /// Whether this stream has sealed a recovery point. The first one is always made durable.
     has_sealed_point: bool,
     turns: CopyQueue,
+    /// Whether there has been a [`Message::CatchUp`] since the last recovery point.
+    is_catching_up: bool,
 }
 
 /// Writes from one or more frames, which will be given to the drive together.
@@ -99,6 +101,8 @@ impl Inbound {
     pub fn open(volume: &Arc<Volume>, bytes_received: u64) -> io::Result<(Self, ReceiverHello)> {
         let replica = volume.replica();
         replica.begin_stream()?;
+        // This may forget the checkpoint.
+        let early_blocks = replica.early_blocks()?;
         let hello = ReceiverHello {
             checkpoint: replica.checkpoint(),
             point: replica.point(),
@@ -106,6 +110,7 @@ impl Inbound {
             open_id: volume.open_id(),
             has_data: replica.has_seed() || !volume.image().is_hole(&(0..volume.size_bytes()))?,
             bytes_received,
+            early_blocks,
         };
         Ok((
             Self {
@@ -114,6 +119,7 @@ impl Inbound {
                 frames: 0,
                 has_sealed_point: false,
                 turns: CopyQueue::default(),
+                is_catching_up: false,
             },
             hello,
         ))
@@ -130,6 +136,11 @@ impl Inbound {
             Message::Point { .. } => self.volume.replica().point().is_none(),
             message => matches!(message, Message::Cutover(_)),
         }
+    }
+
+    /// Returns whether the next recovery point will end a catch-up, which can take long.
+    pub fn is_catching_up(&self) -> bool {
+        self.is_catching_up
     }
 
     /// Returns whether a [`Step::Save`] must finish before the next frame is applied. That is so on
@@ -263,8 +274,26 @@ impl Inbound {
             Message::Start { .. } => return Err(ProtocolError::StartedTwice.into()),
             Message::Blocks(_) => unreachable!("applied above"),
             Message::BlocksOnLane { .. } => return Err(ProtocolError::MissingFromLane.into()),
-            Message::CatchUp => replica.begin_catch_up()?,
+            Message::CatchUp => {
+                self.is_catching_up = true;
+                replica.begin_catch_up()?;
+            }
+            Message::EarlyPoint { .. } if !self.has_sealed_point || self.is_catching_up => {
+                return Err(ProtocolError::EarlyPointTooSoon.into());
+            }
+            Message::EarlyPoint {
+                point,
+                durably,
+                early,
+            } => {
+                let blocks = block_count(self.volume.size_bytes());
+                if (early.blocks.iter()).any(|run| run.start >= run.end || run.end > blocks) {
+                    return Err(ProtocolError::SpanOutsideDisk.into());
+                }
+                replica.seal_early_point(point, durably, early)?;
+            }
             Message::Point { point, durably } => {
+                self.is_catching_up = false;
                 replica.seal_point(point, durably || !self.has_sealed_point)?;
                 if !std::mem::replace(&mut self.has_sealed_point, true) {
                     self.volume.rely_on_cache()?;

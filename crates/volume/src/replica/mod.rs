@@ -12,10 +12,12 @@
 //!
 //! The image, with every sealed write applied to it, always equals the newest recovery point.
 
+mod early;
 mod journal;
 mod snapshot;
 mod spill;
 mod standby;
 
+pub use early::EarlyWrites;
 pub use snapshot::SnapshotReader;
 pub use standby::Replica;

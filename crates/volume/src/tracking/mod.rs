@@ -13,6 +13,9 @@
 //! A guest that flushes every few writes would wait for two syncs each time. Its batches go into the
 //! [`commit_log`] instead, with their data, which takes one.
 //!
+//! A sync standby is the one peer that may get a write before its record is durable. It then keeps
+//! that record itself: see `replica/early.rs`.
+//!
 //! A write is acknowledged before it reaches the image, so it must be sure to find room there. It
 //! is staged only with a reservation on the host's [`crate::storage::Reserve`], or else once its
 //! blocks in the image have been allocated. If neither is possible, the guest is told that there is
@@ -34,7 +37,7 @@ mod rewrites;
 mod staging_log;
 mod tracker;
 
-pub use backlog::{Backlog, ResumeState};
+pub use backlog::{Backlog, Front, ResumeState};
 pub use backpressure::Backpressure;
 pub use peer_tracker::{CopyBatch, PeerTracker};
 pub use staging_log::Staged;

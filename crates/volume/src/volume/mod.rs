@@ -303,11 +303,11 @@ impl Volume {
         self.doubt.is_in_doubt(position)
     }
 
-    /// Returns a position that covers every write which this owner has sent to any replica.
+    /// Returns a position that is as high as any which this owner has sent to a replica.
     pub fn sent_position(&self) -> Position {
         let mut position = self.durable_position();
         if let Some(tracker) = self.tracker() {
-            position.sequence = position.sequence.max(tracker.applied_sequence());
+            position.sequence = position.sequence.max(tracker.front().logged);
         }
         position
     }

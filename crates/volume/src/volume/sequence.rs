@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering;
 use tidewater_ownership::Sequence;
 
 use super::Volume;
+use crate::storage::block_on;
 use crate::tracking::Tracker;
 
 impl Volume {
@@ -55,56 +56,52 @@ impl Volume {
         // Recovery from a snapshot can find one batch more than the newest: a write that reached
         // the staging log's file, but was refused or not yet answered. A flush must get past that
         // batch too.
-        if has_flushed && !self.add_batches(&tracker, newest.through(newest.next()))? {
-            self.flushed_since_bump.store(true, Ordering::Relaxed);
+        if has_flushed {
+            if !block_on(self.add_batch_after(&tracker, newest.next()))? {
+                self.flushed_since_bump.store(true, Ordering::Relaxed);
+            }
+            tracker.apply_staged()?;
         }
         let sequence = tracker.applied_sequence();
         self.state
             .update(|state| state.sequence = state.sequence.max(sequence))
     }
 
-    /// Follows a flush that began after `writes` writes, and returns a sequence that covers them.
+    /// Follows a flush that began after `writes` writes.
     ///
     /// With a sync standby, an empty batch follows the flush. A snapshot of the owner's device from
     /// before the flush therefore has a lower position than the standby, which can then tell that
     /// the owner was rolled back. Without that batch, the snapshot would look like the result of
     /// an ordinary power cut, and the standby would give up the flushed writes.
-    pub(crate) fn mark_flush(&self, writes: u64) -> io::Result<Sequence> {
-        let Some(tracker) = self.tracker() else {
-            return Ok(Sequence::ZERO);
-        };
-        let flushed = tracker.newest_sequence();
-        if self.sync_acks.standby().is_some() && self.writes_marked.load(Ordering::Acquire) < writes
+    pub(crate) async fn mark_flush(&self, tracker: &Arc<Tracker>, writes: u64) -> io::Result<()> {
+        if self.sync_acks.standby().is_some()
+            && self.writes_marked.load(Ordering::Acquire) < writes
+            && (self.add_batch_after(tracker, tracker.highest_recoverable_sequence())).await?
         {
-            let recoverable = tracker.highest_recoverable_sequence();
-            tracker.apply_staged()?;
-            if self.add_batches(&tracker, tracker.applied_sequence().through(recoverable))? {
-                self.writes_marked.fetch_max(writes, Ordering::AcqRel);
-            }
+            self.writes_marked.fetch_max(writes, Ordering::AcqRel);
         }
-        Ok(flushed)
+        Ok(())
     }
 
-    /// Applies one more batch after each sequence number in `after`, whose first number must have
-    /// been applied. A batch is empty if the guest has not written meanwhile. Returns `false` if
-    /// the gate was closed before that was done.
-    fn add_batches(
+    /// Logs batches until there is one after `sequence`. A batch is empty if the guest has not written
+    /// meanwhile. Returns `false` if the gate was closed, or tracking stopped, before that was done.
+    async fn add_batch_after(
         &self,
         tracker: &Arc<Tracker>,
-        after: impl Iterator<Item = Sequence>,
+        sequence: Sequence,
     ) -> io::Result<bool> {
-        for applied in after {
+        loop {
+            tracker.log_staged().await?;
+            let logged = tracker.front().logged;
+            if logged > sequence {
+                return Ok(true);
+            }
             // A handoff relies on the sequence standing still once the gate has drained. So a
             // batch is added from inside the gate, as a write's would be.
-            let Some(permit) = self.gate.try_enter() else {
+            let inside = self.gate.try_enter().zip(self.write_barrier.try_read());
+            if inside.is_none() || !tracker.require_batch_after(logged) {
                 return Ok(false);
-            };
-            let write_barrier = self.write_barrier.read();
-            tracker.require_batch_after(applied);
-            drop(write_barrier);
-            drop(permit);
-            tracker.apply_staged()?;
+            }
         }
-        Ok(true)
     }
 }

@@ -346,6 +346,13 @@ impl Cluster {
         target.failover_result = None;
         target.has_opened = false;
         target.host.restart(self.has_faults, |_| Ok(()));
+        if node == FIRST_OWNER && !self.has_standby_won() {
+            let [owner, standby] = self.nodes.each_ref().map(|node| &node.host.volume);
+            assert!(
+                standby.highest_known_position() <= owner.durable_position(),
+                "a sound owner is not accused"
+            );
+        }
         self.raise(node, Event::RecordReceived(self.registry.record().clone()));
     }
 

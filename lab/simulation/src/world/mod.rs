@@ -208,10 +208,25 @@ impl World {
     pub fn bump_sequence(&mut self) {
         let before = self.position();
         tolerate(self.owner.volume.bump_durable_sequence());
+        self.note_empty_batches(before);
+    }
+
+    /// Records the positions that the owner has reached without a write since it was at `before`.
+    fn note_empty_batches(&mut self, before: Option<Position>) {
         if let Some((before, after)) = before.zip(self.position()) {
             for sequence in before.sequence.next().through(after.sequence) {
                 self.guest.reached(Position { sequence, ..after });
             }
+        }
+    }
+
+    /// Makes the owner treat its standby as one that guests wait for, or stop doing so. The simulated
+    /// guest does not wait, and so is often further ahead than a real one.
+    pub(crate) fn set_sync(&mut self, is_sync: bool) {
+        let sync_acks = self.owner.volume.sync_acks();
+        sync_acks.release();
+        if is_sync {
+            sync_acks.engage(self.host(Some(Peer::Standby)).copy());
         }
     }
 
@@ -501,7 +516,11 @@ impl World {
             Request::Read { offset: 0, length },
             std::future::pending(),
         );
+        // The read does not wait for the standby, even if the guest's other requests would.
+        let standby = volume.sync_acks().standby();
+        volume.sync_acks().release();
         let answer = disk.without_faults(|| without_waiting(read));
+        standby.inspect(|standby| volume.sync_acks().engage(*standby));
         if self.is_guest_paused() {
             volume.gate().close();
         }

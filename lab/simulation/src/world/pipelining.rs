@@ -74,7 +74,9 @@ async fn make_requests(world: &RefCell<World>, volume: &Arc<Volume>) {
             return;
         }
         if fastrand::u8(..100) < flush_percent {
+            let before = world.borrow().position();
             let result = volume.flush_for_guest().await.map(drop);
+            world.borrow_mut().note_empty_batches(before);
             alone(|| world.borrow_mut().note_flush(result));
         } else {
             let write = world.borrow().guest.random_write();

@@ -44,6 +44,9 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// By this age a stream has been through its first checkpoint, which is due after a second.
 const ESTABLISHED_AFTER: Duration = Duration::from_millis(1500);
 
+/// Copying a payload of this size takes less than a system call of its own does.
+const HELD_BYTES_MAX: u64 = 64 << 10;
+
 /// A planned frame that is waiting to be written.
 enum Queued {
     Ready(Frame),
@@ -156,8 +159,12 @@ impl Stream<'_> {
         mut writer: FrameWriter<impl AsyncWrite + Unpin>,
         mut queue: mpsc::UnboundedReceiver<Queued>,
     ) -> io::Result<Infallible> {
+        let mut next = None;
         loop {
-            let (frame, charged) = match queue.recv().await.ok_or(io::ErrorKind::BrokenPipe)? {
+            if next.is_none() {
+                next = queue.recv().await;
+            }
+            let (frame, charged) = match next.ok_or(io::ErrorKind::BrokenPipe)? {
                 Queued::Ready(frame) => {
                     // Trims have no payload, but a flood of them fills a link like any other.
                     if matches!(frame.message, Message::Blocks(_)) {
@@ -178,8 +185,15 @@ impl Stream<'_> {
             };
             self.outbound.borrow_mut().sending(Instant::now());
             let (frame, lane_bytes) = self.lanes.divert(frame).await?;
-            let bytes = lane_bytes + writer.write(&frame.message, &frame.payload).await?;
-            if self.cas_result.borrow().is_some() && queue.is_empty() {
+            next = queue.try_recv().ok();
+            // A recovery point waits for nothing, so it can take the writes before it along.
+            let is_point_next = matches!(&next, Some(Queued::Ready(it)) if it.message.is_point());
+            let bytes = lane_bytes
+                + match is_point_next && frame.payload_bytes() <= HELD_BYTES_MAX {
+                    true => writer.hold(&frame.message, &frame.payload)?,
+                    false => writer.write(&frame.message, &frame.payload).await?,
+                };
+            if self.cas_result.borrow().is_some() && next.is_none() && queue.is_empty() {
                 crash::point("source-after-go");
             }
             self.outbound.borrow().count_sent(bytes);

@@ -64,7 +64,10 @@ impl Outbound {
     ) -> io::Result<bool> {
         self.plan_round(now, unix_millis, allowance, None, true)?;
         let backlog = self.peer_tracker.backlog();
-        if !backlog.is_consistent() || backlog.queued_write_bytes() > 0 {
+        if !backlog.is_consistent()
+            || backlog.is_ahead_of_image()
+            || backlog.queued_write_bytes() > 0
+        {
             return Ok(false);
         }
         let checkpoint = self.checkpoint(&backlog, self.checkpoints.number());

@@ -1,7 +1,7 @@
 //! Decides what goes on one stream, and what the peer's replies mean.
 //!
 //! [`Outbound`] is the central type. Its methods are spread by subject over [`round`], [`handoff`],
-//! [`idle`], [`memory_share`] and [`verify`]. The other modules are small state machines that it owns, and that do no
+//! [`early`], [`idle`], [`memory_share`] and [`verify`]. The other modules are small state machines that it owns, and that do no
 //! I/O.
 //!
 //! Amounts of the guest's writes are measured in *cost bytes*, on the scale of
@@ -11,6 +11,7 @@
 
 mod checkpoints;
 mod convergence;
+mod early;
 mod first_pass;
 mod handoff;
 mod idle;
@@ -205,8 +206,15 @@ impl Outbound {
             Ok((Arc::clone(tracker), peer_tracker))
         })?;
 
+        // The first recovery point must have every write that an earlier stream has sent early.
+        if !hello.early_blocks.is_empty() || volume.sync_acks().standby() == Some(peer) {
+            tracker.apply_staged()?;
+        }
+
         let mut backlog = peer_tracker.backlog();
         backlog.rewind();
+        expect_within(&hello.early_blocks, &backlog)?;
+        hello.early_blocks.iter().for_each(|run| backlog.mark(*run));
         let uncounted = hello
             .bytes_received
             .saturating_sub(backlog.resume_state().bytes_sent);
@@ -431,13 +439,7 @@ impl Outbound {
     /// Handles the peer's acknowledgement of its next frame. The `differing` blocks become dirty,
     /// unless they were found by a verification that only counts them.
     pub fn applied(&mut self, differing: &Runs, now: Instant) -> Result<(), Error> {
-        let blocks = self.peer_tracker.backlog().unscanned().end;
-        if differing
-            .iter()
-            .any(|run| run.start >= run.end || run.end > blocks)
-        {
-            return Err(ProtocolError::DifferenceOutsideDisk.into());
-        }
+        expect_within(differing, &self.peer_tracker.backlog())?;
         let Some(action) = self.in_flight.acknowledge(now) else {
             return Err(ProtocolError::TooManyReplies.into());
         };
@@ -494,6 +496,18 @@ impl Outbound {
     fn plan(&mut self, frame: Frame, action: AckAction) {
         self.in_flight.plan(frame.payload_bytes(), action);
         self.items.push_back(Item::Ready(frame));
+    }
+}
+
+/// Checks runs of blocks that the peer has named.
+fn expect_within(runs: &Runs, backlog: &Backlog) -> Result<(), ProtocolError> {
+    let blocks = backlog.unscanned().end;
+    match runs
+        .iter()
+        .any(|run| run.start >= run.end || run.end > blocks)
+    {
+        true => Err(ProtocolError::DifferenceOutsideDisk),
+        false => Ok(()),
     }
 }
 

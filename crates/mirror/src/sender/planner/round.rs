@@ -9,9 +9,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_volume::{Backlog, RecoveryPoint, StandbyProgress, WriteOp};
+use tidewater_volume::{Backlog, EarlyWrites, Front, RecoveryPoint, StandbyProgress, WriteOp};
 
 use super::convergence::{Mode, Observation};
+use super::early::early_writes;
 use super::in_flight::AckAction;
 use crate::pacing::token_bucket::BULK_GUARANTEE;
 use crate::protocol::message::{Blocks, Message};
@@ -34,19 +35,7 @@ impl Outbound {
         self.checkpoints.advance_to(now);
         self.measure_first_pass(now);
         self.choose_mode(now, allowance);
-        if let Some(standby) = &mut self.standby {
-            // The standby is not late with a write that the owner's own device is holding up.
-            let applied = self.peer_tracker.backlog().sequence();
-            let wanted = self.volume.sync_acks().wanted(self.peer_tracker.peer());
-            let wanted = wanted.map(|wanted| StandbyProgress {
-                received: wanted.received.min(applied),
-                durable: wanted.durable.min(applied),
-                ..wanted
-            });
-            standby
-                .sync_wait
-                .observe(wanted, standby.is_catching_up, now);
-        }
+        self.observe_sync_wait(now);
         if self.is_time_to_sync(now, allowance) {
             return self.plan_round(now, unix_millis, allowance, None, true);
         }
@@ -74,6 +63,18 @@ impl Outbound {
     /// more now.
     pub(crate) fn last_progress_at_full_depth(&self) -> Option<Instant> {
         (self.in_flight.last_progress_at_full_depth()).filter(|_| self.has_blocks_to_copy())
+    }
+
+    fn observe_sync_wait(&mut self, now: Instant) {
+        // The standby is not late with a write that the owner's own device is holding up.
+        let wanted = self.wanted().map(|wanted| {
+            let backlog = self.peer_tracker.backlog();
+            self.hurry_tracker(wanted, &backlog);
+            self.attainable(wanted, &backlog)
+        });
+        if let Some(standby) = &mut self.standby {
+            (standby.sync_wait).observe(wanted, standby.is_catching_up, now);
+        }
     }
 
     fn measure_first_pass(&mut self, now: Instant) {
@@ -138,15 +139,7 @@ impl Outbound {
             return backlog.is_mirroring()
                 && backlog.applied_cost_bytes() > self.planned_cost_bytes;
         };
-        let is_awaited = self
-            .volume
-            .sync_acks()
-            .wanted(self.peer_tracker.peer())
-            .is_some_and(|wanted| {
-                let can_satisfy =
-                    backlog.sequence() >= wanted.received && !standby.sent.covers(wanted);
-                can_satisfy || backlog.sequence() > standby.sent.received
-            });
+        let is_awaited = self.is_point_awaited(standby.sent, &backlog);
         let can_end_catch_up = standby.is_catching_up && backlog.is_consistent();
         is_awaited || can_end_catch_up || backlog.queued_write_bytes() >= standby.point_bytes()
     }
@@ -175,6 +168,7 @@ impl Outbound {
             self.plan(Message::CatchUp.into(), AckAction::Nothing);
         }
         self.plan_position(backlog);
+        let early_blocks = self.queue_early(backlog);
         let queued_write_bytes = self.plan_queued_writes(backlog, allowance.frame_bytes);
 
         // However much the guest writes, copying gets a share of the stream.
@@ -205,7 +199,8 @@ impl Outbound {
             self.items.push_back(Item::Unread(copy_batch));
         }
         if is_consistent {
-            self.plan_point(backlog, now, unix_millis, as_of, is_forced);
+            let early = early_writes(backlog, early_blocks);
+            self.plan_point(backlog, early, now, unix_millis, as_of, is_forced);
         }
         self.plan_checkpoint(backlog, now, is_forced && !self.is_prepared());
         Ok(())
@@ -228,7 +223,8 @@ impl Outbound {
             verification.note_sent(writes.iter().map(WriteOp::blocks));
         }
         let total: u64 = writes.iter().map(WriteOp::cost_bytes).sum();
-        let applied = backlog.applied_cost_bytes();
+        // Early writes that have to be sent again were counted the first time.
+        let applied = backlog.front().cost_bytes.max(self.planned_cost_bytes);
         if writes.is_empty() && self.arrived_cost_bytes == self.planned_cost_bytes {
             self.arrived_cost_bytes = applied;
         } else if writes.is_empty() && applied > self.planned_cost_bytes {
@@ -280,6 +276,7 @@ impl Outbound {
     fn plan_point(
         &mut self,
         backlog: &Backlog,
+        early: Option<EarlyWrites>,
         now: Instant,
         unix_millis: u64,
         as_of: Instant,
@@ -289,15 +286,21 @@ impl Outbound {
             return;
         };
         let wanted = self.volume.sync_acks().wanted(self.peer_tracker.peer());
-        let is_flushed = wanted.is_none_or(|wanted| wanted.durable > standby.sent.durable);
+        let Front {
+            cost_bytes,
+            logged: sequence,
+            ..
+        } = backlog.front();
+        let is_flushed =
+            wanted.is_none_or(|wanted| wanted.durable.min(sequence) > standby.sent.durable);
         let durably = is_forced || is_flushed || now >= self.heartbeat_at;
-        let sequence = backlog.sequence();
         let durable = if durably {
             sequence
         } else {
             standby.sent.durable
         };
         let progress = StandbyProgress {
+            written: cost_bytes,
             received: sequence,
             durable,
             ticket: wanted.map_or(0, |wanted| wanted.ticket),
@@ -316,7 +319,15 @@ impl Outbound {
             progress,
             as_of: durably.then_some(as_of),
         };
-        self.plan(Message::Point { point, durably }.into(), action);
+        let message = match early {
+            Some(early) => Message::EarlyPoint {
+                point,
+                durably,
+                early,
+            },
+            None => Message::Point { point, durably },
+        };
+        self.plan(message.into(), action);
     }
 
     /// Plans a checkpoint, if there is anything to save and one is due or forced.

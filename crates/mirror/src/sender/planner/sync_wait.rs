@@ -45,7 +45,10 @@ impl SyncWait {
         let has_ended = |(followed, _): &mut (StandbyProgress, Instant)| match wanted {
             Some(_) => self.confirmed.covers(*followed),
             // The guests were released. The standby counts again once it has what they wanted.
-            None => !is_catching_up && self.confirmed.received >= followed.received,
+            None => {
+                let has_writes = self.confirmed.written >= followed.written;
+                !is_catching_up && has_writes && self.confirmed.received >= followed.received
+            }
         };
         if self.followed.take_if(has_ended).is_some() {
             self.is_overdue = false;
@@ -75,6 +78,7 @@ mod tests {
 
     fn up_to(number: u64) -> StandbyProgress {
         StandbyProgress {
+            written: number,
             received: Sequence(number),
             durable: Sequence(number),
             ticket: number,

@@ -32,6 +32,10 @@ impl Outbound {
         if !self.is_prepared() || !self.in_flight.has_room() {
             return Ok(VerifyAction::Wait);
         }
+        // The standby would differ wherever it has writes that the image has yet to get.
+        if self.peer_tracker.backlog().is_ahead_of_image() {
+            return Ok(VerifyAction::Wait);
+        }
         if self.may_plan_step() {
             // This round lets the stream catch up with the image, and gives a standby a recovery
             // point to compare.

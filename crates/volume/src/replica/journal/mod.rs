@@ -14,8 +14,11 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use tidewater_ownership::Sequence;
+
 use self::segment::Entry;
 pub(super) use self::segment::Segment;
+use super::early::{EarlyList, EarlyWrites};
 use crate::crash;
 use crate::error::{Corruption, VolumeError};
 use crate::state::{JournalOffset, RecoveryPoint, Staging};
@@ -28,6 +31,8 @@ pub(super) const JOURNAL_FILES: [&str; 2] = ["journal.0", "journal.1"];
 /// Bounds the space that one recovery point can take, unless it is a catch-up. It is four times the
 /// limit of a sender's mirror queue, so only a faulty sender exceeds it.
 const POINT_BYTES_MAX: u64 = 256 << 20;
+/// Bounds the list of early writes. An owner stages at most a few thousand.
+const EARLY_RUNS_MAX: usize = 1 << 16;
 /// Small writes share a record of about this size, and with it one system call.
 const RECORD_BYTES: u64 = 256 << 10;
 
@@ -54,6 +59,11 @@ pub(super) struct Journal {
     saved: Option<JournalOffset>,
     /// How much may be unfolded before the stream has to wait. See [`Journal::is_fold_overdue`].
     unfolded_bytes_max: u64,
+    /// The early writes in the newest recovery point.
+    early_list: EarlyList,
+    /// The newest batch of which the older segment holds early writes, while the newest durable point
+    /// still lists any of those. The segment must stay until then.
+    older_early_batch: Option<Sequence>,
 }
 
 fn new_segment(files: &[Arc<dyn File>; 2], salt: u64, number: u64, limits: Limits) -> Arc<Segment> {
@@ -91,6 +101,8 @@ impl Journal {
             catch_up: None,
             saved: None,
             unfolded_bytes_max: 0,
+            early_list: EarlyList::default(),
+            older_early_batch: None,
         }
     }
 
@@ -108,8 +120,9 @@ impl Journal {
             file.ok_or_else(|| io::Error::from(Corruption::JournalMissing))
         });
         let mut journal = Self::new([even?, odd?], salt, first, directory.limits(), size_bytes);
-        let recover = |segment: &Segment| {
-            let offset = segment.recover()?;
+        let mut early_list = EarlyList::default();
+        let mut recover = |segment: &Segment| {
+            let offset = segment.recover(&mut early_list)?;
             if saved.is_some_and(|saved| saved.segment == segment.number && saved.bytes > offset) {
                 return Err(io::Error::from(Corruption::DamagedLog { offset }));
             }
@@ -123,6 +136,7 @@ impl Journal {
         let sealed_bytes = journal.current.unfolded().end;
         journal.unsealed = sealed_bytes..sealed_bytes;
         journal.saved = saved;
+        journal.early_list = early_list;
         Ok(journal)
     }
 
@@ -169,7 +183,7 @@ impl Journal {
 
     /// Whether there is anything to fold, or a segment to retire.
     pub(super) fn needs_folding(&self) -> bool {
-        self.older.is_some() || self.foldable_bytes() > 0
+        self.can_retire() || self.foldable_bytes() > 0
     }
 
     /// Whether folding everything would take long, as it does just after a catch-up.
@@ -187,6 +201,11 @@ impl Journal {
             return false;
         }
         self.unfolded_bytes() > self.unfolded_bytes_max
+    }
+
+    /// Returns the early writes in the newest recovery point.
+    pub(super) fn early_list(&self) -> &EarlyList {
+        &self.early_list
     }
 
     pub(super) fn has_unsealed_writes(&self) -> bool {
@@ -250,8 +269,20 @@ impl Journal {
     }
 
     /// Seals the writes so far as `point`, which from now on survives a crash of the agent.
-    pub(super) fn seal_point(&mut self, point: RecoveryPoint) -> io::Result<()> {
-        self.writer.append(&Entry::Point(point), &[])?;
+    pub(super) fn seal_point(
+        &mut self,
+        point: RecoveryPoint,
+        early: Option<EarlyWrites>,
+    ) -> io::Result<()> {
+        let entry = match early.clone() {
+            Some(early) if self.early_list.run_count() + early.blocks.len() > EARLY_RUNS_MAX => {
+                return Err(VolumeError::TooManyEarlyWrites.into());
+            }
+            Some(early) => Entry::EarlyPoint(point, early),
+            None => Entry::Point(point),
+        };
+        self.writer.append(&entry, &[])?;
+        self.early_list.follow(point.position.sequence, early);
         self.unsynced_point = Some(point);
         self.unsealed = self.writer.length()..self.writer.length();
         self.catch_up = None;
@@ -284,6 +315,7 @@ impl Journal {
         progress.point = Some(point);
         progress.durable_bytes = self.unsealed.start;
         drop(progress);
+        (self.older_early_batch).take_if(|batch| !self.early_list.has_writes_up_to(*batch));
         self.rotate_if_due();
         Ok(())
     }
@@ -297,6 +329,7 @@ impl Journal {
             let next = self.next_segment();
             self.writer = Writer::new(Arc::clone(&next.file), next.salt);
             self.older = Some(std::mem::replace(&mut self.current, next));
+            self.older_early_batch = self.early_list.newest_batch();
             self.unsealed = 0..0;
             self.synced_bytes = 0;
         }
@@ -362,11 +395,13 @@ impl Journal {
 
     /// Whether the older segment has been folded, so that a sync of the image would let it retire.
     pub(super) fn can_retire(&self) -> bool {
-        (self.older.as_ref()).is_some_and(|older| older.unfolded().is_empty())
+        let is_folded = (self.older.as_ref()).is_some_and(|older| older.unfolded().is_empty());
+        is_folded && self.older_early_batch.is_none()
     }
 
-    /// Forgets the older segment, whose writes must be durable in the image. `store` must durably
-    /// record the segment's last recovery point and the new staging.
+    /// Forgets the older segment, whose writes must be durable in the image, and whose early writes
+    /// must be listed elsewhere if at all. `store` must durably record the segment's last recovery
+    /// point and the new staging.
     pub(super) fn retire(
         &mut self,
         store: impl FnOnce(Option<RecoveryPoint>, Staging) -> io::Result<()>,

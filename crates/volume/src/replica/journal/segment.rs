@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::error::Corruption;
+use crate::replica::early::{EarlyList, EarlyWrites};
 use crate::state::RecoveryPoint;
 use crate::storage::{File, Reader, Writer, sync_and_evict};
 use crate::units::ByteRange;
@@ -23,6 +24,8 @@ pub(super) enum Entry {
     Point(RecoveryPoint),
     /// Several writes, each with whether it has data. The payload is all of their data, in order.
     Writes(Vec<(ByteRange, bool)>),
+    /// Like [`Entry::Point`], for a point that may hold writes beyond its position.
+    EarlyPoint(RecoveryPoint, EarlyWrites),
 }
 
 /// A part of the journal that has a file to itself. The stream appends to it while another thread
@@ -64,7 +67,7 @@ fn decode(entry: Entry, mut payload: Bytes, size_bytes: u64) -> Option<Vec<Write
     let spans = match entry {
         Entry::Write(bytes) => vec![(bytes, !payload.is_empty())],
         Entry::Writes(spans) => spans,
-        Entry::Point(_) => Vec::new(),
+        Entry::Point(_) | Entry::EarlyPoint(..) => Vec::new(),
     };
     let mut writes = Vec::with_capacity(spans.len());
     for (bytes, has_data) in spans {
@@ -80,8 +83,8 @@ fn decode(entry: Entry, mut payload: Bytes, size_bytes: u64) -> Option<Vec<Write
 
 impl Segment {
     /// Finds the last recovery point that an earlier writer left in the file, makes it durable, and
-    /// returns where the valid records end.
-    pub(super) fn recover(&self) -> io::Result<u64> {
+    /// returns where the valid records end. `early_list` follows the points.
+    pub(super) fn recover(&self, early_list: &mut EarlyList) -> io::Result<u64> {
         // Nothing is folded unless it could be folded again after a power cut.
         sync_and_evict(&*self.file)?;
         let mut reader = self.reader_at(0);
@@ -89,7 +92,13 @@ impl Segment {
         let mut last_record = 0..0;
         while let Some((entry, _)) = reader.read()? {
             last_record = last_record.end..reader.offset();
-            if let Entry::Point(point) = entry {
+            let sealed = match entry {
+                Entry::Point(point) => Some((point, None)),
+                Entry::EarlyPoint(point, early) => Some((point, Some(early))),
+                Entry::Write(_) | Entry::Writes(_) => None,
+            };
+            if let Some((point, early)) = sealed {
+                early_list.follow(point.position.sequence, early);
                 progress.point = Some(point);
                 progress.durable_bytes = reader.offset();
             }

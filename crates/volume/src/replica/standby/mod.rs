@@ -1,9 +1,11 @@
-//! Routes a stream's writes to the image, the journal or the spill, and seals recovery points.
+//! Routes a stream's writes to the image, the journal or the spill.
 
 mod fold;
+mod points;
 mod reload;
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -11,6 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ownership::{Epoch, Position};
 
+use super::early::EARLY_FILE;
 use super::journal::{JOURNAL_FILES, Journal, Segment};
 use super::snapshot::CopyOnWriteImage;
 use super::spill::{SPILL_FILES, Spill};
@@ -54,6 +57,8 @@ pub struct Replica {
     /// Set when damaged staging has been dropped, until the next stream begins. A stream that is
     /// running has had those writes acknowledged, and would never send them again.
     has_dropped_damage: AtomicBool,
+    /// Whether there may be a file that lists early writes.
+    has_early_file: AtomicBool,
     /// An older image of the disk, from which this copy may read matching blocks. It is never
     /// written.
     seed: Mutex<Option<Arc<Image>>>,
@@ -65,6 +70,8 @@ struct Points {
     newest: Option<RecoveryPoint>,
     /// The newest recovery point that also survives a power cut.
     durable: Option<RecoveryPoint>,
+    /// Whether a point after `durable` has early writes. Its loss need not lower the position.
+    has_unsynced_early_point: bool,
 }
 
 #[derive(Debug)]
@@ -115,6 +122,7 @@ impl Replica {
             }),
             points: Mutex::default(),
             has_dropped_damage: false.into(),
+            has_early_file: directory.open(Path::new(EARLY_FILE))?.is_some().into(),
             seed: Mutex::default(),
         };
         replica.begin_stream()?;
@@ -350,53 +358,6 @@ impl Replica {
         })
     }
 
-    /// Records that the stream so far equals the disk at `point`. Unless `durably` is set, a power
-    /// cut may take the standby back to an earlier recovery point.
-    pub fn seal_point(&self, point: RecoveryPoint, mut durably: bool) -> io::Result<()> {
-        self.wait_for_folding()?;
-        let has_sealed_spill = self.run_step(|inner| {
-            let newest = self.point();
-            let is_new_point = newest.is_none_or(|newest| newest.position != point.position);
-            match &mut inner.area {
-                StagingArea::Spill(spill) => {
-                    self.expect_room(spill.apply_bytes_max(&self.image))?;
-                    self.store_point(point, spill.sync(true)?)?;
-                    // Whoever comes next must first apply the spill to the image.
-                    inner.area = StagingArea::Unknown;
-                    return Ok(true);
-                }
-                _ if newest.is_none() => {
-                    self.image.sync()?;
-                    self.store_point(point, Staging::Nothing)?;
-                }
-                StagingArea::Journal(journal)
-                    if is_new_point
-                        || journal.has_unsealed_writes()
-                        || journal.is_catching_up() =>
-                {
-                    durably |= journal.is_catching_up();
-                    self.seal_point_in(journal, point)?;
-                }
-                StagingArea::Empty if is_new_point => {
-                    self.seal_point_in(self.journal(inner)?, point)?
-                }
-                _ => {}
-            }
-            self.points.lock().newest = Some(point);
-            if let StagingArea::Journal(journal) = &mut inner.area
-                && (durably || journal.is_sync_due())
-            {
-                journal.sync_points()?;
-                self.note_durable(journal);
-            }
-            Ok(false)
-        })?;
-        if has_sealed_spill {
-            self.reset_to_last_point()?;
-        }
-        self.expect_no_damage()
-    }
-
     /// Makes everything that was received before this call durable, and stores `checkpoint`. A copy
     /// with no recovery point can go on applying writes meanwhile.
     pub fn save(&self, checkpoint: Checkpoint) -> io::Result<()> {
@@ -521,31 +482,6 @@ impl Replica {
             unreachable!("a spill has no journal")
         };
         Ok(journal)
-    }
-
-    fn seal_point_in(&self, journal: &mut Journal, point: RecoveryPoint) -> io::Result<()> {
-        self.expect_room_to_fold(0, journal.unfolded_bytes())?;
-        journal.seal_point(point)
-    }
-
-    /// Takes note of the journal's newest durable recovery point, after a sync.
-    fn note_durable(&self, journal: &Journal) {
-        if let Some(point) = journal.durable_point() {
-            self.points.lock().durable = Some(point);
-        }
-    }
-
-    fn store_point(&self, point: RecoveryPoint, staging: Staging) -> io::Result<()> {
-        self.state.update(|state| {
-            state.point = Some(point);
-            state.staging = staging;
-        })?;
-        *self.seed.lock() = None;
-        *self.points.lock() = Points {
-            newest: Some(point),
-            durable: Some(point),
-        };
-        Ok(())
     }
 
     /// Fails if the copy has won an epoch, or if the host has too little free space for `bytes` more

@@ -18,6 +18,7 @@ impl Replica {
     pub(super) fn reload(&self, folder: &mut Folder, inner: &mut Inner) -> io::Result<()> {
         folder.segment = None;
         let State { staging, point, .. } = self.state.get();
+        let may_have_lost_points = matches!(inner.area, StagingArea::Unknown);
         let applied = match std::mem::replace(&mut inner.area, StagingArea::Unknown) {
             StagingArea::Journal(journal) => self.empty_journal(folder, journal),
             _ => self.apply_files_to_image(folder, staging),
@@ -56,8 +57,10 @@ impl Replica {
             self.remove_files(JOURNAL_FILES)?;
             self.remove_files(SPILL_FILES)?;
         }
-        if self.point().map(|point| point.position) > point.map(|point| point.position) {
-            // A failed sync took points that had been acknowledged.
+        if self.point().map(|point| point.position) > point.map(|point| point.position)
+            || (may_have_lost_points && self.points.lock().has_unsynced_early_point)
+        {
+            // A failed sync took points that had been acknowledged, or may have.
             self.state.update(|state| state.cache = Cache::Lost)?;
         }
         let mut points = self.points.lock();
@@ -69,6 +72,7 @@ impl Replica {
         *points = Points {
             newest: same.or(point),
             durable: point,
+            has_unsynced_early_point: false,
         };
         inner.area = area;
         Ok(())
@@ -81,6 +85,7 @@ impl Replica {
         let StagingArea::Journal(journal) = &inner.area else {
             return Ok(());
         };
+        self.store_early_writes(journal)?;
         // An attempt that was interrupted may have left files that take up the room.
         self.remove_files(SPILL_FILES)?;
         self.expect_room(journal.catch_up_distinct_bytes())?;
@@ -145,6 +150,7 @@ impl Replica {
         mut journal: Journal,
     ) -> io::Result<(Option<RecoveryPoint>, StagingArea)> {
         journal.sync_points()?;
+        self.store_early_writes(&journal)?;
         self.fold_up_to(folder, journal.durable_ends())?;
         let point = journal.durable_point();
         if !journal.rewind_to_checkpoint()? {

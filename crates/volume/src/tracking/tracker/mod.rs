@@ -25,6 +25,7 @@ use self::admission::Admission;
 use self::commits::Commits;
 use self::pipeline::Pipeline;
 pub use self::task::TrackerTask;
+use super::backlog::{Backlog, Front};
 use super::backpressure::Backpressure;
 use super::commit_log::COMMIT_LOG_FILE;
 use super::intent_log::{IntentLog, file_name};
@@ -34,7 +35,7 @@ use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::StateFile;
 use crate::storage::{Directory, block_on, unblock};
-use crate::units::ByteRange;
+use crate::units::{ByteRange, Runs};
 use crate::write_op::WriteOp;
 
 /// Stages a guest's writes, and applies them in batches to the image and to every peer's backlog.
@@ -44,7 +45,8 @@ use crate::write_op::WriteOp;
 /// cannot wait for it. Streams add their peers with [`Tracker::reset_peer_tracker`], and report
 /// progress with [`Tracker::complete_checkpoint`].
 ///
-/// No write reaches the image or a backlog before a log durably lists its blocks.
+/// No write reaches the image before a log durably lists its blocks. Nor does it reach a backlog,
+/// except through [`Tracker::queue_early`].
 ///
 /// `logs` and `applying` are each held for the length of a stage, and are taken in that order. They
 /// are awaited, and never from inside a stage's blocking call. No stage takes `admission`.
@@ -117,6 +119,23 @@ impl Tracker {
         self.pipeline.lock().newest()
     }
 
+    /// Returns how far the staged writes reach.
+    pub fn front(&self) -> Front {
+        self.pipeline.lock().front()
+    }
+
+    /// Queues the staged writes that a sync standby's `backlog` lacks, and returns their blocks. The
+    /// standby must be told those: see [`crate::EarlyWrites`].
+    pub fn queue_early(&self, backlog: &mut Backlog) -> Runs {
+        let pipeline = self.pipeline.lock();
+        let writes = pipeline.writes_after(backlog.front().cost_bytes);
+        let front = pipeline.front();
+        drop(pipeline);
+        let blocks = writes.iter().map(WriteOp::blocks).collect();
+        backlog.queue_early(writes, front);
+        blocks
+    }
+
     /// Returns an instant such that every write that was acknowledged before it is in the backlogs.
     pub fn applied_until(&self) -> Instant {
         let now = Instant::now();
@@ -146,8 +165,9 @@ impl Tracker {
 
     /// Makes sure that there will be a batch after `sequence`, which must have been logged. If the
     /// guest has not written since, that batch is empty, and only advances the disk's position.
-    pub(crate) fn require_batch_after(&self, sequence: Sequence) {
-        self.update(|pipeline| pipeline.require_batch_after(sequence, Instant::now()));
+    /// Returns `false` if tracking has stopped.
+    pub(crate) fn require_batch_after(&self, sequence: Sequence) -> bool {
+        self.update(|pipeline| pipeline.require_batch_after(sequence, Instant::now()))
     }
 
     /// Asks the task to apply the staged writes now, because somebody is waiting for them.

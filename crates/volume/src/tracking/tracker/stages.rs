@@ -39,8 +39,22 @@ impl Tracker {
         block_on(self.log_sync())
     }
 
-    /// Makes every staged write durable.
-    pub(crate) async fn flush(self: &Arc<Self>) -> io::Result<()> {
+    /// Logs every staged write. This never blocks.
+    pub(crate) async fn log_staged(self: &Arc<Self>) -> io::Result<()> {
+        let wanted = self.newest_sequence();
+        let is_logged = || self.pipeline.lock().logged() >= wanted;
+        if !is_logged() {
+            self.commit_through(wanted).await?;
+        }
+        if is_logged() {
+            return Ok(());
+        }
+        let this = Arc::clone(self);
+        on_blocking_thread(async move { this.log_through(wanted).await }).await
+    }
+
+    /// Makes every staged write durable, and returns the newest batch among them. This never blocks.
+    pub(crate) async fn flush(self: &Arc<Self>) -> io::Result<Sequence> {
         let wanted = self.update(Pipeline::want_flush);
         // After a fault a flush also tries the image again, so that writes are taken once it succeeds.
         let is_durable = move |this: &Self| {
@@ -71,7 +85,7 @@ impl Tracker {
             })
             .await?;
         }
-        self.image.check()
+        self.image.check().map(|()| wanted)
     }
 
     /// Brings the batches up to `wanted` into the image.

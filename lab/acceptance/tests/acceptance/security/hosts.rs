@@ -275,6 +275,7 @@ async fn take_and_lie(rogue: &Rogue<'_>, listener: &TcpListener) -> Result<()> {
         open_id: 0,
         has_data: false,
         bytes_received: 0,
+        early_blocks: Vec::new(),
     };
     replies.write(&Reply::Hello(welcome), &[]).await?;
     let record = rogue.record("db").await?;

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use tidewater_ownership::Sequence;
 
 use crate::storage::Reservation;
+use crate::tracking::backlog::Front;
 use crate::tracking::staging_log::{Batch, STAGING_FILES, is_memory_short};
 use crate::units::{ByteRange, overlap};
 use crate::write_op::WriteOp;
@@ -222,7 +223,30 @@ impl Pipeline {
             .collect()
     }
 
-    fn batches(&self) -> impl Iterator<Item = &Batch> {
+    /// Returns how far the staged writes reach.
+    pub(super) fn front(&self) -> Front {
+        let staged_bytes: u64 = self.batches().map(Batch::cost_bytes).sum();
+        Front {
+            cost_bytes: self.applied_cost_bytes + staged_bytes,
+            newest: self.newest(),
+            logged: self.logged,
+        }
+    }
+
+    /// Returns the newest writes, from the one that follows `cost_bytes` on. They must all be staged.
+    pub(super) fn writes_after(&self, cost_bytes: u64) -> Vec<WriteOp> {
+        let mut left_bytes = self.front().cost_bytes - cost_bytes;
+        let newest_first = self.batches().flat_map(|batch| &batch.writes).rev();
+        let writes = newest_first.map_while(|write| {
+            left_bytes = left_bytes.checked_sub(write.cost_bytes())?;
+            Some(write.clone())
+        });
+        let mut writes: Vec<_> = writes.collect();
+        writes.reverse();
+        writes
+    }
+
+    fn batches(&self) -> impl DoubleEndedIterator<Item = &Batch> {
         self.sealed.iter().map(Arc::as_ref).chain([&self.open])
     }
 
@@ -268,11 +292,13 @@ impl Pipeline {
         is_seal_due
     }
 
-    /// Makes sure that there will be a batch after `sequence`, even if it gets no write.
-    pub(super) fn require_batch_after(&mut self, sequence: Sequence, now: Instant) {
+    /// Makes sure that there will be a batch after `sequence`, even if it gets no write. Returns
+    /// `false` if there will be no more batches.
+    pub(super) fn require_batch_after(&mut self, sequence: Sequence, now: Instant) -> bool {
         if !self.is_halted && self.newest() <= sequence {
             self.open.since.get_or_insert(now);
         }
+        !self.is_halted
     }
 
     /// Records that a flush waits for the newest batch, and returns that batch's number.

@@ -1,11 +1,14 @@
 //! The backlog of one peer: the blocks and writes that it may still lack. Nothing here does I/O.
 
+mod early;
+
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tidewater_bitmap::Packer;
 use tidewater_ownership::{CopyId, Sequence};
 
+pub use self::early::Front;
 use super::mirror_queue::MirrorQueue;
 use super::rewrites::Rewrites;
 use crate::storage::Limits;
@@ -132,8 +135,11 @@ pub struct Backlog {
     applied: AppliedBatch,
     /// The newest batch of which anything may be in the image.
     begun: Sequence,
-    /// The newest batch of which a copy batch may have read anything.
+    /// The newest batch of which the peer may have some writes and lack others, as it does when a copy
+    /// batch has read them.
     read: Sequence,
+    /// How far the queued writes reach, while that is beyond `applied`.
+    early: Option<Front>,
     rewrites: Rewrites,
     written_ahead_bytes: u64,
 }
@@ -165,6 +171,7 @@ impl Backlog {
             applied,
             begun: applied.sequence,
             read: Sequence::ZERO,
+            early: None,
             rewrites: Rewrites::default(),
             written_ahead_bytes: 0,
         }
@@ -243,7 +250,7 @@ impl Backlog {
         self.applied.cost_bytes
     }
 
-    /// Whether the peer will equal the disk at [`Backlog::sequence`] once it has applied the stream
+    /// Whether the peer will equal the disk at [`Backlog::front`] once it has applied the stream
     /// so far and the mirror queue.
     pub fn is_consistent(&self) -> bool {
         !self.has_blocks_to_copy()
@@ -282,6 +289,7 @@ impl Backlog {
     /// Goes back to marking writes as dirty. The blocks of the writes that are still queued become
     /// dirty.
     pub fn stop_mirroring(&mut self) {
+        self.forget_early_writes();
         let Some(mut queue) = self.mirror_queue.take() else {
             return;
         };
@@ -351,6 +359,7 @@ impl Backlog {
 
     /// Counts a copy batch as open, until a matching call of [`Backlog::close_copy_batch`].
     pub(crate) fn open_copy_batch(&mut self) {
+        self.forget_early_writes();
         self.open_copy_batches += 1;
     }
 
@@ -362,7 +371,7 @@ impl Backlog {
     /// Records that a copy batch has been read and, if it was sent as hashes, compared by the peer.
     pub fn close_copy_batch(&mut self) {
         self.open_copy_batches -= 1;
-        self.read = self.begun;
+        self.read = self.read.max(self.begun);
     }
 
     /// Adds `bytes` to [`ResumeState::bytes_sent`].
@@ -393,6 +402,7 @@ impl Backlog {
     /// Goes back to the last completed checkpoint, so that everything sent since then is sent
     /// again. Call this when a stream ends or starts.
     pub fn rewind(&mut self) {
+        self.forget_early_writes();
         self.mirror_queue = None;
         self.open_copy_batches = 0;
         self.scan_cursor = self.resume_state.durable_cursor;
@@ -418,9 +428,16 @@ impl Backlog {
 
     /// Queues or marks the writes of a batch that is now completely in the image.
     pub(crate) fn record_batch(&mut self, writes: &[WriteOp], applied: AppliedBatch) {
+        let mut early_bytes = self.front().cost_bytes - self.applied.cost_bytes;
         self.applied = applied;
+        self.early.take_if(|early| early.newest <= applied.sequence);
         self.has_new_position |= writes.is_empty();
         for write in writes {
+            if early_bytes > 0 {
+                early_bytes -= write.cost_bytes();
+                self.sent.insert(write.blocks());
+                continue;
+            }
             let Some(blocks) = write.blocks().before(self.scan_cursor) else {
                 self.written_ahead_bytes += write.payload().len() as u64;
                 continue;
