@@ -26,17 +26,46 @@ static SPARE: Mutex<Vec<Piece>> = Mutex::new(Vec::new());
 
 /// The size of a page, which is also that of most of a guest's small requests.
 const PAGE_BYTES: usize = 4096;
-/// The most single pages that a thread keeps for reuse. It is enough for a guest's usual depth.
-const SPARE_PAGES_MAX: usize = 64;
+/// A thread keeps up to twice this many single pages for reuse, which is enough for a guest's usual
+/// depth. It exchanges them with other threads in bundles of this many.
+const BUNDLE_PAGES: usize = 32;
+/// The most bundles that are kept. That is 16 MiB, or two disks' worth of staged writes.
+const SPARE_BUNDLES_MAX: usize = 128;
+
+/// A tracked write's page is taken on the guest's thread and dropped on another. Through the
+/// allocator, that made up a quarter of the time of the guest's thread.
+static SPARE_BUNDLES: Mutex<Vec<Pages>> = Mutex::new(Vec::new());
+
+type Pages = Vec<Box<Page>>;
 
 thread_local! {
-    static SPARE_PAGES: RefCell<Vec<Box<Page>>> = const { RefCell::new(Vec::new()) };
+    static SPARE_PAGES: RefCell<Pages> = const { RefCell::new(Vec::new()) };
 }
 
 /// One whole page, which the kernel pins, and a device takes, as one segment.
 #[derive(Debug)]
 #[repr(align(4096))]
 struct Page([u8; PAGE_BYTES]);
+
+impl Page {
+    fn take_spare(pages: &mut Pages) -> Option<Box<Self>> {
+        if pages.is_empty() {
+            *pages = SPARE_BUNDLES.lock().pop()?;
+        }
+        pages.pop()
+    }
+
+    fn keep(self: Box<Self>, pages: &mut Pages) {
+        pages.push(self);
+        if pages.len() >= 2 * BUNDLE_PAGES {
+            let bundle = pages.split_off(BUNDLE_PAGES);
+            let mut bundles = SPARE_BUNDLES.lock();
+            if bundles.len() < SPARE_BUNDLES_MAX {
+                bundles.push(bundle);
+            }
+        }
+    }
+}
 
 /// A buffer of fixed length, which goes back to a pool when it is dropped.
 ///
@@ -100,7 +129,7 @@ impl Buffer {
     /// of two, and at most 64 KiB.
     pub fn aligned(length: usize, alignment: usize) -> Self {
         if length == PAGE_BYTES && alignment <= PAGE_BYTES {
-            let spare = SPARE_PAGES.try_with(|pages| pages.borrow_mut().pop());
+            let spare = SPARE_PAGES.try_with(|pages| Page::take_spare(&mut pages.borrow_mut()));
             let page = (spare.ok().flatten()).unwrap_or_else(|| Box::new(Page([0; PAGE_BYTES])));
             return Self {
                 memory: Allocation::Page(page),
@@ -138,6 +167,7 @@ impl Buffer {
     /// Frees the buffers that are not in use, so that an idle agent stays small.
     pub fn free_spare() {
         drop(std::mem::take(&mut *SPARE.lock()));
+        drop(std::mem::take(&mut *SPARE_BUNDLES.lock()));
     }
 }
 
@@ -145,12 +175,7 @@ impl Drop for Buffer {
     fn drop(&mut self) {
         let memory = std::mem::replace(&mut self.memory, Allocation::Small(Vec::new(), 0));
         if let Allocation::Page(page) = memory {
-            let keep = |pages: &RefCell<Vec<_>>| {
-                let mut pages = pages.borrow_mut();
-                if pages.len() < SPARE_PAGES_MAX {
-                    pages.push(page);
-                }
-            };
+            let keep = |pages: &RefCell<Pages>| page.keep(&mut pages.borrow_mut());
             // A thread that is ending has no list any more, and frees the page.
             SPARE_PAGES.try_with(keep).ok();
         } else if let Allocation::Pooled(piece) = memory {

@@ -57,7 +57,7 @@ impl Volume {
         // A read may take effect at any moment after it has arrived, so the standby's sign of life
         // can travel while the drive works.
         let ticket = matches!(request, Request::Read { .. })
-            .then(|| self.sync_acks().ask(StandbyProgress::default()))
+            .then(|| self.sync_acks().take_ticket())
             .flatten();
         match request {
             Request::Read { offset, length } => {
@@ -193,10 +193,7 @@ impl Volume {
         };
         let _wait = self.io_wait.begin();
         // The standby can sync as soon as the writes are logged, while this copy finishes its part.
-        self.sync_acks().ask(StandbyProgress {
-            durable: tracker.newest_sequence(),
-            ..StandbyProgress::default()
-        });
+        self.sync_acks().announce_flush(tracker.newest_sequence());
         let flushed = tracker.flush().await?;
         self.flushed_since_bump.store(true, Ordering::Release);
         self.sync_acks().wake_stream();

@@ -119,10 +119,18 @@ impl SyncAckWaiter {
         }
     }
 
-    /// Asks the standby for `needed` and for a sign of life, without waiting. Returns `None` if guests
-    /// wait for no standby.
-    pub(crate) fn ask(&self, needed: StandbyProgress) -> Option<Ticket> {
-        self.ask_with(needed, None)
+    /// Asks the standby for a sign of life, without waiting. Returns `None` if guests wait for no
+    /// standby.
+    pub(crate) fn take_ticket(&self) -> Option<Ticket> {
+        self.ask(StandbyProgress::default(), None)
+    }
+
+    /// Asks the standby to sync the batches up to `sequence` once they are logged, without waiting.
+    pub(crate) fn announce_flush(&self, sequence: Sequence) {
+        let mut state = self.state.lock();
+        if state.standby.is_some() {
+            state.wanted.durable = state.wanted.durable.max(sequence);
+        }
     }
 
     /// Tells the stream that it may now be able to send what has been asked for.
@@ -132,7 +140,7 @@ impl SyncAckWaiter {
         }
     }
 
-    fn ask_with(&self, needed: StandbyProgress, earlier: Option<Ticket>) -> Option<Ticket> {
+    fn ask(&self, needed: StandbyProgress, earlier: Option<Ticket>) -> Option<Ticket> {
         let mut state = self.state.lock();
         state.standby?;
         let ticket = (earlier.filter(|ticket| ticket.term == state.term)).unwrap_or(Ticket {
@@ -159,7 +167,7 @@ impl SyncAckWaiter {
         mut needed: StandbyProgress,
         earlier: Option<Ticket>,
     ) -> Result<(), Error> {
-        let Some(ticket) = self.ask_with(needed, earlier) else {
+        let Some(ticket) = self.ask(needed, earlier) else {
             return Ok(());
         };
         needed.ticket = ticket.number;

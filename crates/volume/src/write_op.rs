@@ -143,14 +143,38 @@ impl WriteOp {
 /// Returns writes that do not overlap, and that have the same effect as making `writes` in order.
 /// They are sorted by their offsets.
 pub(crate) fn net_effect(writes: &[WriteOp]) -> Vec<WriteOp> {
-    let mut net = writes.to_vec();
-    net.sort_unstable_by_key(|write| write.bytes().start);
-    if net.is_sorted_by(|write, next| write.bytes().end <= next.bytes().start) {
-        return net;
+    let mut order: Vec<_> = writes.iter().map(WriteOp::bytes).zip(0..).collect();
+    order.sort_unstable_by_key(|(bytes, _)| bytes.start);
+    let mut net = Vec::with_capacity(writes.len());
+    let mut rest = &mut order[..];
+    while let Some((first, _)) = rest.first() {
+        // A group is a chain of writes that overlap each other. Most groups have one write.
+        let mut end = first.end;
+        let chained = rest[1..].iter().take_while(|(bytes, _)| {
+            let overlaps = bytes.start < end;
+            end = end.max(bytes.end);
+            overlaps
+        });
+        let count = 1 + chained.count();
+        let group;
+        (group, rest) = rest.split_at_mut(count);
+        if let [(_, only)] = *group {
+            net.push(writes[only].clone());
+        } else {
+            group.sort_unstable_by_key(|(_, index)| *index);
+            net.extend(visible_parts(
+                group.iter().map(|(_, index)| &writes[*index]),
+            ));
+        }
     }
-    net.clear();
+    net
+}
+
+/// Returns the parts of `writes` that no later one covers, sorted by their offsets.
+fn visible_parts<'a>(writes: impl DoubleEndedIterator<Item = &'a WriteOp>) -> Vec<WriteOp> {
+    let mut net = Vec::new();
     let mut covered = RangeSet::new();
-    for write in writes.iter().rev() {
+    for write in writes.rev() {
         let mut visible = RangeSet::from_iter([write.bytes()]);
         covered
             .overlapping(write.bytes())
