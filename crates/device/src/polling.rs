@@ -33,8 +33,9 @@ const GAIN_MIN: f64 = 1.08;
 const ALWAYS_FROM_RATE: f64 = 40_000.0;
 
 /// The recent waits of one connection.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Polling {
+    poll_max: Duration,
     /// When the current wait began, and whether requests were running then.
     wait: Option<(Instant, bool)>,
     /// The credit for waits with no request running, and for waits with some.
@@ -56,7 +57,23 @@ struct Experiment {
     doubts: u8,
 }
 
+impl Default for Polling {
+    fn default() -> Self {
+        Self::for_at_most(POLL_MAX)
+    }
+}
+
 impl Polling {
+    /// Like the default, for a thread whose waits count as short up to `poll_max`.
+    pub fn for_at_most(poll_max: Duration) -> Self {
+        Self {
+            poll_max,
+            wait: None,
+            credit: [0; 2],
+            experiment: Experiment::default(),
+        }
+    }
+
     /// Records that the server has taken a request.
     pub fn count_request(&mut self, now: impl FnOnce() -> Instant) {
         self.experiment.count_request(now);
@@ -66,7 +83,7 @@ impl Polling {
     pub fn found_work(&mut self, now: impl FnOnce() -> Instant) {
         if let Some((start, has_running)) = self.wait.take() {
             let credit = &mut self.credit[usize::from(has_running)];
-            *credit = if now() - start <= POLL_MAX {
+            *credit = if now() - start <= self.poll_max {
                 CREDIT_MAX.min(*credit + 1)
             } else {
                 credit.saturating_sub(LONG_WAIT_COST)
@@ -80,7 +97,7 @@ impl Polling {
         let (start, has_running) = *self.wait.get_or_insert((now, has_running));
         self.experiment.allows_polling()
             && self.credit[usize::from(has_running)] > LONG_WAIT_COST
-            && now - start < POLL_MAX
+            && now - start < self.poll_max
     }
 }
 

@@ -7,6 +7,7 @@
 //!
 //! `docs/pacing.md` relates these to the mechanisms that slow a guest.
 
+pub(crate) mod awake;
 pub(crate) mod bandwidth;
 pub(crate) mod burst_limit;
 pub(crate) mod drive_share;

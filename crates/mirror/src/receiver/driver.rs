@@ -18,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader, WriteHalf};
 use tokio::sync::{Mutex, mpsc, watch};
 
 use crate::pacing::drive_share::DriveShare;
+use crate::pacing::awake::Awake;
 use crate::protocol::lane::StreamId;
 use crate::protocol::message::{Content, CutoverMessage, Message, Reply};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
@@ -203,9 +204,13 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         inbound.share_drive(CopyQueue::new(&target.drive().queue));
         self.reply(Reply::Hello(hello)).await?;
         let mut next = None;
+        let mut awake = Awake::default();
+        let mut follows_point = false;
         loop {
             if next.is_none() {
-                next = arrivals.recv().await;
+                // Only a standby that guests wait for gets one recovery point right after another.
+                let is_awaited = std::mem::take(&mut follows_point);
+                next = awake.wait_for(is_awaited, arrivals.recv()).await;
             }
             let mut batch = Vec::new();
             let joins_batch = |next: &mut io::Result<Arrival>| {
@@ -227,6 +232,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             }
             let (message, payload) = next.take().ok_or(io::ErrorKind::BrokenPipe)??;
             let arrived = Instant::now();
+            follows_point = message.is_point();
             if inbound.is_barrier(&message) {
                 let waiting = unsaved.send_replace(None);
                 let _idle = self.background_work.lock().await;

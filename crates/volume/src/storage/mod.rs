@@ -160,6 +160,9 @@ pub trait File: Debug + Send + Sync {
         self.sync()
     }
 
+    /// Hints that `bytes` will soon be synced, so that the device can start on them.
+    fn start_writeback(&self, _bytes: ByteRange) {}
+
     /// Hints that `bytes` need not stay in memory.
     fn evict(&self, _bytes: ByteRange) {}
 }

@@ -16,6 +16,7 @@ use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi as crc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewater_device::Buffer;
 
 use super::{File, Reserve, is_out_of_space};
 use crate::error::{Corruption, VolumeError};
@@ -191,7 +192,7 @@ impl Reader {
                 self.offset += HEADER_BYTES as u64;
                 continue;
             }
-            let mut body = vec![0; header.length];
+            let mut body = Buffer::new(header.length);
             self.file
                 .read_at(&mut body, self.offset + HEADER_BYTES as u64)?;
             let Ok((value, payload)) = postcard::take_from_bytes(&body) else {
@@ -202,7 +203,7 @@ impl Reader {
                 return Ok(None);
             }
             self.offset += (HEADER_BYTES + header.length) as u64;
-            return Ok(Some((value, Bytes::from(body).slice(payload_at..))));
+            return Ok(Some((value, body.freeze().slice(payload_at..))));
         }
     }
 

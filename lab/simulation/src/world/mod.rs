@@ -222,7 +222,7 @@ impl World {
 
     /// Makes the owner treat its standby as one that guests wait for, or stop doing so. The simulated
     /// guest does not wait, and so is often further ahead than a real one.
-    pub(crate) fn set_sync(&mut self, is_sync: bool) {
+    pub fn set_sync(&mut self, is_sync: bool) {
         let sync_acks = self.owner.volume.sync_acks();
         sync_acks.release();
         if is_sync {

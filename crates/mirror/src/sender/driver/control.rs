@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::budget::SLEEP_MAX;
 use super::{Queued, SILENCE_TIMEOUT, Stream, respond};
+use crate::pacing::awake::Awake;
 use crate::sender::error::Error;
 use crate::sender::handle::{Command, Purpose, Status, unix_millis};
 use crate::sender::planner::pre_sync::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
@@ -94,6 +95,7 @@ impl<'a> ControlLoop<'a> {
         let mut mirror_config = mirror.mirror_config.subscribe();
         let peer_tracker = Arc::clone(outbound.borrow().peer_tracker());
         let mut command = None;
+        let mut awake = Awake::default();
         loop {
             let more_wanted = mirror.volume.sync_acks().more_wanted();
             mirror_config.mark_unchanged();
@@ -109,15 +111,19 @@ impl<'a> ControlLoop<'a> {
                     None => std::future::pending().await,
                 }
             };
-            tokio::select! {
-                next = commands.recv() => command = next,
-                () = peer_tracker.changed() => {}
-                () = replied.notified() => {}
-                () = more_wanted, if mirror.purpose == Purpose::Standby => {}
-                () = throttle_released => {}
-                Ok(()) = mirror_config.changed() => {}
-                () = tokio::time::sleep_until(wake_at.into()) => {}
-            }
+            let event = async {
+                tokio::select! {
+                    next = commands.recv() => command = next,
+                    () = peer_tracker.changed() => {}
+                    () = replied.notified() => {}
+                    () = more_wanted, if mirror.purpose == Purpose::Standby => {}
+                    () = throttle_released => {}
+                    Ok(()) = mirror_config.changed() => {}
+                    () = tokio::time::sleep_until(wake_at.into()) => {}
+                }
+            };
+            let is_awaited = mirror.volume.sync_acks().standby() == Some(mirror.peer);
+            awake.wait_for(is_awaited, event).await;
         }
     }
 

@@ -33,6 +33,9 @@ pub(super) const JOURNAL_FILES: [&str; 2] = ["journal.0", "journal.1"];
 const POINT_BYTES_MAX: u64 = 256 << 20;
 /// Bounds the list of early writes. An owner stages at most a few thousand.
 const EARLY_RUNS_MAX: usize = 1 << 16;
+/// The file is written back in steps of this size, so that the stream's next sync has little to wait
+/// for. It is a multiple of any piece in which the page cache holds a file.
+const WRITEBACK_BYTES: u64 = 2 << 20;
 /// Small writes share a record of about this size, and with it one system call.
 const RECORD_BYTES: u64 = 256 << 10;
 
@@ -255,7 +258,8 @@ impl Journal {
             let record;
             (record, writes) = writes.split_at(fitting.count().max(1));
             segment::append(&mut self.writer, record)?;
-            self.unsealed.end = self.writer.length();
+            let previous_end = std::mem::replace(&mut self.unsealed.end, self.writer.length());
+            self.start_writeback(previous_end..self.unsealed.end);
             let bytes = self.unsealed.end - self.unsealed.start;
             match &self.catch_up {
                 Some(touched) => record.iter().for_each(|write| touched.set(write.blocks())),
@@ -266,6 +270,14 @@ impl Journal {
             }
         }
         Ok(())
+    }
+
+    /// Gives the device each step of the file that the `appended` bytes have completed.
+    fn start_writeback(&self, appended: ByteRange) {
+        let [start, end] = [appended.start, appended.end].map(|at| at - at % WRITEBACK_BYTES);
+        if start < end {
+            self.current.file.start_writeback(start..end);
+        }
     }
 
     /// Seals the writes so far as `point`, which from now on survives a crash of the agent.

@@ -492,7 +492,10 @@ impl Replica {
         }
         if inner.unchecked_bytes_left < bytes {
             let foldable_bytes = match &inner.area {
-                StagingArea::Journal(journal) => journal.foldable_bytes(),
+                StagingArea::Journal(journal) if journal.is_catching_up() => {
+                    journal.foldable_bytes()
+                }
+                StagingArea::Journal(journal) => journal.unfolded_bytes(),
                 _ => 0,
             };
             self.expect_room_to_fold(bytes, foldable_bytes)?;

@@ -136,7 +136,10 @@ impl Replica {
         point: RecoveryPoint,
         early: Option<EarlyWrites>,
     ) -> io::Result<()> {
-        self.expect_room_to_fold(0, journal.unfolded_bytes())?;
+        // Early points are too many for a look at the free space each. Their writes have had one.
+        if early.is_none() {
+            self.expect_room_to_fold(0, journal.unfolded_bytes())?;
+        }
         self.points.lock().has_unsynced_early_point |= early.is_some();
         journal.seal_point(point, early)
     }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io;
 use std::num::NonZeroU64;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -285,6 +286,14 @@ impl File for LocalFile {
 
     fn sync_with_attributes(&self) -> io::Result<()> {
         self.plain.sync_all()
+    }
+
+    /// This does not wait for the writes, so it leaves any failure of theirs for the next sync to report.
+    fn start_writeback(&self, bytes: ByteRange) {
+        let [offset, length] = [bytes.start, bytes.end - bytes.start].map(u64::cast_signed);
+        let descriptor = self.plain.as_raw_fd();
+        // SAFETY: the call takes no memory, and the descriptor is open.
+        unsafe { libc::sync_file_range(descriptor, offset, length, libc::SYNC_FILE_RANGE_WRITE) };
     }
 
     fn evict(&self, bytes: ByteRange) {

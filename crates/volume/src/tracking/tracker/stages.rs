@@ -65,7 +65,7 @@ impl Tracker {
             self.commit_through(wanted).await?;
         }
         if is_durable(self) {
-            return self.image.check();
+            return self.image.check().map(|()| wanted);
         }
         // An earlier flush may cover this one while it waits here. A flush that has a thread already
         // must not wait, because those ahead of it may need that thread.
