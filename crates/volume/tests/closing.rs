@@ -84,3 +84,24 @@ fn a_closed_copy_does_not_start_new_logs() {
     assert!(closed.track(|_| Ok(())).is_err());
     assert!(!folder.path().join("stage.0").exists());
 }
+
+/// The destination of a cutover takes the source's last position. If a replica heard of a later one,
+/// it would take the new owner for one that was rolled back.
+#[test]
+fn the_sequence_stands_still_during_a_handoff_even_if_tracking_has_stopped() {
+    let folder = tempfile::tempdir().unwrap();
+    closed_owner(folder.path());
+    let source = Arc::new(open(folder.path()));
+    source.write_blocking(&WriteOp::zero(0..4096)).unwrap();
+    let asked = Epoch(2);
+    let handing_over = DurableEpochs { asked, ..won(1) };
+    source.persist_epochs(handing_over).unwrap();
+    let at_cutover = source.durable_position();
+
+    source.bump_durable_sequence().unwrap();
+    assert_eq!(source.durable_position(), at_cutover);
+
+    source.gate().open();
+    source.bump_durable_sequence().unwrap();
+    assert!(source.durable_position() > at_cutover);
+}

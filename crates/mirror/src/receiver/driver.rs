@@ -33,6 +33,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const FAILURE_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 /// How often [`Reply::Busy`] is sent during slow work. The sender gives up after 10 s of silence.
 const BUSY_INTERVAL: Duration = Duration::from_secs(2);
+/// The pause once nothing is left to fold, so that a guest's flushes do not each start a fold.
+const FOLD_PAUSE: Duration = Duration::from_millis(5);
 /// How many frames may be read ahead of those that are being applied. They are applied together.
 const WAITING_FRAMES_MAX: usize = 32;
 /// Up to this much data is written on the stream's own thread, which saves a change of thread.
@@ -357,6 +359,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         while due.changed().await.is_ok() {
             let fold = |volume: &Volume| volume.replica().fold_some();
             while self.run_holding(&self.background_work, fold).await? {}
+            tokio::time::sleep(FOLD_PAUSE).await;
         }
         Ok(())
     }

@@ -29,6 +29,12 @@ impl Volume {
     /// device may hold a write's sequence number and yet lack its data until the flush.
     pub fn bump_durable_sequence(&self) -> io::Result<()> {
         let _switching = self.switching.lock();
+        // The destination of a cutover takes the position at which the gate was drained. With a tracker
+        // only a batch raises that, and no batch is added behind a closed gate.
+        let epochs = self.epochs();
+        if epochs.asked > epochs.won && !self.gate.is_open() && self.tracker().is_none() {
+            return Ok(());
+        }
         let has_written = self.written_since_bump.swap(false, Ordering::Relaxed);
         let has_flushed = self.flushed_since_bump.swap(false, Ordering::AcqRel);
         if !has_written && !has_flushed {

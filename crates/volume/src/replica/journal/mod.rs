@@ -317,6 +317,7 @@ impl Journal {
         if self.unsynced_point.is_some() {
             crash::point("point-before-sync");
         }
+        self.prepare_for_small_syncs()?;
         self.writer.sync()?;
         self.current.evict(self.synced_bytes..self.unsealed.end);
         self.synced_bytes = self.unsealed.end;
@@ -329,6 +330,19 @@ impl Journal {
         drop(progress);
         (self.older_early_batch).take_if(|batch| !self.early_list.has_writes_up_to(*batch));
         self.rotate_if_due();
+        Ok(())
+    }
+
+    /// Keeps zeroes ahead of a guest that flushes every few writes. A sync that lengthens the file would
+    /// also wait for the file system's journal.
+    fn prepare_for_small_syncs(&mut self) -> io::Result<()> {
+        let unsynced_bytes = self.unsealed.end.saturating_sub(self.synced_bytes);
+        let step_bytes = self.limits.log_step_bytes;
+        if unsynced_bytes < step_bytes / 4
+            && self.current.file.length()? < self.unsealed.end + step_bytes / 4
+        {
+            self.writer.prepare(step_bytes)?;
+        }
         Ok(())
     }
 
