@@ -35,25 +35,39 @@ pub(crate) struct Options {
     /// Afterwards pause the standby's agent for this long, and time its recovery under the guest
     #[arg(long)]
     pause_seconds: Option<f64>,
+    /// Use a nearly empty disk of 2 TiB. The random guest then writes into its holes, by default at half
+    /// the rate at which plain fio fills them
+    #[arg(long)]
+    thin: bool,
 }
 
 const HOSTS: [&str; 2] = ["owner", "standby"];
+const THIN_MIB: u64 = 2 << 20;
 /// A standby has recovered once it has stayed within `RECOVERED_LAG_SECONDS` for this long.
 const STEADY_SECONDS: f64 = 3.0;
 const RECOVERED_LAG_SECONDS: f64 = 1.0;
 
 pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Result<()> {
-    // The last MiB is left empty, for the probe.
-    let data_mib = setup.scaled_mib(4096.0);
-    let content = Content::new(data_mib + 1, data_mib, Layout::Front, 0);
-    let random_rate = match options.random_mb_s {
-        Some(mb_s) => mb_s * 1_000_000,
-        None => whole(limits::random_write_rate(&setup.dir, &content)? / 5.0),
-    };
     let drives = options
         .device_gib
         .map(|gib| setup.drives(HOSTS.len(), gib))
         .transpose()?;
+    // The probe writes just past the data, so the last MiB is left empty.
+    let (data_mib, span_mib) = match options.thin {
+        true => (64, THIN_MIB - 1),
+        false => (setup.scaled_mib(4096.0), setup.scaled_mib(4096.0)),
+    };
+    let content = Content::new(span_mib + 1, data_mib, Layout::Front, 0);
+    let random_rate = match options.random_mb_s {
+        Some(mb_s) => mb_s * 1_000_000,
+        None if options.thin => {
+            let drive = drives.map(|drives| drives.emptied(1)).transpose()?;
+            let directory = drive.map(|drives| drives[0].directory());
+            let directory = directory.as_deref().unwrap_or(&setup.dir);
+            whole(limits::random_write_rate(directory, &content)? / 2.0)
+        }
+        None => whole(limits::random_write_rate(&setup.dir, &content)? / 5.0),
+    };
     let guests = [
         (
             "sequential",
@@ -65,7 +79,7 @@ pub(crate) fn round(setup: &Setup, options: &Options, report: &mut Report) -> Re
             "random",
             Job::new("randwrite", "4k", 16),
             random_rate,
-            data_mib,
+            span_mib,
         ),
         // Rewrites of a few blocks, most of which need never be sent.
         ("hot", Job::new("randwrite", "4k", 4), 30_000_000, 1),

@@ -17,8 +17,8 @@ use tidewater_volume::{Buffer, Checkpoint, CopyQueue, Runs, Volume, crash, unblo
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, WriteHalf};
 use tokio::sync::{Mutex, mpsc, watch};
 
-use crate::pacing::drive_share::DriveShare;
 use crate::pacing::awake::Awake;
+use crate::pacing::drive_share::DriveShare;
 use crate::protocol::lane::StreamId;
 use crate::protocol::message::{Content, CutoverMessage, Message, Reply};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};

@@ -317,8 +317,8 @@ impl Journal {
         if self.unsynced_point.is_some() {
             crash::point("point-before-sync");
         }
-        self.prepare_for_small_syncs()?;
         self.writer.sync()?;
+        self.prepare_for_small_syncs()?;
         self.current.evict(self.synced_bytes..self.unsealed.end);
         self.synced_bytes = self.unsealed.end;
         let Some(point) = self.unsynced_point.take() else {
