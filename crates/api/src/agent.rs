@@ -15,11 +15,9 @@ use tidewater_ownership::{
     AttachmentNumber, Attachments, Change, CopyId, DiskId, DiskName, DiskRecord, DriveId,
     DurableEpochs, Epoch, HostName, KeepReason, MoveId, MoveStats, Position, ReplicaNotes,
 };
+use tidewater_version::Version;
 
 use crate::drives::{DriveList, DriveReport, Placement};
-
-/// The version of this protocol. A controller refuses the reports of an agent with another.
-pub const PROTOCOL_VERSION: u32 = 4;
 
 /// The directory in which a host keeps a copy's files. `drive` is its data directory, or another drive.
 pub fn copy_directory(drive: &Path, copy: CopyId) -> PathBuf {
@@ -53,8 +51,8 @@ pub struct Registration {
 /// once when a move changes phase or a host task ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
-    /// The agent's [`PROTOCOL_VERSION`].
-    pub protocol_version: u32,
+    /// The agent's version. Every version has this field, so that any report can be refused clearly.
+    pub protocol_version: Version,
     /// The agent's settings. The first report registers the host.
     pub registration: Registration,
     /// A random number that is chosen each time the agent starts.

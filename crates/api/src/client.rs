@@ -386,6 +386,16 @@ impl Client {
             .await
     }
 
+    /// The cluster's version, and that of each controller and host.
+    pub async fn upgrade(&self) -> ClientResult<Upgrade> {
+        self.send_without_body(Method::GET, "/v1/upgrade").await
+    }
+
+    /// Raises the cluster's version to the one that all daemons run.
+    pub async fn finish_upgrade(&self, request: &FinishUpgrade) -> ClientResult<Upgrade> {
+        self.send(Method::POST, "/v1/upgrade/finish", request).await
+    }
+
     /// The whole registry at one revision.
     pub async fn backup_registry(&self) -> ClientResult<serde_json::Value> {
         self.send_without_body(Method::GET, "/v1/registry/backup")
@@ -443,7 +453,7 @@ impl Client {
         let body = self.0.call(policy, method, path, fill).await?;
         serde_json::from_slice(&body).map_err(|error| {
             ClientError::Unknown(format!(
-                "cannot read the controller's answer ({error}). Check that both run one version"
+                "cannot read the controller's answer ({error}). Upgrade this program if it is older than the controller"
             ))
         })
     }

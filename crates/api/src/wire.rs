@@ -1,9 +1,14 @@
 //! The HTTP conventions that clients and controllers share: the headers that make a retry safe, the
 //! body of an error response, and how a client connects.
 
+use reqwest::header::{HeaderMap, HeaderName};
 use serde::{Deserialize, Serialize};
+use tidewater_version::Version;
 use utoipa::ToSchema;
 
+/// Carries the caller's [`Version`], so that a controller can refuse a caller which would misread
+/// its responses.
+pub const VERSION_HEADER: &str = "tidewater-version";
 /// Carries a UUID that identifies a change across its retries. The change is made at most once,
 /// whichever controllers receive it.
 pub const REQUEST_ID_HEADER: &str = "idempotency-key";
@@ -95,7 +100,12 @@ pub fn http_client(security: &tidewater_transport::Security) -> reqwest::Client 
             .with_root_certificates(RootCertStore::empty())
             .with_no_client_auth()
     });
+    let version = (
+        HeaderName::from_static(VERSION_HEADER),
+        Version::CURRENT.0.into(),
+    );
     reqwest::Client::builder()
+        .default_headers(HeaderMap::from_iter([version]))
         .no_proxy()
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(std::time::Duration::from_secs(5))

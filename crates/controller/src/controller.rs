@@ -28,8 +28,9 @@ use crate::config::Config;
 use crate::decide::LAST_REPORT_TIMEOUT;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::UP_SECONDS;
+use crate::followers::Followers;
 use crate::inbox::Inbox;
-use crate::store::{Generation, RegistryUpdate, RequestEntry, Store};
+use crate::store::{Generation, Incompatible, RegistryUpdate, RequestEntry, Store};
 use crate::{assess, decide, render};
 
 /// How long a request waits for the catalog to catch up with the registry before its client is told
@@ -74,6 +75,9 @@ pub(crate) struct Controller {
     pub registry_troubles: Mutex<Vec<String>>,
     /// Which controller leads, as far as this one knows.
     pub leader: watch::Sender<Leader>,
+    pub followers: Followers,
+    /// Set by the registry watch once it has found that this version must not use the registry.
+    pub incompatible: watch::Sender<Option<Incompatible>>,
     /// For each host, a channel that is notified when its orders may have changed.
     order_watchers: Mutex<HashMap<HostName, watch::Sender<()>>>,
     /// Makes the registry watch check at once whether the store has started cold.
@@ -144,6 +148,8 @@ impl Controller {
             confirmed_at: Mutex::new(None),
             registry_troubles: Mutex::default(),
             leader: watch::Sender::new(Leader::Unknown),
+            followers: Followers::default(),
+            incompatible: watch::Sender::new(None),
             order_watchers: Mutex::default(),
             suspect_restart: Notify::new(),
             replan: Notify::new(),
@@ -175,6 +181,13 @@ impl Controller {
         let generation = self.read(|cluster| cluster.catalog.generation.clone());
         self.expect_run(&generation.map(|current| current.value).unwrap_or_default())
             .await
+    }
+
+    /// Returns once this controller has found that it must not use the registry.
+    pub(crate) async fn until_incompatible(&self) -> Incompatible {
+        let mut incompatible = self.incompatible.subscribe();
+        let found = incompatible.wait_for(Option::is_some).await.ok();
+        (found.and_then(|why| why.clone())).expect("the controller holds the sender")
     }
 
     /// Fails if the store has started cold since `generation` began.

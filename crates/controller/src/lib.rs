@@ -29,6 +29,7 @@ mod controller;
 mod decide;
 mod failure;
 mod fleet;
+mod followers;
 mod http;
 mod inbox;
 pub mod planner;
@@ -44,8 +45,8 @@ use std::sync::Arc;
 pub use config::Config;
 use controller::Controller;
 pub use http::openapi_json;
-use store::{Generation, Store};
-pub use store::{RestoreError, restore};
+use store::Store;
+pub use store::{Incompatible, RestoreError, restore};
 use tidewater_registry::Registry;
 use tidewater_transport::{Role, Security};
 use tokio::net::{TcpListener, TcpSocket};
@@ -63,13 +64,9 @@ pub enum StartError {
     /// The registry could not be opened.
     #[error(transparent)]
     Store(#[from] tidewater_registry::OpenError),
-    /// The registry was written by a version with another format, which is given.
-    #[error(
-        "the registry has format {0}, and this version needs format {needed}. Run the version that \
-         wrote it, or start with an empty --store",
-        needed = Generation::FORMAT
-    )]
-    Format(u32),
+    /// This version must not use the registry. A running controller also ends with this error.
+    #[error(transparent)]
+    Incompatible(#[from] Incompatible),
     /// The TLS certificate was issued to the named holder, which is not a controller.
     #[error(
         "the certificate is that of {0}. Issue one with `tidewater tls issue --role controller`"
@@ -120,8 +117,8 @@ pub async fn run_on(
     ));
     tokio::select! {
         () = tasks::run(&controller) => {}
+        why = controller.until_incompatible() => return Err(why.into()),
         () = http::serve(listener, controller.clone()) => {}
-        Some(format) = controller.store.other_format() => return Err(StartError::Format(format)),
         () = shutdown => {}
     }
     Ok(())

@@ -9,11 +9,11 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
-    CopyReport, CopyState, MonotonicTimestamp, PROTOCOL_VERSION, Phase, Registration, Report,
-    StandbyReport,
+    CopyReport, CopyState, MonotonicTimestamp, Phase, Registration, Report, StandbyReport,
 };
 use tidewater_api::{ClientError, ProblemKind};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Position, ReplicaNotes};
+use tidewater_version::Version;
 use tidewater_volume::unblock;
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -211,7 +211,7 @@ impl Reporter {
         let ended = |(id, result): (&u64, &Option<_>)| Some((*id, result.clone()?));
         self.number += 1;
         let mut report = Report {
-            protocol_version: PROTOCOL_VERSION,
+            protocol_version: Version::CURRENT,
             registration: self.registration.clone(),
             incarnation: context.incarnation,
             number: self.number,

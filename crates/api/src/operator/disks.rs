@@ -93,6 +93,7 @@ pub struct Candidate {
 
 /// The request of `tidewater disk force-start`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct ForceStart {
     /// The host whose copy is to serve. By default that is the recorded owner's.
     #[serde(rename = "use")]
@@ -225,6 +226,7 @@ pub struct RecoveredFrom {
 /// The query of a request to attach a disk.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct AttachOptions {
     /// What to do if the disk is attached to another host. `exclusive`, the default, refuses.
     /// `migrating` fences the other guest at this guest's first write. `force` fences it at once.
@@ -236,6 +238,7 @@ pub struct AttachOptions {
 /// The query of a request to delete a disk.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct DeleteOptions {
     /// Delete the disk even if it is attached, or a guest is connected to it.
     #[serde(default)]
@@ -282,6 +285,7 @@ pub struct DiskFilter {
 
 /// A request to make a thin disk of zeroes.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct CreateDisk {
     /// A name that no other disk has.
     #[schema(value_type = String)]
@@ -297,6 +301,7 @@ pub struct CreateDisk {
 
 /// A request to make a disk of an existing raw image, without copying the image.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct ImportDisk {
     /// A name that no other disk has.
     #[schema(value_type = String)]
@@ -316,6 +321,7 @@ pub struct ImportDisk {
 
 /// A request to make a new disk from the standby or from an old copy of another disk.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct RecoverDisk {
     /// The name of the new disk.
     #[schema(value_type = String)]
@@ -327,6 +333,7 @@ pub struct RecoverDisk {
 
 /// A request to grow a disk.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct ResizeDisk {
     /// The new size: a multiple of 512, up to 64 TiB, and no less than the present size.
     pub size_bytes: u64,
@@ -334,6 +341,7 @@ pub struct ResizeDisk {
 
 /// A request to give a disk a standby.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct AddStandby {
     /// The standby's host. If it is left out, the controller chooses one.
     #[schema(value_type = Option<String>)]
@@ -347,6 +355,7 @@ pub struct AddStandby {
 /// The query of a request to verify a disk.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct VerifyOptions {
     /// Overwrite each block that differs with the owner's. Without this, no copy is changed.
     #[serde(default)]

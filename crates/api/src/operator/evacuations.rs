@@ -78,7 +78,7 @@ pub struct Blocked {
 
 /// A request to evacuate hosts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct StartEvacuation {
     /// The hosts to empty.
     #[schema(value_type = Vec<String>)]

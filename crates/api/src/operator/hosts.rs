@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{DriveId, HostName};
+use tidewater_version::Version;
 use utoipa::{IntoParams, ToSchema};
 
 /// A machine that runs an agent.
@@ -17,6 +18,9 @@ pub struct Host {
     pub rack: String,
     /// Whether it has reported in the last 5 seconds.
     pub up: bool,
+    /// The version that the agent last reported.
+    #[schema(value_type = u32)]
+    pub protocol_version: Version,
     /// Nothing is placed on a cordoned host.
     pub cordoned: bool,
     /// Whether the host has no owner, incoming copy or standby, and no guest is attached to it.
@@ -73,6 +77,7 @@ pub struct Drive {
 
 /// The request of `tidewater host retire-drive`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct RetireDrive {
     /// The drive's id.
     #[schema(value_type = String)]
@@ -103,6 +108,7 @@ pub struct Rack {
 
 /// A request to set or lift a rate limit.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct SetRate {
     /// The new limit, or `null` for none.
     pub bytes_per_second: Option<u64>,
@@ -110,7 +116,7 @@ pub struct SetRate {
 
 /// The request of `tidewater host waive`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct Waive {
     /// The hosts that no disk is to wait for, until they are next heard.
     #[schema(value_type = Vec<String>)]

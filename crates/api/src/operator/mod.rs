@@ -1,4 +1,7 @@
 //! The requests that operators make and the responses that they get, as they appear in JSON.
+//!
+//! A request for a change refuses unknown fields. An older controller would otherwise ignore a new
+//! option, and do something that the operator did not ask for.
 
 mod disks;
 mod evacuations;
@@ -6,6 +9,7 @@ mod hosts;
 mod monitoring;
 mod moves;
 mod revocations;
+mod upgrades;
 
 pub use disks::*;
 pub use evacuations::*;
@@ -13,6 +17,7 @@ pub use hosts::*;
 pub use monitoring::*;
 pub use moves::*;
 pub use revocations::*;
+pub use upgrades::*;
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};

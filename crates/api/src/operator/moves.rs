@@ -114,6 +114,7 @@ pub struct MoveFilter {
 
 /// A request to move a disk.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct StartMove {
     /// The disk to move.
     #[schema(value_type = String)]

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 
 /// A request to revoke certificates of one role and name.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Revoke {
     /// `controller`, `host`, `operator`, `viewer` or `guest`.
     #[schema(value_type = String)]

@@ -13,6 +13,7 @@ mod planner_input;
 mod promotion;
 mod removal;
 mod revise;
+mod upgrades;
 
 pub(crate) use checks::{
     check_disk_filter, check_move_filter, expect_host, expect_rack, expect_settled, expect_up,
@@ -30,3 +31,4 @@ pub(crate) use planner_input::{bare_sites, placements, planner_disk, planner_inp
 pub(crate) use promotion::{PromotionObstacle, check_failover, check_promotion};
 pub(crate) use removal::{removal_steps, removed_hosts};
 pub(crate) use revise::{revise, revise_within};
+pub(crate) use upgrades::{admit_agent, finish_upgrade};

@@ -34,6 +34,14 @@ pub(super) fn route_to(method: &Method, path: &str) -> RouteTo {
     }
 }
 
+/// Whether agents, and not operators, make the call at `path`.
+pub(super) fn is_for_agents(path: &str) -> bool {
+    matches!(
+        segments(path)[..],
+        ["v1", "agents", ..] | ["v1", "disks", _, "location"]
+    )
+}
+
 /// Whether the request is an operator's change, as opposed to a read or a call from an agent.
 pub(super) fn is_operator_change(method: &Method, path: &str) -> bool {
     !method.is_safe() && !matches!(segments(path)[..], ["v1", "agents", ..])
@@ -47,7 +55,11 @@ pub(super) fn is_idempotent(method: &Method, path: &str) -> bool {
     !is_operator_change(method, path)
         || matches!(
             segments(path)[..],
-            ["v1", "hosts" | "waivers" | "racks" | "revocations", ..]
+            [
+                "v1",
+                "hosts" | "waivers" | "racks" | "revocations" | "upgrade",
+                ..
+            ]
         )
 }
 

@@ -6,19 +6,20 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
-use tidewater_api::agent::{Orders, PROTOCOL_VERSION, Receipt, Registration, Report};
+use tidewater_api::agent::{Orders, Receipt, Registration, Report};
 use tidewater_api::drives::DriveList;
 use tidewater_ownership::HostName;
+use tidewater_version::Version;
 use tokio::time::{Instant, sleep_until};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::cluster::Cluster;
-use crate::controller::{CONFLICTS_MAX, Caller};
+use crate::controller::{CONFLICTS_MAX, Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::inbox::IngestResult;
-use crate::render;
 use crate::store::{HostEntry, RegistryUpdate, Waiver, generation_after};
+use crate::{decide, render};
 
 /// How long a long poll for orders lasts. It is random, so that agents which started together do
 /// not keep polling together.
@@ -43,7 +44,7 @@ async fn report(
     Path(host): Path<HostName>,
     body: Bytes,
 ) -> Reply<Receipt> {
-    let mut report = parse(&host, &body)?;
+    let mut report = parse(&controller, &host, &body).await?;
     // A generation that cannot be followed would fail every round of roll calls. The clock clears
     // nearly every report, so that the lock need not be taken.
     let seen = report.seen.generation;
@@ -67,12 +68,12 @@ async fn report(
     )))
 }
 
-/// Decodes a report. A report of another protocol version is refused as such, even if it cannot be
-/// decoded.
-fn parse(host: &HostName, body: &[u8]) -> ApiResult<Report> {
+/// Decodes a report. A report of a version that the cluster does not admit is refused as such, even
+/// if it cannot be decoded.
+async fn parse(controller: &Controller, host: &HostName, body: &[u8]) -> ApiResult<Report> {
     #[derive(Deserialize)]
     struct Versioned {
-        protocol_version: u32,
+        protocol_version: Version,
     }
     let report = serde_json::from_slice::<Report>(body);
     let version = match &report {
@@ -83,10 +84,10 @@ fn parse(host: &HostName, body: &[u8]) -> ApiResult<Report> {
                 .protocol_version
         }
     };
-    if version != PROTOCOL_VERSION {
-        return Err(ApiError::conflict(format!(
-            "{host} speaks protocol {version}, and this controller {PROTOCOL_VERSION}. Upgrade the older"
-        )));
+    // The cluster admits this controller's own version, so most reports need not take the lock.
+    if version != Version::CURRENT {
+        controller.reach(Default::default()).await?;
+        controller.read(|cluster| decide::admit_agent(cluster, host.as_str(), version))?;
     }
     report.map_err(ApiError::invalid)
 }
@@ -130,13 +131,17 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
     let entry = HostEntry {
         drives,
         registration: new.clone(),
+        protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
     };
     let edit = cluster
         .new_update()
         .replace(host, known, &entry)
         .delete::<Waiver>(host)
-        .note(format!("{host} joins as {new:?}"));
+        .note(format!(
+            "{host} joins with version {} as {new:?}",
+            report.protocol_version
+        ));
     Ok(edit)
 }
 

@@ -11,7 +11,9 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use tidewater_api::wire::{FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER, base_url};
+use tidewater_api::wire::{
+    FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER, VERSION_HEADER, base_url,
+};
 use tidewater_transport::{Identity, Role};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -281,7 +283,7 @@ async fn forward(
     request = request
         .header(CALLER_HEADER, &caller.name)
         .header(REQUEST_ID_HEADER, caller.request?.to_string());
-    for name in [CONTENT_TYPE.as_str(), FIRST_MARK_HEADER] {
+    for name in [CONTENT_TYPE.as_str(), FIRST_MARK_HEADER, VERSION_HEADER] {
         if let Some(value) = parts.headers.get(name) {
             request = request.header(name, value);
         }

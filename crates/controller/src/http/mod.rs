@@ -25,6 +25,7 @@ mod reply;
 mod revocations;
 mod server;
 mod standbys;
+mod upgrades;
 
 use std::sync::Arc;
 
@@ -45,6 +46,10 @@ pub(crate) async fn serve(listener: TcpListener, controller: Arc<Controller>) {
         .merge(dashboard::routes())
         // The gate limits the size of request bodies itself.
         .layer(DefaultBodyLimit::disable())
+        .layer(axum::middleware::from_fn_with_state(
+            controller.clone(),
+            upgrades::check_caller,
+        ))
         .layer(axum::middleware::from_fn_with_state(
             controller.clone(),
             gate::admit,
@@ -76,6 +81,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(moves::routes())
         .merge(evacuations::routes())
         .merge(monitoring::routes())
+        .merge(upgrades::routes())
         .merge(agents::routes())
         .merge(compare_and_swap::routes())
 }

@@ -42,6 +42,7 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
         name: name.clone(),
         rack: registration.rack.clone(),
         up,
+        protocol_version: entry.protocol_version,
         cordoned: entry.cordoned || cluster.catalog.evacuation_of(name).is_some(),
         // A host that is only cut off from the controllers may still have its guests.
         safe_to_power_off: up && knows_guests && disks + standbys + incoming + guests == 0,

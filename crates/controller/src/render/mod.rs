@@ -13,6 +13,7 @@ mod hosts;
 mod moves;
 mod orders;
 mod standbys;
+mod upgrades;
 mod waiting;
 
 pub(crate) use alerts::{Firing, check_standbys, firing};
@@ -22,4 +23,5 @@ pub(crate) use hosts::{host, racks, status};
 pub(crate) use moves::show_move;
 pub(crate) use orders::orders;
 pub(crate) use standbys::{standby, standbys};
+pub(crate) use upgrades::upgrade;
 pub(crate) use waiting::{explain_wait, waiting};

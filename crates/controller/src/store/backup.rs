@@ -8,6 +8,7 @@ use serde_json::value::RawValue;
 use tidewater_registry::{Outcome, Registry, Transaction};
 use tidewater_transport::Security;
 
+use super::compatibility::{self, DecodeError, Incompatible};
 use super::entries::{Entry, Generation, HEAD};
 
 /// The version of the backup document.
@@ -26,6 +27,9 @@ pub enum RestoreError {
     /// The document is not a complete backup in a format that this version knows.
     #[error("this is not a whole backup of a registry ({0})")]
     Unreadable(String),
+    /// The backup is of a cluster whose version does not admit this program.
+    #[error("this backup cannot be restored, because {0}")]
+    Incompatible(Incompatible),
     /// The store already holds a registry. Nothing was written.
     #[error("the store is not empty. Stop its controllers, and restore into a new one")]
     Occupied,
@@ -65,10 +69,13 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
         )));
     }
     let generation_key = Generation::key(Generation::ID);
-    let mut generation: Generation = entries
-        .remove(&generation_key)
-        .and_then(|json| serde_json::from_str(json.get()).ok())
-        .ok_or_else(|| RestoreError::Unreadable("it names no generation".to_owned()))?;
+    let json = entries.remove(&generation_key);
+    let decoded = json.map(|json| compatibility::decode(&generation_key, json.get().as_bytes()));
+    let mut generation: Generation = match decoded {
+        Some(Ok(generation)) => generation,
+        Some(Err(DecodeError::Incompatible(why))) => return Err(RestoreError::Incompatible(why)),
+        _ => return Err(RestoreError::Unreadable("it names no generation".into())),
+    };
     generation.identity = "a backup".to_owned();
 
     let registry = tidewater_registry::open(location, security.store_client_config()).await?;

@@ -13,7 +13,9 @@ use tidewater_ownership::{
     Role,
 };
 use tidewater_registry::Revision;
+use tidewater_version::Version;
 
+use super::compatibility::{self, Incompatible};
 use super::entries::*;
 
 /// Every entry of the registry, decoded, as of one revision.
@@ -39,6 +41,8 @@ pub(crate) struct Catalog {
     pub requests: BTreeMap<uuid::Uuid, Versioned<RequestEntry>>,
     pub waivers: BTreeMap<HostName, Versioned<Waiver>>,
     pub index: Index,
+    /// Set once an entry has been met that this version must not use. The controller then stops.
+    pub incompatible: Option<Incompatible>,
 }
 
 /// Sets of disks and moves that would otherwise take a scan to find.
@@ -94,7 +98,9 @@ pub(crate) enum CatalogChange {
 type DecodeError = Box<dyn std::error::Error>;
 
 /// A key's new value, or `None` if the key was deleted. `id` is the part after the prefix.
+#[derive(Clone, Copy)]
 struct KeyChange<'a> {
+    key: &'a str,
     id: &'a str,
     value: Option<&'a [u8]>,
     version: Revision,
@@ -109,7 +115,12 @@ impl Catalog {
         at: Revision,
     ) -> Option<CatalogChange> {
         self.try_apply(key, value, at).unwrap_or_else(|error| {
-            tracing::error!(key, %error, "ignoring an entry of the registry that cannot be read");
+            match error.downcast_ref() {
+                Some(compatibility::DecodeError::Incompatible(why)) => {
+                    self.incompatible.get_or_insert_with(|| why.clone());
+                }
+                _ => tracing::error!(key, %error, "ignoring an entry that cannot be read"),
+            }
             None
         })
     }
@@ -121,13 +132,18 @@ impl Catalog {
         version: Revision,
     ) -> Result<Option<CatalogChange>, DecodeError> {
         let (prefix, id) = key.split_once('/').unwrap_or((key, ""));
-        let change = KeyChange { id, value, version };
+        let change = KeyChange {
+            key,
+            id,
+            value,
+            version,
+        };
         match prefix {
             HEAD => self.revision = version,
             DiskRecord::PREFIX => {
-                return Ok(Some(self.set_disk(id.parse()?, decode(value, version)?)));
+                return Ok(Some(self.set_disk(id.parse()?, decode(change)?)));
             }
-            MoveEntry::PREFIX => return Ok(self.set_move(id.parse()?, decode(value, version)?)),
+            MoveEntry::PREFIX => return Ok(self.set_move(id.parse()?, decode(change)?)),
             HostEntry::PREFIX => {
                 let before = set(&mut self.hosts, change)?.map(Box::new);
                 return Ok(Some(CatalogChange::Host {
@@ -148,7 +164,7 @@ impl Catalog {
                 return Ok(Some(CatalogChange::Revocations));
             }
             Generation::PREFIX => {
-                self.generation = decode(value, version)?;
+                self.generation = decode(change)?;
                 return Ok(Some(CatalogChange::Generation));
             }
             Waiver::PREFIX => {
@@ -225,6 +241,12 @@ impl Catalog {
             generation,
             revision: self.revision.0,
         }
+    }
+
+    /// The cluster's version, or 0 before the registry has been loaded.
+    pub(crate) fn cluster_version(&self) -> Version {
+        let generation = self.generation.as_ref();
+        generation.map_or_else(Version::default, |it| it.cluster_version)
     }
 
     /// Whether the stored result of a request may have been lost since its first try, which was
@@ -409,22 +431,20 @@ fn enter_under<K: Clone + Eq + Hash>(
     }
 }
 
-fn decode<T: Entry>(
-    value: Option<&[u8]>,
-    version: Revision,
-) -> Result<Option<Versioned<T>>, DecodeError> {
-    let value = value.map(serde_json::from_slice).transpose()?;
-    Ok(value.map(|value| Versioned { value, version }))
+fn decode<T: Entry>(change: KeyChange) -> Result<Option<Versioned<T>>, DecodeError> {
+    let KeyChange { key, version, .. } = change;
+    let value = change.value.map(|json| compatibility::decode(key, json));
+    Ok(value.transpose()?.map(|value| Versioned { value, version }))
 }
 
 /// Stores or deletes one entry of `table`, and returns its previous value.
 fn set<K: Ord + FromStr<Err: std::error::Error + 'static>, T: Entry>(
     table: &mut BTreeMap<K, Versioned<T>>,
-    KeyChange { id, value, version }: KeyChange,
+    change: KeyChange,
 ) -> Result<Option<T>, DecodeError> {
-    let before = match decode(value, version)? {
-        Some(after) => table.insert(id.parse()?, after),
-        None => table.remove(&id.parse()?),
+    let before = match decode(change)? {
+        Some(after) => table.insert(change.id.parse()?, after),
+        None => table.remove(&change.id.parse()?),
     };
     Ok(before.map(|before| before.value))
 }

@@ -2,7 +2,7 @@
 //! JSON value.
 //!
 //! Registries outlive versions of the controller, so prefixes and field names must keep their
-//! spelling, and a new field needs a default.
+//! spelling, and a new field needs a default. CONTRIBUTING.md has the rules.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -19,6 +19,7 @@ use tidewater_ownership::{
     Position,
 };
 use tidewater_registry::Revision;
+use tidewater_version::Version;
 
 /// Every transaction writes this key. Its version is therefore the revision that a controller's
 /// cache must reach in order to be current.
@@ -172,6 +173,8 @@ pub(crate) struct EvacuationEntry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HostEntry {
     pub registration: Registration,
+    /// The version that the agent last reported.
+    pub protocol_version: Version,
     pub cordoned: bool,
     /// Every drive that any registration has listed, and those that operators have retired. It outlasts
     /// an agent that has forgotten its drives.
@@ -202,9 +205,10 @@ pub(crate) struct RequestEntry {
 /// A period in which the registry cannot have gone backwards. Each cold start begins a new one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Generation {
-    /// The version of the entries' formats. Registries from before it was recorded have 0.
-    #[serde(default)]
-    pub format: u32,
+    /// The version of the entries' formats, which every daemon understands. A new registry starts
+    /// with its first controller's, and only `tidewater upgrade finish` raises it.
+    #[serde(rename = "format")]
+    pub cluster_version: Version,
     /// Rises from one generation to the next. It is usually the Unix time at which this one began,
     /// in milliseconds.
     pub number: u64,
@@ -221,9 +225,6 @@ pub(crate) struct Generation {
 impl Generation {
     /// The id of the only generation entry.
     pub(crate) const ID: &str = "current";
-
-    /// The value of [`Generation::format`] that this version reads and writes.
-    pub(crate) const FORMAT: u32 = 1;
 
     /// The proof that this registry gave `epoch` of `disk` to the copy at `owner`. It needs no
     /// stored state, so it can be checked after the registry has forgotten that epoch.

@@ -10,6 +10,7 @@
 
 mod backup;
 mod catalog;
+mod compatibility;
 mod edit;
 mod entries;
 
@@ -19,10 +20,13 @@ use std::time::Duration;
 pub(crate) use backup::Backup;
 pub use backup::{RestoreError, restore};
 pub(crate) use catalog::{Catalog, CatalogChange};
+use compatibility::DecodeError;
+pub use compatibility::Incompatible;
 use edit::Note;
 pub(crate) use edit::{RegistryUpdate, ReportedFigures};
 pub(crate) use entries::*;
 use tidewater_registry::{Outcome, Registry, Revision};
+use tidewater_version::Version;
 
 use crate::failure::{ApiError, ApiResult};
 
@@ -119,13 +123,13 @@ impl Store {
         ))
     }
 
-    /// Waits until the store answers, and returns the registry's format if this version cannot use it.
-    pub(crate) async fn other_format(&self) -> Option<u32> {
-        loop {
-            if let Ok(generation) = self.get::<Generation>(Generation::ID).await {
-                return Some(generation?.format).filter(|format| *format != Generation::FORMAT);
-            }
-            tokio::time::sleep(RETRY_DELAY).await;
+    /// Fails if the store answers, and the cluster's version does not admit this controller.
+    pub(crate) async fn check_cluster_version(&self) -> Result<(), Incompatible> {
+        let key = Generation::key(Generation::ID);
+        let entry = self.registry.get(&key).await.ok().flatten();
+        match entry.map(|entry| compatibility::decode::<Generation>(&key, &entry.value)) {
+            Some(Err(DecodeError::Incompatible(why))) => Err(why),
+            _ => Ok(()),
         }
     }
 
@@ -137,13 +141,6 @@ impl Store {
             None if is_used => Err(ApiError::conflict(
                 "the registry was only partly restored. Restore it into an empty store",
             )),
-            Some(current) if current.format != Generation::FORMAT => {
-                Err(ApiError::conflict(format!(
-                    "the registry has format {}, and this version needs format {}",
-                    current.format,
-                    Generation::FORMAT
-                )))
-            }
             _ => self.begin_generation(0, "the store has started cold").await,
         }
     }
@@ -166,7 +163,8 @@ impl Store {
             }
             let number = generation_after(last, spoiled)?;
             let next = Generation {
-                format: Generation::FORMAT,
+                cluster_version: (current.as_ref())
+                    .map_or(Version::CURRENT, |it| it.cluster_version),
                 number,
                 identity,
                 is_restart: current.is_some(),
@@ -185,12 +183,12 @@ impl Store {
 }
 
 fn decode<T: Entry>(entry: tidewater_registry::Entry) -> ApiResult<Versioned<T>> {
-    let value = serde_json::from_slice(&entry.value).map_err(|error| {
-        let advice = "Restore the registry from a backup";
-        ApiError::unavailable(format!(
-            "cannot read the entry {} ({error}). {advice}",
+    let value = compatibility::decode(&entry.key, &entry.value).map_err(|error| match error {
+        DecodeError::Incompatible(why) => ApiError::unavailable(why),
+        DecodeError::Damaged(error) => ApiError::unavailable(format!(
+            "cannot read the entry {} ({error}). Restore the registry from a backup",
             entry.key
-        ))
+        )),
     })?;
     Ok(Versioned {
         value,

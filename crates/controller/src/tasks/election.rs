@@ -6,6 +6,7 @@ use tidewater_api::wire::base_url;
 use tokio::time::{sleep, timeout};
 
 use crate::controller::{Controller, Leader};
+use crate::followers::FOLLOWER_HEADER;
 
 /// How often a follower checks who leads, and how often the controller's own certificate is
 /// checked. The value is a judgement, and was not measured.
@@ -119,11 +120,13 @@ async fn track_leader(controller: &Controller) {
     }
 }
 
+/// Checks that the leader answers, which also tells the leader of this controller and its version.
 async fn is_reachable(controller: &Controller, address: &str) -> bool {
     let url = format!("{}/healthz", base_url(address, &controller.security));
     controller
         .peers
         .get(url)
+        .header(FOLLOWER_HEADER, &controller.address)
         .timeout(PROBE_TIMEOUT)
         .send()
         .await

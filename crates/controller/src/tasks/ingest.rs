@@ -49,12 +49,11 @@ fn receive(
             .get(host)
             .is_none_or(|earlier| !earlier.is_base_of(&report));
     if !wants_every_copy {
-        if catalog
-            .hosts
-            .get(host)
-            .is_none_or(|entry| entry.registration != report.registration)
-            || catalog.waivers.contains_key(host)
-        {
+        let is_registered = catalog.hosts.get(host).is_some_and(|entry| {
+            entry.registration == report.registration
+                && entry.protocol_version == report.protocol_version
+        });
+        if !is_registered || catalog.waivers.contains_key(host) {
             return IngestResult::Returned(Box::new(report));
         }
         if !fleet.has_heard(host) {

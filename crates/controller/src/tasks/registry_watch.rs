@@ -1,60 +1,82 @@
 //! Keeps the catalog equal to the registry, and begins a generation when the store starts cold.
 //!
 //! The task loads the whole registry, and then applies the changes from a watch. It starts over
-//! when the watch fails or the store has started cold.
+//! when the watch fails or the store has started cold. It ends if it meets an entry that this
+//! version must not use, and the controller then stops.
 
 use std::time::Duration;
 
-use tidewater_registry::{Changes, Watch};
+use tidewater_registry::{Changes, Revision, Watch};
 use tokio::time::{Instant, sleep};
 
 use crate::controller::Controller;
-use crate::failure::{ApiError, ApiResult};
-use crate::store::{Catalog, CatalogChange, RETRY_DELAY};
+use crate::failure::ApiError;
+use crate::store::{Catalog, CatalogChange, Incompatible, RETRY_DELAY};
 
 /// How often the registry is asked whether it has started cold, which costs two small reads. The
 /// value is a judgement, and was not measured.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Runs for as long as the controller does.
+/// Why the catalog no longer follows the registry.
+#[derive(Debug, thiserror::Error)]
+enum Interruption {
+    #[error(transparent)]
+    Incompatible(#[from] Incompatible),
+    #[error(transparent)]
+    Unavailable(#[from] ApiError),
+}
+
+/// Runs for as long as the controller may.
 pub(super) async fn run(controller: &Controller) {
-    loop {
-        match load(controller).await {
-            Ok(mut watch) => {
-                let follow = async {
-                    loop {
-                        match watch.next().await {
-                            Ok(changes) => apply(controller, changes),
-                            Err(error) => {
-                                tracing::debug!(%error, "the registry watch ended");
-                                break;
-                            }
-                        }
-                    }
-                };
-                tokio::select! {
-                    () = follow => {}
-                    () = until_restarted(controller) => {}
-                }
-            }
-            Err(error) => {
+    let why = loop {
+        match load_and_follow(controller).await {
+            Ok(()) => {}
+            Err(Interruption::Incompatible(why)) => break why,
+            Err(Interruption::Unavailable(error)) => {
                 tracing::warn!(%error, "cannot load the registry");
                 sleep(RETRY_DELAY).await;
             }
         }
+    };
+    controller.cached_revision.send_replace(None);
+    controller.incompatible.send_replace(Some(why));
+}
+
+/// Returns once the registry has to be loaded again.
+async fn load_and_follow(controller: &Controller) -> Result<(), Interruption> {
+    let mut watch = load(controller).await?;
+    let follow = async {
+        loop {
+            match watch.next().await {
+                Ok(changes) => apply(controller, changes)?,
+                Err(error) => {
+                    tracing::debug!(%error, "the registry watch ended");
+                    return Ok(());
+                }
+            }
+        }
+    };
+    tokio::select! {
+        result = follow => result,
+        () = until_restarted(controller) => Ok(()),
     }
 }
 
 /// Replaces the catalog with the registry's contents, and returns a watch that continues from
 /// there. If the registry is behind the old catalog, it was rolled back, and a new generation begins
 /// first.
-async fn load(controller: &Controller) -> ApiResult<Watch> {
-    controller.store.check_generation().await?;
-    let listing = controller.store.registry.list("").await?;
+async fn load(controller: &Controller) -> Result<Watch, Interruption> {
+    if let Err(error) = controller.store.check_generation().await {
+        controller.store.check_cluster_version().await?;
+        return Err(error.into());
+    }
+    let listing = controller.store.registry.list("").await;
+    let listing = listing.map_err(ApiError::from)?;
     let mut catalog = Catalog::default();
     for entry in &listing.entries {
         catalog.apply(&entry.key, Some(&entry.value), entry.version);
     }
+    catalog.incompatible.take().map_or(Ok(()), Err)?;
     let known = controller.read(|cluster| cluster.catalog.mark());
     if catalog.mark() < known {
         controller.cached_revision.send_replace(None);
@@ -83,7 +105,7 @@ async fn load(controller: &Controller) -> ApiResult<Watch> {
 }
 
 /// Applies whole transactions in one hold of the lock, so that no reader sees part of one.
-fn apply(controller: &Controller, changes: Changes) {
+fn apply(controller: &Controller, changes: Changes) -> Result<(), Incompatible> {
     let mut state = controller.state.write();
     for transaction in changes.chunk_by(|change, next| change.revision == next.revision) {
         let applied = transaction.iter().filter_map(|change| {
@@ -92,6 +114,14 @@ fn apply(controller: &Controller, changes: Changes) {
                 .apply(&change.key, change.value.as_deref(), change.revision)
         });
         let applied: Vec<_> = applied.collect();
+        if let Some(why) = state.catalog.incompatible.take() {
+            // The catalog lacks a part of this transaction, so nothing may be decided from it. Every
+            // update expects the generation's version, and with this one it fails.
+            if let Some(generation) = &mut state.catalog.generation {
+                generation.version = Revision::default();
+            }
+            return Err(why);
+        }
         if applied
             .iter()
             .any(|change| matches!(change, CatalogChange::Revocations))
@@ -118,6 +148,7 @@ fn apply(controller: &Controller, changes: Changes) {
     controller
         .cached_revision
         .send_replace(Some(state.catalog.revision));
+    Ok(())
 }
 
 /// Tells the TLS layer which certificates are revoked.

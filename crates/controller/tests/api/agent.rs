@@ -433,7 +433,7 @@ impl State {
             lag_bounds: lag_bounds.collect(),
             attachments: Default::default(),
             sockets: Default::default(),
-            protocol_version: PROTOCOL_VERSION,
+            protocol_version: tidewater_version::Version::CURRENT,
             changed_since: None,
             registration,
             incarnation,

@@ -1,6 +1,6 @@
 //! Tests of a disk's life, and of the compare-and-swaps on its record.
 
-use tidewater_api::agent::{Comparison, PROTOCOL_VERSION, Verified};
+use tidewater_api::agent::{Comparison, Verified};
 use tidewater_api::*;
 use tidewater_ownership::{Change, Epoch, Position, Sequence};
 
@@ -259,9 +259,9 @@ async fn a_second_agent_under_one_name_is_refused_but_a_restarted_one_is_welcome
 
     cluster
         .agent("ash")
-        .script(|report| report.protocol_version = PROTOCOL_VERSION + 1);
+        .script(|report| report.protocol_version = report.protocol_version.next().next());
     let refusal = until(async || cluster.agents["ash"].state.lock().refusal.clone()).await;
-    assert_refused::<()>(Err(refusal), "Upgrade");
+    assert_refused::<()>(Err(refusal), "one version at a time");
 }
 
 async fn heartbeats_write_nothing_and_high_water_marks_never_fall(cluster: Cluster) {

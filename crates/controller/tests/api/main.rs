@@ -34,4 +34,5 @@ mod monitoring;
 mod moves;
 mod restores;
 mod standbys;
+mod upgrades;
 mod waits;

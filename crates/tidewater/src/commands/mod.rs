@@ -12,6 +12,7 @@ mod moves;
 mod registry;
 mod revocation;
 mod tls;
+mod upgrades;
 mod values;
 
 use clap::Subcommand;
@@ -48,6 +49,9 @@ pub(crate) enum OperatorCommand {
     /// Keep a second copy of a disk current, and fail over to it
     #[command(subcommand)]
     Standby(disks::StandbyCommand),
+    /// Follow and finish an upgrade of the controllers and agents
+    #[command(subcommand)]
+    Upgrade(upgrades::UpgradeCommand),
     /// List the alerts that are firing now
     Alerts,
     /// Print what happens in the cluster, as it happens
@@ -65,6 +69,7 @@ impl OperatorCommand {
             Self::Evacuate(command) => command.run(client, output).await,
             Self::Evacuation(command) => command.run(client, output).await,
             Self::Standby(command) => command.run(client, output).await,
+            Self::Upgrade(command) => command.run(client, output).await,
             Self::Alerts => output.show(&client.alerts().await?),
             Self::Events(command) => command.run(client, output).await,
         }

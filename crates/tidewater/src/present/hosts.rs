@@ -16,6 +16,7 @@ impl Row for Host {
         "GUESTS",
         "FREE",
         "UPLINK",
+        "VERSION",
         "POWER OFF",
     ];
     const WHEN_NONE: &str = "No hosts. Each joins when its `tidewater agent` starts.";
@@ -42,6 +43,7 @@ impl Row for Host {
                 drives => Vec::from_iter(drives.iter().map(free_on)).join(" + "),
             },
             or_dash(self.uplink_bytes_per_second.map(show_link_rate)),
+            self.protocol_version,
             if self.safe_to_power_off {
                 "safe"
             } else {

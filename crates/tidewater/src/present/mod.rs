@@ -7,6 +7,7 @@ mod hosts;
 mod layout;
 mod monitoring;
 mod moves;
+mod upgrades;
 
 pub(crate) use certificates::ListedCertificate;
 pub(crate) use layout::table;

@@ -29,7 +29,7 @@ fn a_controller_tells_an_agent_of_another_protocol_what_to_do() -> Result<()> {
             answer.contains("409") && answer.contains("dogwood speaks protocol 999"),
             "{answer}"
         );
-        ensure!(answer.contains("Upgrade the older"), "{answer}");
+        ensure!(answer.contains("one version at a time"), "{answer}");
         ensure!(
             cluster.cli().hosts()?.len() == 3,
             "it has joined all the same"

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_acceptance::Pattern;
-use tidewater_api::agent::{
-    CopyReport, CopyState, PROTOCOL_VERSION, Registration, RegistryMark, Report,
-};
+use tidewater_api::agent::{CopyReport, CopyState, Registration, RegistryMark, Report};
 use tidewater_ownership::{
     Change, CopyId, DiskId, DiskRecord, DurableEpochs, Epoch, Position, Sequence,
 };
@@ -20,7 +18,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
     let cedar = cluster.node("cedar");
     Report {
         lag_bounds: Default::default(),
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: tidewater_version::Version::CURRENT,
         changed_since: None,
         registration: Registration {
             rack: "south".into(),

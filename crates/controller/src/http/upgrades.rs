@@ -1,0 +1,114 @@
+//! Refuses callers whose versions do not fit, and lets an operator follow and finish an upgrade.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use axum::{Extension, Json};
+use tidewater_api::wire::VERSION_HEADER;
+use tidewater_api::{FinishUpgrade, Upgrade};
+use tidewater_transport::Role;
+use tidewater_version::Version;
+use utoipa_axum::routes;
+
+use super::access;
+use super::reply::{Reply, Routes, Shared};
+use crate::cluster::Cluster;
+use crate::controller::{Caller, Controller};
+use crate::failure::{ApiError, ApiResult};
+use crate::followers::FOLLOWER_HEADER;
+use crate::{decide, render};
+
+/// How long a new leader listens before it lists the followers. Each calls four times a second.
+const FOLLOWERS_HEARD_AFTER: Duration = Duration::from_secs(2);
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(show_upgrade))
+        .routes(routes!(finish_upgrade))
+}
+
+/// The middleware that checks the version which a caller gives. A caller that gives none, such as a
+/// script or the dashboard, is served.
+pub(super) async fn check_caller(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let headers = request.headers();
+    let header = |name| headers.get(name)?.to_str().ok();
+    let Some(version) = header(VERSION_HEADER) else {
+        return Ok(next.run(request).await);
+    };
+    let unreadable = |_| ApiError::invalid(format!("{VERSION_HEADER} must be a number"));
+    let version = Version(version.parse().map_err(unreadable)?);
+    let is_controller = (caller.certificate.as_ref()).is_none_or(|it| it.role == Role::Controller);
+    if let Some(address) = header(FOLLOWER_HEADER).filter(|_| is_controller) {
+        controller.followers.hear(address, version);
+    }
+    let path = request.uri().path();
+    // The handler of reports makes its own check, whose refusal stops an agent that has just started.
+    if version == Version::CURRENT || !path.starts_with("/v1/") || path.ends_with("/report") {
+        return Ok(next.run(request).await);
+    }
+    if !access::is_for_agents(path) {
+        Version::CURRENT.agree(version).map_err(|why| {
+            ApiError::conflict(format!(
+                "this command speaks protocol {version}, and the controller {}. {why}",
+                Version::CURRENT
+            ))
+        })?;
+        return Ok(next.run(request).await);
+    }
+    // An earlier try of the agent's request may have taken effect, so this is no final refusal.
+    let admit = || {
+        let admitted = controller.read(|it| decide::admit_agent(it, "this agent", version));
+        admitted.map_err(ApiError::unavailable)
+    };
+    controller.reach(Default::default()).await?;
+    admit()?;
+    let response = next.run(request).await;
+    // The cluster's version may have risen meanwhile, and the response may then be too new.
+    admit()?;
+    Ok(response)
+}
+
+/// The cluster's version, and that of each controller and host.
+#[utoipa::path(get, path = "/v1/upgrade", tag = "upgrades", responses((status = OK, body = Upgrade)))]
+async fn show_upgrade(State(controller): Shared) -> Reply<Upgrade> {
+    let controllers = await_daemons(&controller).await;
+    let upgrade = controller.read_current(|cluster| Ok(render::upgrade(cluster, &controllers)));
+    Ok(Json(upgrade.await?))
+}
+
+/// Raises the cluster's version to the one that all daemons run. This turns on that version's
+/// features, and no daemon can go back afterwards.
+#[utoipa::path(post, path = "/v1/upgrade/finish", tag = "upgrades", responses((status = OK, body = Upgrade)))]
+async fn finish_upgrade(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<FinishUpgrade>,
+) -> Reply<Upgrade> {
+    let controllers = await_daemons(&controller).await;
+    let decision = |cluster: &Cluster| {
+        let upgrade = render::upgrade(cluster, &controllers);
+        Ok((decide::finish_upgrade(cluster, &upgrade, request)?, ()))
+    };
+    controller.decide(&caller, decision).await?;
+    Ok(Json(
+        controller.read(|it| render::upgrade(it, &controllers)),
+    ))
+}
+
+/// Gives the daemons time to reach a new leader, and returns the version of each running controller.
+async fn await_daemons(controller: &Controller) -> BTreeMap<String, Version> {
+    controller.await_hosts().await;
+    let has_listened = |it: &Cluster| it.seconds_listening() >= FOLLOWERS_HEARD_AFTER.as_secs_f64();
+    (controller.wait_at_most(FOLLOWERS_HEARD_AFTER, has_listened)).await;
+    let mut versions = controller.followers.versions();
+    versions.insert(controller.address.clone(), Version::CURRENT);
+    versions
+}

@@ -1,0 +1,176 @@
+//! The cluster's version: whom it admits, when it rises, and what a controller does with entries that
+//! are too new for it.
+
+use reqwest::{Method, StatusCode};
+use serde_json::{Value, json};
+use tidewater_api::FinishUpgrade;
+use tidewater_api::wire::VERSION_HEADER;
+use tidewater_registry::Transaction;
+use tidewater_version::Version;
+use tokio::net::TcpListener;
+
+use crate::cluster::{Cluster, assert_refused, config, until};
+
+const PREVIOUS: Version = Version(Version::CURRENT.0 - 1);
+const GENERATION: &str = "generation/current";
+
+on_both_registries!(
+    the_version_rises_only_once_no_host_is_older_and_then_keeps_older_ones_out,
+    an_upgrade_cannot_finish_while_a_controller_is_older_than_a_host,
+    a_restart_and_a_restore_keep_the_clusters_version,
+    a_running_controller_stops_when_the_version_rises_past_it,
+    a_controller_stops_rather_than_drop_or_misread_what_a_newer_one_stored,
+    a_caller_two_versions_away_and_an_unknown_option_are_refused,
+);
+
+/// Changes a stored entry as another version of the controller might.
+async fn edit_entry(cluster: &Cluster, key: &str, edit: impl FnOnce(&mut Value)) {
+    let stored = cluster.registry.get(key).await.unwrap().unwrap();
+    let mut value = serde_json::from_slice(&stored.value).unwrap();
+    edit(&mut value);
+    let json = serde_json::to_vec(&value).unwrap();
+    let put = Transaction::new().put("head", "").put(key, json);
+    let _ = cluster.registry.commit(put).await.unwrap();
+}
+
+async fn set_cluster_version(cluster: &Cluster, version: Version) {
+    edit_entry(cluster, GENERATION, |it| it["format"] = version.0.into()).await;
+}
+
+async fn run_agent_as(cluster: &Cluster, host: &str, version: Version) {
+    cluster.agents[host].script(move |report| report.protocol_version = version);
+    until(async || (cluster.host(host).await.protocol_version == version).then_some(())).await;
+}
+
+/// Starts a controller, makes `change` once it serves, and returns the error with which it stops.
+async fn error_of_controller(cluster: &Cluster, change: impl Future<Output = ()>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let (registry, security) = (cluster.registry.clone(), cluster.security.clone());
+    let client = tidewater_api::Client::new(vec![address.to_string()], &security);
+    let never = std::future::pending();
+    let run =
+        tidewater_controller::run_on(listener, registry, config(address, &[]), security, never);
+    let meanwhile = async {
+        until(async || client.status().await.ok()).await;
+        change.await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        result = run => result.unwrap_err().to_string(),
+        never = meanwhile => never,
+    }
+}
+
+async fn the_version_rises_only_once_no_host_is_older_and_then_keeps_older_ones_out(
+    mut cluster: Cluster,
+) {
+    set_cluster_version(&cluster, PREVIOUS).await;
+    until(async || {
+        (cluster.client.upgrade().await.ok()?.cluster_version == PREVIOUS).then_some(())
+    })
+    .await;
+    run_agent_as(&cluster, "ash", PREVIOUS).await;
+    let client = cluster.client.clone();
+    let finish = async |skip_down_hosts| {
+        let request = FinishUpgrade { skip_down_hosts };
+        client.finish_upgrade(&request).await
+    };
+    assert_refused(finish(true).await, "ash. Upgrade them first");
+
+    cluster.agent("ash").stop().await;
+    until(async || (!cluster.host("ash").await.up).then_some(())).await;
+    assert_refused(finish(false).await, "Give --skip-down-hosts");
+    let finished = finish(true).await.unwrap();
+    assert_eq!(finished.cluster_version, Version::CURRENT);
+    assert_eq!(finished.controllers.len(), cluster.addresses.len());
+
+    cluster.agent("ash").start();
+    let refusal = until(async || cluster.agents["ash"].state.lock().refusal.clone()).await;
+    assert_refused::<()>(Err(refusal), "It has missed an upgrade");
+    let orders = cluster.request(Method::GET, "/v1/agents/ash/orders");
+    let orders = orders.header(VERSION_HEADER, PREVIOUS.0).send().await;
+    assert_eq!(orders.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
+}
+
+async fn an_upgrade_cannot_finish_while_a_controller_is_older_than_a_host(cluster: Cluster) {
+    for host in cluster.agents.keys() {
+        run_agent_as(&cluster, host, Version::CURRENT.next()).await;
+    }
+    let refusal = (cluster.client.finish_upgrade(&FinishUpgrade::default())).await;
+    for address in &cluster.addresses {
+        assert_refused(refusal.clone(), &address.to_string());
+    }
+}
+
+async fn a_restart_and_a_restore_keep_the_clusters_version(mut cluster: Cluster) {
+    set_cluster_version(&cluster, PREVIOUS).await;
+    let backup = cluster.backup().await;
+    cluster.restore(Some(&backup)).await;
+    let upgrade = cluster.client.upgrade().await.unwrap();
+    assert_eq!(upgrade.cluster_version, PREVIOUS);
+
+    let mut newer = backup;
+    newer["entries"][GENERATION]["format"] = Version::CURRENT.next().0.into();
+    let store = cluster.directory.path().join("restored");
+    let json = serde_json::to_vec(&newer).unwrap();
+    let restored =
+        tidewater_controller::restore(store.to_str().unwrap(), &cluster.security, &json).await;
+    let refusal = restored.unwrap_err().to_string();
+    assert!(refusal.contains("Upgrade it to version"), "{refusal}");
+    assert!(!store.exists());
+}
+
+async fn a_running_controller_stops_when_the_version_rises_past_it(mut cluster: Cluster) {
+    cluster.kill_controllers().await;
+    let raise = set_cluster_version(&cluster, Version::CURRENT.next());
+    let while_running = error_of_controller(&cluster, raise).await;
+    assert!(while_running.contains("Upgrade it to"), "{while_running}");
+    assert_eq!(error_of_controller(&cluster, async {}).await, while_running);
+}
+
+async fn a_controller_stops_rather_than_drop_or_misread_what_a_newer_one_stored(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    let key = format!("disk/{}", cluster.record("db").await.id);
+    let original = cluster.registry.get(&key).await.unwrap().unwrap().value;
+    cluster.kill_controllers().await;
+    for (field, value, what) in [
+        (
+            "owner",
+            json!({"host": "ash", "copy": "0000000000000001", "tier": 2}),
+            "owner.tier",
+        ),
+        ("origin", json!("Clone"), "unknown variant `Clone`"),
+    ] {
+        let store = edit_entry(&cluster, &key, |it| it[field] = value.clone());
+        let while_running = error_of_controller(&cluster, store).await;
+        assert!(while_running.contains(what), "{while_running}");
+        assert_eq!(error_of_controller(&cluster, async {}).await, while_running);
+        let now = cluster.registry.get(&key).await.unwrap().unwrap().value;
+        assert_eq!(serde_json::from_slice::<Value>(&now).unwrap()[field], value);
+        let undo = Transaction::new().put(&key, original.clone());
+        let _ = cluster.registry.commit(undo).await.unwrap();
+    }
+}
+
+async fn a_caller_two_versions_away_and_an_unknown_option_are_refused(cluster: Cluster) {
+    let Version(ours) = Version::CURRENT;
+    for (version, status) in [
+        (ours - 2, StatusCode::CONFLICT),
+        (ours - 1, StatusCode::OK),
+        (ours + 1, StatusCode::OK),
+        (ours + 2, StatusCode::CONFLICT),
+    ] {
+        let request = cluster.request(Method::GET, "/v1/hosts");
+        let response = request.header(VERSION_HEADER, version).send().await;
+        assert_eq!(response.unwrap().status(), status, "version {version}");
+    }
+
+    let evacuate = cluster.request(Method::POST, "/v1/evacuations");
+    let evacuate = evacuate.json(&json!({"hosts": ["ash"], "gently": true}));
+    let refusal = evacuate.send().await.unwrap().text().await.unwrap();
+    assert!(refusal.contains("unknown field `gently`"), "{refusal}");
+    assert!(!cluster.host("ash").await.cordoned);
+}
