@@ -144,3 +144,19 @@ fn a_segment_is_retired_once_its_early_writes_are_logged_although_later_ones_are
     assert!(replica.fold_some().unwrap());
     assert_eq!(replica.early_blocks().unwrap(), blocks);
 }
+
+/// The kernel reports a failed sync only once, so the next process cannot find it out by itself.
+#[test]
+fn a_standby_that_is_killed_after_a_failed_sync_still_admits_the_loss() {
+    let (disk, volume) = standby_with_early_write();
+    volume.rely_on_cache().unwrap();
+    write(&volume, 1);
+    volume.replica().seal_point(point(2), false).unwrap();
+    disk.arm(Fault::Error, 0);
+    volume.replica().begin_catch_up().unwrap_err();
+
+    disk.crash(Fault::Kill);
+    disk.restart();
+    let volume = Volume::open(Arc::new(disk)).unwrap().unwrap();
+    assert!(volume.lost_writes(), "the standby admits the loss");
+}

@@ -24,7 +24,7 @@ impl Replica {
         let result = self.fold_or_retire(&mut folder);
         if result.is_err() {
             folder.segment = None;
-            self.inner.lock().area = StagingArea::Unknown;
+            self.distrust_staging(&mut self.inner.lock());
         }
         MutexGuard::unlock_fair(folder);
         result
@@ -69,12 +69,12 @@ impl Replica {
         }
         let unfolded = self
             .sync_points(&mut inner)
-            .inspect_err(|_| inner.area = StagingArea::Unknown)?;
+            .inspect_err(|_| self.distrust_staging(&mut inner))?;
         let point = self.point();
         // The stream goes on while the image is brought to exactly that point.
         drop(inner);
         self.fold_up_to(folder, unfolded)
-            .inspect_err(|_| self.inner.lock().area = StagingArea::Unknown)?;
+            .inspect_err(|_| self.distrust_staging(&mut self.inner.lock()))?;
         let Some(point) = point.filter(|_| !folder.is_given_up) else {
             return Ok(None);
         };

@@ -70,8 +70,9 @@ struct Points {
     newest: Option<RecoveryPoint>,
     /// The newest recovery point that also survives a power cut.
     durable: Option<RecoveryPoint>,
-    /// Whether a point after `durable` has early writes. Its loss need not lower the position.
-    has_unsynced_early_point: bool,
+    /// Whether the journal has a point that is not durable. With early writes, such a point can have
+    /// the same position as `durable`.
+    has_unsynced_point: bool,
 }
 
 #[derive(Debug)]
@@ -456,7 +457,7 @@ impl Replica {
         step(inner).inspect_err(|error| {
             let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
             if !matches!(cause, Some(VolumeError::NoHeadroom { .. })) {
-                inner.area = StagingArea::Unknown;
+                self.distrust_staging(inner);
             }
         })
     }

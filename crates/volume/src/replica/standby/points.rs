@@ -140,8 +140,9 @@ impl Replica {
         if early.is_none() {
             self.expect_room_to_fold(0, journal.unfolded_bytes())?;
         }
-        self.points.lock().has_unsynced_early_point |= early.is_some();
-        journal.seal_point(point, early)
+        journal.seal_point(point, early)?;
+        self.points.lock().has_unsynced_point = true;
+        Ok(())
     }
 
     /// Takes note of the journal's newest durable recovery point, after a sync.
@@ -149,7 +150,7 @@ impl Replica {
         if let Some(point) = journal.durable_point() {
             let mut points = self.points.lock();
             points.durable = Some(point);
-            points.has_unsynced_early_point = false;
+            points.has_unsynced_point = false;
         }
     }
 
@@ -162,7 +163,7 @@ impl Replica {
         *self.points.lock() = Points {
             newest: Some(point),
             durable: Some(point),
-            has_unsynced_early_point: false,
+            has_unsynced_point: false,
         };
         Ok(())
     }

@@ -12,13 +12,26 @@ use crate::state::{Cache, RecoveryPoint, Staging, State};
 use crate::storage::is_corrupt;
 
 impl Replica {
+    /// Takes note of an error, after which the files must be read again.
+    ///
+    /// A failed sync may have dropped recovery points that had been acknowledged. The kernel reports
+    /// that only once, so it is stored now, while this process still knows of those points.
+    pub(super) fn distrust_staging(&self, inner: &mut Inner) {
+        inner.area = StagingArea::Unknown;
+        let may_have_lost_points = self.points.lock().has_unsynced_point;
+        if may_have_lost_points
+            && let Err(error) = self.state.update(|state| state.cache = Cache::Lost)
+        {
+            tracing::error!(%error, "cannot store that unflushed writes may have been lost");
+        }
+    }
+
     /// Applies every sealed write, syncs the image, and drops everything else that is staged, apart
     /// from what checkpoints have saved of an unfinished catch-up. Only a journal that has had no
     /// error goes on from where it was. Anything else is opened anew, as after a crash.
     pub(super) fn reload(&self, folder: &mut Folder, inner: &mut Inner) -> io::Result<()> {
         folder.segment = None;
         let State { staging, point, .. } = self.state.get();
-        let may_have_lost_points = matches!(inner.area, StagingArea::Unknown);
         let applied = match std::mem::replace(&mut inner.area, StagingArea::Unknown) {
             StagingArea::Journal(journal) => self.empty_journal(folder, journal),
             _ => self.apply_files_to_image(folder, staging),
@@ -46,7 +59,10 @@ impl Replica {
                 })?;
                 (point, StagingArea::Empty)
             }
-            Err(error) => return Err(error),
+            Err(error) => {
+                self.distrust_staging(inner);
+                return Err(error);
+            }
         };
         if staging != Staging::Nothing && matches!(area, StagingArea::Empty) {
             self.image.sync()?;
@@ -57,10 +73,8 @@ impl Replica {
             self.remove_files(JOURNAL_FILES)?;
             self.remove_files(SPILL_FILES)?;
         }
-        if self.point().map(|point| point.position) > point.map(|point| point.position)
-            || (may_have_lost_points && self.points.lock().has_unsynced_early_point)
-        {
-            // A failed sync took points that had been acknowledged, or may have.
+        if self.point().map(|point| point.position) > point.map(|point| point.position) {
+            // The files have lost points that had been acknowledged.
             self.state.update(|state| state.cache = Cache::Lost)?;
         }
         let mut points = self.points.lock();
@@ -72,7 +86,7 @@ impl Replica {
         *points = Points {
             newest: same.or(point),
             durable: point,
-            has_unsynced_early_point: false,
+            has_unsynced_point: false,
         };
         inner.area = area;
         Ok(())
@@ -150,6 +164,7 @@ impl Replica {
         mut journal: Journal,
     ) -> io::Result<(Option<RecoveryPoint>, StagingArea)> {
         journal.sync_points()?;
+        self.note_durable(&journal);
         self.store_early_writes(&journal)?;
         self.fold_up_to(folder, journal.durable_ends())?;
         let point = journal.durable_point();
