@@ -92,3 +92,19 @@ fn a_replica_stays_in_doubt_until_it_has_got_as_far_as_its_owner_was() {
     advance(&restarted, 9);
     assert!(!restarted.is_in_doubt());
 }
+
+/// A sync standby may have the lost writes at the owner's own position, so no roll call notices them.
+#[test]
+fn an_owner_whose_files_were_overwritten_in_place_admits_that_it_may_have_lost_writes() {
+    let folder = tempfile::tempdir().unwrap();
+    win(&create(folder.path()), 1);
+    let identity = folder.path().join("identity");
+    let modified = || identity.metadata().unwrap().modified().unwrap();
+    let (contents, before) = (std::fs::read(&identity).unwrap(), modified());
+    // The file system's clock may not have ticked yet.
+    while modified() == before {
+        std::fs::write(&identity, &contents).unwrap();
+    }
+
+    assert!(open(folder.path()).lost_writes());
+}

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidewater_ownership::Validity;
 
 use crate::error::VolumeError;
+use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
 use crate::storage::{Directory, File};
@@ -18,6 +19,7 @@ pub(super) fn open(
     directory: &dyn Directory,
     identity: &Identity,
     state: &Arc<StateFile>,
+    files: FileEvidence,
 ) -> io::Result<(Arc<Image>, bool)> {
     let stored = state.get();
     let missing = || VolumeError::ImageMissing {
@@ -41,6 +43,8 @@ pub(super) fn open(
 
     let kept = match stored.cache {
         Cache::Empty => true,
+        // Files that were overwritten in place are still in the same page cache.
+        Cache::Held(_) if files == FileEvidence::Replaced => false,
         Cache::Held(_) => stored.cache == cache_of(directory, identity),
         Cache::Lost => false,
     };

@@ -149,7 +149,8 @@ impl Volume {
         directory.sync()?;
         let doubt = DoubtFile::open(&directory, &identity)?;
         let state = Arc::new(StateFile::open(&directory)?);
-        let (image, is_image_rolled_back) = image_file::open(&*directory, &identity, &state)?;
+        let (image, is_image_rolled_back) =
+            image_file::open(&*directory, &identity, &state, doubt.evidence())?;
         let replica = Replica::recover(&directory, &state, &image)?;
         if replica.point().is_none()
             && state.get().epochs.won == Epoch::UNINITIALIZED
