@@ -79,3 +79,18 @@ fn damage_to_any_byte_of_a_commit_before_the_last_keeps_the_copy_from_opening() 
         }
     });
 }
+
+/// After a promotion, an image that was closed without an error becomes the standby, and is not compared.
+#[test]
+fn a_copy_whose_commits_do_not_reach_its_image_fails_to_close() {
+    let mut world = moving();
+    for sector in 0..7 {
+        world.write(sector..sector + 1);
+        assert!(world.flush());
+    }
+    world.volume(None).apply_staged().unwrap();
+    // The next operation is the sync of the image.
+    world.disk(None).arm(Fault::Error, 0);
+
+    assert!(world.volume(None).close().is_err());
+}

@@ -440,7 +440,8 @@ impl Volume {
         self.backpressure.grant(None);
     }
 
-    /// Flushes the copy and records whether any write was lost. The gate must be drained for good.
+    /// Flushes the copy and records whether any write was lost. The gate must be drained for good. After
+    /// a success the image itself durably has every write, so another copy may take it over.
     ///
     /// Afterwards the copy's small files refuse every change, even if this fails. The directory may
     /// then be opened anew, and a thread that was stalled must not put older state over the new.
@@ -462,7 +463,10 @@ impl Volume {
             .reset_to_last_point()
             .and_then(|()| self.flush())
             .and_then(|()| self.image.raise_sync_counter());
+        let mut in_image = Ok(());
         if let Some(tracker) = self.tracker() {
+            // The flush may have left writes that only the commit log has.
+            in_image = tracker.apply_staged().and_then(|()| tracker.sync_image());
             if let Err(error) = tracker.record_sync() {
                 tracing::warn!(%error, "cannot log the last sync, so more blocks will be sent again");
             }
@@ -476,7 +480,7 @@ impl Volume {
         } else if flushed.is_ok() {
             self.state.update(|state| state.cache = Cache::Empty)?;
         }
-        flushed
+        flushed.and(in_image)
     }
 
     /// Returns what the state file should say while this copy has unsynced writes.
