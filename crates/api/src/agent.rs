@@ -288,6 +288,9 @@ pub struct MoveReport {
     pub dirty_map: Vec<u8>,
     /// What is in the move's way now.
     pub error: Option<String>,
+    /// Whether the destination has durably been sent every block once.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_copied: bool,
 }
 
 /// How far a move has got at its source.

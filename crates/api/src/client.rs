@@ -102,6 +102,12 @@ impl Client {
         self.list("/v1/hosts", filter).await
     }
 
+    /// One host, with whatever keeps it from being powered off.
+    pub async fn host(&self, host: &HostName) -> ClientResult<Host> {
+        self.send_without_body(Method::GET, &format!("/v1/hosts/{host}"))
+            .await
+    }
+
     /// Keeps new copies from being placed on a host.
     pub async fn cordon_host(&self, host: &HostName) -> ClientResult<Host> {
         self.send_without_body(Method::POST, &format!("/v1/hosts/{host}/cordon"))
@@ -347,31 +353,29 @@ impl Client {
         self.send(Method::POST, "/v1/evacuations", request).await
     }
 
+    /// Lets a prepared evacuation cordon its hosts, send what is left and hand its disks over.
+    pub async fn start_evacuation(&self, id: &str) -> ClientResult<Evacuation> {
+        self.steer_evacuation(id, "start").await
+    }
+
     /// Stops an evacuation from admitting moves. Moves that were admitted carry on.
     pub async fn pause_evacuation(&self, id: &str) -> ClientResult<Evacuation> {
-        self.send_without_body(
-            Method::POST,
-            &format!("/v1/evacuations/{}/pause", segment(id)?),
-        )
-        .await
+        self.steer_evacuation(id, "pause").await
     }
 
     /// Lets a paused evacuation admit moves again.
     pub async fn resume_evacuation(&self, id: &str) -> ClientResult<Evacuation> {
-        self.send_without_body(
-            Method::POST,
-            &format!("/v1/evacuations/{}/resume", segment(id)?),
-        )
-        .await
+        self.steer_evacuation(id, "resume").await
     }
 
     /// Ends an evacuation and aborts its moves. Its hosts stay cordoned.
     pub async fn cancel_evacuation(&self, id: &str) -> ClientResult<Evacuation> {
-        self.send_without_body(
-            Method::POST,
-            &format!("/v1/evacuations/{}/cancel", segment(id)?),
-        )
-        .await
+        self.steer_evacuation(id, "cancel").await
+    }
+
+    async fn steer_evacuation(&self, id: &str, verb: &str) -> ClientResult<Evacuation> {
+        let path = format!("/v1/evacuations/{}/{verb}", segment(id)?);
+        self.send_without_body(Method::POST, &path).await
     }
 
     /// The alerts that are firing now.

@@ -49,11 +49,11 @@ export async function refreshEvacuations() {
 }
 
 function evacuationCard(evacuation) {
-  const tone = { running: "accent", paused: "warn", completed: "good", failed: "bad" }[evacuation.state];
+  const tone = { preparing: "accent", prepared: "good", running: "accent", paused: "warn", completed: "good", failed: "bad" }[evacuation.state];
   const unnamed = evacuation.hosts.length - HOSTS_NAMED;
   const hosts = evacuation.hosts.slice(0, HOSTS_NAMED).join(", ") + (unnamed > 0 ? ` and ${number(unnamed)} more` : "");
   const left = `${count(evacuation.disks_left, "disk")}, ${count(evacuation.standbys_left, "standby")} and ${size(evacuation.bytes_remaining)} to go`;
-  const estimate = evacuation.seconds_left === null ? "time left unknown" : `about ${duration(evacuation.seconds_left)} left`;
+  const estimate = evacuation.seconds_left === null ? "time left unknown" : `about ${duration(evacuation.seconds_left)} ${evacuation.is_preparing ? "if started now" : "left"}`;
   const moreBlocked = evacuation.blocked.length - BLOCKED_SHOWN;
   return el(
     "div.evacuation",

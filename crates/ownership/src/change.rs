@@ -84,7 +84,8 @@ pub enum Change {
     },
 
     // The changes that a controller decides on.
-    /// Starts or queues a move. The disk must not have another one.
+    /// Starts or queues a move. The disk must not have another one, unless that is a background move.
+    /// A background move is withdrawn, and the new move may take over its destination's copy.
     StartMove(Move),
     /// Takes a move out of the queue, so that its source starts to send.
     Admit(MoveId),
@@ -95,7 +96,7 @@ pub enum Change {
         /// The new destination.
         to: CopyLocation,
     },
-    /// Lets a held move go on to its handoff.
+    /// Lets a held move go on to its handoff. This activates a background move.
     ReleaseHold(MoveId),
     /// Changes a move's rate limit.
     SetLimit {
@@ -159,7 +160,7 @@ pub enum Change {
         /// The kept copy.
         copy: CopyId,
     },
-    /// Makes the disk larger. This is refused during a move.
+    /// Makes the disk larger. This is refused during any move but a background move.
     Grow {
         /// The new size, which must not be smaller than the current one.
         size_bytes: u64,
@@ -171,6 +172,19 @@ pub enum Change {
     /// Deletes the disk. This ends its move and its attachments, and discards every copy that is
     /// not kept.
     Delete,
+    /// Turns a background move into an ordinary one, which is still held.
+    Activate(MoveId),
+    /// Ends a background move that is in the way of something else. The disk stays with its owner.
+    Withdraw {
+        /// The move to end.
+        id: MoveId,
+        /// The explanation that operators see.
+        reason: String,
+    },
+    /// Starts or changes the seeding of a replacement for the standby, in the background.
+    PrepareReplacement(CopyLocation),
+    /// Turns a background replacement into an ordinary one.
+    ActivateReplacement,
 }
 
 impl Change {

@@ -147,6 +147,11 @@ pub struct Move {
     pub rank: u64,
     /// When the move was requested.
     pub started_at: UnixSeconds,
+    /// Whether the move only copies ahead, for an evacuation that is being prepared. Such a move is
+    /// always held. It uses only what other streams leave of links and drives, never slows the guest,
+    /// and gives way to any other move of its disk.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub background: bool,
 }
 
 /// How a move ended.
@@ -158,6 +163,9 @@ pub enum Outcome {
     Aborted(Option<String>),
     /// The move could not be completed, for this reason.
     Failed(String),
+    /// A background move gave way to something else, for this reason. Unlike an abort, that does not
+    /// mean that the disk should stay where it is.
+    Withdrawn(String),
 }
 
 /// The statistics of one move.
@@ -197,6 +205,10 @@ pub struct Standby {
     /// A copy on another host that is being seeded. It becomes the standby once it has a recovery
     /// point.
     pub replacement: Option<CopyLocation>,
+    /// Whether the replacement is only being prepared. It is then sent to as a background move's
+    /// destination is, and does not yet become the standby.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub background_replacement: bool,
 }
 
 /// How closely a standby follows the owner.
@@ -429,6 +441,25 @@ impl DiskRecord {
             .iter()
             .filter(|job| job.admitted && !self.is_promotion(job));
         self.standby_locations().chain(job.map(|job| &job.to))
+    }
+
+    /// Returns the disk's move, unless that is only a background move.
+    pub fn foreground_move(&self) -> Option<&Move> {
+        self.moving.as_ref().filter(|job| !job.background)
+    }
+
+    /// Returns the standby's replacement, if it is only being prepared.
+    pub fn background_replacement(&self) -> Option<&CopyLocation> {
+        let standby = self.standby.as_ref()?;
+        (standby.replacement.as_ref()).filter(|_| standby.background_replacement)
+    }
+
+    /// Returns whether the stream to `replica` has the lowest priority. The stream to the standby never
+    /// has, even if a background move goes there.
+    pub fn is_background(&self, replica: &CopyLocation) -> bool {
+        let is_prepared = |job: &Move| job.background && !self.is_promotion(job);
+        (self.moving.as_ref()).is_some_and(|job| job.to == *replica && is_prepared(job))
+            || self.background_replacement() == Some(replica)
     }
 
     /// Returns the standby, if it is listed as holding every acknowledged write.

@@ -20,6 +20,7 @@ pub(crate) const PACE: SendAllowance = SendAllowance {
     may_copy: true,
     bytes_per_second: None,
     other_moves: 0,
+    is_background: false,
 };
 
 #[derive(Debug)]

@@ -92,6 +92,7 @@ impl Registry {
             evacuation: None,
             rank: 0,
             started_at: 0,
+            background: false,
         }));
     }
 

@@ -305,6 +305,7 @@ fn twenty_standbys_that_answer_nothing_queue_no_more_than_one_would() {
         may_copy: true,
         bytes_per_second: None,
         other_moves: 0,
+        is_background: false,
     };
     outbound.share_memory_with(19);
     outbound.plan_frames(now, 0, &allowance).unwrap();

@@ -50,6 +50,7 @@ impl Move {
             may_copy: true,
             bytes_per_second: Some(1_000_000),
             other_moves: 0,
+            is_background: false,
         };
         Self {
             source,

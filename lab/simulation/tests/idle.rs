@@ -43,6 +43,7 @@ impl Pair {
             may_copy: true,
             bytes_per_second: None,
             other_moves: 0,
+            is_background: false,
         };
         let mut points = 0;
         for _ in 0..ticks {

@@ -31,6 +31,7 @@ fn a_busy_disk_gets_to_its_handoff_though_each_sync_takes_seconds() {
         may_copy: true,
         bytes_per_second: None,
         other_moves: 0,
+        is_background: false,
     };
     let mut syncing = VecDeque::new();
 

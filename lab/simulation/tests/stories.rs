@@ -366,6 +366,7 @@ fn a_vast_disk_with_an_odd_tail_arrives_whole_at_its_power_of_two_edges() {
         may_copy: true,
         bytes_per_second: None,
         other_moves: 0,
+        is_background: false,
     };
 
     for pass in 1..=2 {

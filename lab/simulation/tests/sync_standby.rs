@@ -53,6 +53,7 @@ impl Pair {
             may_copy: true,
             bytes_per_second: None,
             other_moves: 0,
+            is_background: false,
         };
         let mut pair = Self {
             owner,

@@ -65,7 +65,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
     *context.peers_with_drives.lock() = peers_with_drives;
     context.links.set_rack_grant(rack_grant);
     let leaving = records.iter().filter_map(|record| {
-        let job = record.moving.as_ref().filter(|job| job.admitted)?;
+        let job = record.foreground_move().filter(|job| job.admitted)?;
         (record.owner.host == *context.name() && !record.is_promotion(job)).then_some(job.rank)
     });
     context.moves.expect(leaving);

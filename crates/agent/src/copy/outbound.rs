@@ -195,7 +195,8 @@ impl Streams {
             to: has_one_drive.then(|| replica.host.clone()),
             limit_bytes_per_second: job.and_then(|job| job.limit_bytes_per_second),
             // Standbys are seeded after every move, and one after another.
-            rank: job.map_or(replica.copy.0 | 1 << 63, |job| job.rank),
+            rank: job.map_or(replica.copy.0 >> 2 | 1 << 63, |job| job.rank),
+            is_background: record.is_background(replica),
             must_converge: job.is_some(),
             lanes_above_bytes_per_second: self.copy.context.config.lanes_above,
         }

@@ -185,6 +185,7 @@ impl LocalCopy {
                 .rate(stats.bytes_sent, now),
             dirty_bytes_per_second: 0,
             throttled: 0.0,
+            is_copied: stats.is_copied,
             is_yielding: stats.is_yielding,
             peer_silent_seconds: now.saturating_duration_since(stats.heard_at).as_secs_f64(),
             dirty_map: peer_tracker

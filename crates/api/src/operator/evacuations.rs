@@ -14,6 +14,9 @@ pub struct Evacuation {
     pub id: String,
     /// Whether the evacuation is under way, or how it ended.
     pub state: EvacuationState,
+    /// Whether the evacuation only copies ahead, and has yet to be started. It may be paused as well.
+    #[serde(default)]
+    pub is_preparing: bool,
     /// The hosts that are to be emptied.
     #[schema(value_type = Vec<String>)]
     pub hosts: Vec<HostName>,
@@ -27,10 +30,15 @@ pub struct Evacuation {
     pub bytes_sent: u64,
     /// How much is left to send.
     pub bytes_remaining: u64,
-    /// An estimate of the time left. There is none until the links' rates are known.
+    /// An estimate of the time left. Before the evacuation is started, this is how long it would take
+    /// if it were started now. There is none until the links' rates are known.
     pub seconds_left: Option<f64>,
     /// What has no move or replacement under way, and why.
     pub blocked: Vec<Blocked>,
+    /// Once the evacuation has completed, what still keeps each of its cordoned hosts from being
+    /// powered off. Hosts that are safe are left out. It is empty in a list of evacuations.
+    #[serde(default)]
+    pub unsafe_hosts: Vec<UnsafeHost>,
     /// When the evacuation was ordered.
     #[schema(value_type = String, format = DateTime)]
     pub started_at: Timestamp,
@@ -57,12 +65,20 @@ pub enum EvacuationState {
     Cancelled,
     /// All else has left, but some disks stay because an operator aborted their moves.
     Failed,
+    /// The evacuation copies ahead, and has yet to copy every disk and standby once.
+    Preparing,
+    /// Every disk and standby has been copied once, and the copies are kept near until the
+    /// evacuation is started. A new disk makes it `preparing` again.
+    Prepared,
 }
 
 impl EvacuationState {
     /// Whether the state can no longer change.
     pub fn is_final(self) -> bool {
-        !matches!(self, Self::Running | Self::Paused)
+        !matches!(
+            self,
+            Self::Running | Self::Paused | Self::Preparing | Self::Prepared
+        )
     }
 }
 
@@ -74,6 +90,16 @@ pub struct Blocked {
     pub disk: DiskName,
     /// What is in the way.
     pub reason: String,
+}
+
+/// A host that an evacuation has emptied, but that must not be powered off yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UnsafeHost {
+    /// The host's name.
+    #[schema(value_type = String)]
+    pub host: HostName,
+    /// What is in the way.
+    pub reasons: Vec<String>,
 }
 
 /// A request to evacuate hosts.
@@ -93,4 +119,8 @@ pub struct StartEvacuation {
     pub all_at_once: bool,
     /// How long each move may be without its peer before it fails. The default is 600.
     pub give_up_seconds: Option<u64>,
+    /// Only copies ahead, at the lowest priority. Nothing is cordoned or handed over until the
+    /// evacuation is started.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub prepare: bool,
 }

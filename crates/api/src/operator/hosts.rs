@@ -25,6 +25,9 @@ pub struct Host {
     pub cordoned: bool,
     /// Whether the host has no owner, incoming copy or standby, and no guest is attached to it.
     pub safe_to_power_off: bool,
+    /// What keeps the host from being powered off. Not in lists.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unsafe_reasons: Vec<String>,
     /// How many disks the host owns.
     pub disks: u64,
     /// How many standbys the host has.

@@ -37,6 +37,9 @@ pub struct Move {
     pub error: Option<String>,
     /// Whether the move stays `ready` until it is completed or aborted.
     pub held: bool,
+    /// Whether the move only copies ahead for its evacuation, at the lowest priority.
+    #[serde(default)]
+    pub background: bool,
     /// The move's rate limit.
     pub limit_bytes_per_second: Option<u64>,
     /// How fast the move sends.

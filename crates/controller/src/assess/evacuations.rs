@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use tidewater_api::MoveState;
 use tidewater_ownership::{DiskId, DiskRecord};
 
+use super::moves::is_copied;
+use super::standbys::is_seeded;
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, Versioned};
 
@@ -41,17 +43,15 @@ pub(crate) fn remaining_work<'a>(
             .on_host(host)
             .filter(|record| !record.deleted)
         {
-            let is_coming = record
-                .moving
-                .as_ref()
-                .is_some_and(|job| job.to.host == *host);
+            // A preparation can do nothing about a disk or a standby before it has arrived.
+            let is_coming = !evacuation.is_preparing
+                && (record.moving.as_ref()).is_some_and(|job| job.to.host == *host);
             if record.owner.host == *host || is_coming {
                 remaining.disks.insert(record.id, record);
             }
-            if record
-                .standby_locations()
-                .any(|location| location.host == *host)
-            {
+            let considered = if evacuation.is_preparing { 1 } else { 2 };
+            let mut standbys = record.standby_locations().take(considered);
+            if standbys.any(|location| location.host == *host) {
                 remaining.standbys.insert(record.id, record);
             }
         }
@@ -69,5 +69,27 @@ pub(crate) fn is_spared(cluster: &Cluster, evacuation: &str, disk: DiskId) -> bo
         .get(evacuation)
         .and_then(|all| all.get(&disk));
     let ending = latest.and_then(|(_, id)| cluster.catalog.moves.get(id)?.ending.as_ref());
-    ending.is_some_and(|ending| ending.state == MoveState::Aborted)
+    ending.is_some_and(|ending| ending.state == MoveState::Aborted && !ending.is_withdrawn)
+}
+
+/// Whether everything that a preparation can copy ahead has been copied once. That leaves out a disk
+/// that an operator has spared or is moving, and a standby whose disk must move first.
+pub(crate) fn is_prepared(
+    cluster: &Cluster,
+    evacuation: &EvacuationEntry,
+    remaining: &RemainingWork,
+) -> bool {
+    let is_disk_ready = |record: &&Versioned<DiskRecord>| match &record.moving {
+        Some(job) => !job.background || is_copied(cluster, record, job),
+        None => is_spared(cluster, &evacuation.id, record.id),
+    };
+    let is_standby_ready = |record: &&Versioned<DiskRecord>| {
+        let replacement = record.standby_locations().nth(1);
+        cluster.catalog.evacuation_of(&record.owner.host).is_some()
+            || replacement.is_some_and(|location| is_seeded(cluster, record, location))
+    };
+    let mut hosts = evacuation.hosts.iter();
+    hosts.all(|host| !cluster.has_unsettled_disks(host))
+        && remaining.disks.values().all(is_disk_ready)
+        && remaining.standbys.values().all(is_standby_ready)
 }

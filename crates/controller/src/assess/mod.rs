@@ -7,15 +7,17 @@
 mod drives;
 mod evacuations;
 mod moves;
+mod power_off;
 mod space;
 mod standbys;
 
 pub(crate) use drives::{has_drives, may_be_on_missing_drive, missing_drives, reported_drives};
-pub(crate) use evacuations::{RemainingWork, is_spared, remaining_work};
+pub(crate) use evacuations::{RemainingWork, is_prepared, is_spared, remaining_work};
 pub(crate) use moves::{
-    bytes_remaining, have_sources_reported, is_move_reported, is_unheard, move_state, move_stats,
-    silent_seconds, source_problem,
+    bytes_remaining, have_sources_reported, is_copied, is_move_reported, is_unheard, move_state,
+    move_stats, silent_seconds, source_problem,
 };
+pub(crate) use power_off::{Obstacle, power_off_obstacles};
 pub(crate) use space::{is_short_of_space, shortage};
 pub(crate) use standbys::{
     awaits_successor, has_lost_point, has_unrecorded_point, is_caught_up, is_lag_reported,

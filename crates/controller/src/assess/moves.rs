@@ -58,6 +58,11 @@ pub(crate) fn move_state(
     }
 }
 
+/// Whether the move's destination has been sent the whole disk once.
+pub(crate) fn is_copied(cluster: &Cluster, record: &DiskRecord, job: &ownership::Move) -> bool {
+    (cluster.move_report(record, job)).is_some_and(|report| report.is_copied)
+}
+
 /// How long the move has been without contact, either between its source and its destination or
 /// between its source and this leader.
 pub(crate) fn silent_seconds(

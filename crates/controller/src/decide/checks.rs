@@ -96,7 +96,7 @@ pub(crate) fn expect_settled(cluster: &Cluster, record: &DiskRecord) -> ApiResul
 /// automatic placement, so it is no obstacle.
 pub(crate) fn expect_usable(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
     cluster.host_entry(host)?;
-    if let Some(evacuation) = cluster.catalog.evacuation_of(host) {
+    if let Some(evacuation) = cluster.catalog.emptying(host) {
         return Err(ApiError::conflict(format!(
             "{host} is being evacuated. Choose another host, or cancel evacuation {}",
             evacuation.id

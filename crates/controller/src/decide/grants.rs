@@ -49,6 +49,7 @@ pub(crate) fn rack_grants(cluster: &Cluster) -> HashMap<HostName, u64> {
             .or_default();
         demand.standbys = demand.standbys.saturating_add(more.standbys).min(link);
         demand.moves = demand.moves.saturating_add(more.moves).min(link);
+        demand.background = demand.background.saturating_add(more.background).min(link);
     };
     let may_send = |owner| capped_rack(cluster, owner).is_some() && cluster.is_up(owner);
     for (record, job) in cluster.moves_under_way() {
@@ -56,7 +57,7 @@ pub(crate) fn rack_grants(cluster: &Cluster) -> HashMap<HostName, u64> {
             want(
                 &record.owner.host,
                 &job.to.host,
-                move_demand(cluster, record, job),
+                in_priority(record, &job.to, move_demand(cluster, record, job)),
             );
         }
     }
@@ -66,7 +67,7 @@ pub(crate) fn rack_grants(cluster: &Cluster) -> HashMap<HostName, u64> {
             want(
                 &record.owner.host,
                 &location.host,
-                standby_demand(cluster, record, location),
+                in_priority(record, location, standby_demand(cluster, record, location)),
             );
         }
     }
@@ -79,6 +80,7 @@ pub(crate) fn rack_grants(cluster: &Cluster) -> HashMap<HostName, u64> {
                 Demand {
                     standbys: steady(rate).max(floor),
                     moves: 0,
+                    background: 0,
                 },
             );
         }
@@ -137,6 +139,17 @@ fn capped_rack<'a>(cluster: &'a Cluster, host: &HostName) -> Option<(&'a str, u6
     ))
 }
 
+/// Puts all the `demand` of the stream to `replica` last, if that is a background stream.
+fn in_priority(record: &DiskRecord, replica: &CopyLocation, demand: Demand) -> Demand {
+    if !record.is_background(replica) {
+        return demand;
+    }
+    Demand {
+        background: demand.standbys.saturating_add(demand.moves),
+        ..Demand::default()
+    }
+}
+
 /// A move asks for all that its limit allows, unless it has caught up or has lost contact.
 fn move_demand(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Demand {
     let moves = match cluster.move_report(record, job) {
@@ -148,7 +161,10 @@ fn move_demand(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Demand {
         ),
         _ => job.limit_bytes_per_second.unwrap_or(u64::MAX),
     };
-    Demand { standbys: 0, moves }
+    Demand {
+        moves,
+        ..Demand::default()
+    }
 }
 
 /// A standby that is being seeded copies in bulk, so its demand counts as that of a move. One that
@@ -158,18 +174,22 @@ fn standby_demand(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation
         _ if !cluster.is_up(&standby.host) => Demand {
             standbys: steady(0),
             moves: 0,
+            background: 0,
         },
         Some(report) if report.caught_up => Demand {
             standbys: steady(report.bytes_per_second),
             moves: 0,
+            background: 0,
         },
         Some(report) if report.seeded == Some(true) => Demand {
             standbys: u64::MAX,
             moves: 0,
+            background: 0,
         },
         _ => Demand {
             standbys: 0,
             moves: u64::MAX,
+            background: 0,
         },
     }
 }

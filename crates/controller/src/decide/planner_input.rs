@@ -7,6 +7,7 @@ use tidewater_api::drives::Placement;
 use tidewater_api::{EvacuationState, MoveState};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName, Role};
 
+use super::preparation::take_over;
 use crate::assess;
 use crate::cluster::Cluster;
 use crate::planner::{Disk, Drives, Holding, Job, MoveStage, Order, Site, Sites};
@@ -42,13 +43,9 @@ pub(crate) fn sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostN
             expect(&location.host, record, &|| lacking);
         }
     }
-    mark_evacuating(
-        &mut sites,
-        cluster
-            .catalog
-            .active_evacuations()
-            .flat_map(|evacuation| &evacuation.hosts),
-    );
+    for evacuation in cluster.catalog.active_evacuations() {
+        mark_hosts(&mut sites, evacuation);
+    }
     sites
 }
 
@@ -141,6 +138,7 @@ pub(crate) fn bare_sites<'a>(
             up: status.is_some_and(|status| status.is_up(now)),
             cordoned: entry.cordoned,
             evacuating: false,
+            preparation: None,
             capacity_bytes: status.map_or(0, |status| status.capacity_bytes),
             free_bytes: status.map_or(0, |status| status.free_bytes),
             incoming_bytes: 0,
@@ -178,13 +176,15 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     let standby = record.standby.as_ref();
     let job = record.moving.as_ref().map(|job| Job {
         to: job.to.host.clone(),
-        planned: job.evacuation.is_some(),
+        planned: job.evacuation.is_some() && take_over(cluster, record, job).is_none(),
         stage: match assess::move_state(cluster, record, job) {
             MoveState::Queued => MoveStage::Queued,
             MoveState::Ready | MoveState::Switching => MoveStage::Ready,
             _ => MoveStage::Copying,
         },
         held: job.held,
+        background: job.background,
+        is_copied: assess::is_copied(cluster, record, job),
         rank: job.rank,
         limit_bytes_per_second: job.limit_bytes_per_second,
         bytes_remaining: assess::bytes_remaining(cluster, record, job),
@@ -222,6 +222,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
                 .is_err()
         }),
         replacement: standby.and_then(|standby| Some(standby.replacement.as_ref()?.host.clone())),
+        background_replacement: record.background_replacement().is_some(),
         seeds: seeds
             .map(|location| (location.host.clone(), cluster.allocated_bytes(location)))
             .collect(),
@@ -257,10 +258,9 @@ pub(crate) fn planner_input(
     proposed: Option<&EvacuationEntry>,
 ) -> (Sites, Vec<Disk>) {
     let mut sites = sites(cluster, cluster.catalog.hosts.keys());
-    mark_evacuating(
-        &mut sites,
-        proposed.iter().flat_map(|evacuation| &evacuation.hosts),
-    );
+    if let Some(proposed) = proposed {
+        mark_hosts(&mut sites, proposed);
+    }
     let moving = cluster
         .moves_under_way()
         .map(|(record, _)| (record.id, planner_disk(cluster, record)));
@@ -276,6 +276,7 @@ pub(crate) fn planner_input(
             paused,
             hold: evacuation.hold,
             all_at_once: evacuation.all_at_once,
+            is_preparing: evacuation.is_preparing,
         };
         let remaining = assess::remaining_work(cluster, evacuation);
         for (id, record) in remaining.disks {
@@ -299,11 +300,12 @@ pub(crate) fn planner_input(
     (sites, disks.into_values().collect())
 }
 
-fn mark_evacuating<'a>(sites: &mut Sites, hosts: impl Iterator<Item = &'a HostName>) {
-    for host in hosts {
-        sites
-            .hosts
-            .entry(host.clone())
-            .and_modify(|site| site.evacuating = true);
+/// Records on the evacuation's hosts that they are being emptied, or being prepared for that.
+fn mark_hosts(sites: &mut Sites, evacuation: &EvacuationEntry) {
+    for host in &evacuation.hosts {
+        if let Some(site) = sites.hosts.get_mut(host) {
+            site.evacuating = !evacuation.is_preparing;
+            site.preparation = evacuation.is_preparing.then(|| evacuation.id.clone());
+        }
     }
 }

@@ -39,7 +39,7 @@ pub(crate) fn check_promotion<'a>(
     record: &'a DiskRecord,
     is_owner_alive: bool,
 ) -> Result<&'a CopyLocation, PromotionObstacle> {
-    match &record.moving {
+    match record.foreground_move() {
         // A promotion is under way already, and a second request only waits for it.
         Some(job) if job.may_fail_over => Ok(&job.to),
         _ if !is_owner_alive => check_failover(cluster, record),

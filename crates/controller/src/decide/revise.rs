@@ -4,6 +4,7 @@ use tidewater_ownership::{Change, CopyLocation, DiskRecord, Role};
 
 use super::checks::expect_settled;
 use super::kept::{keep_dropped_replicas, may_lack_owner};
+use super::preparation::discard_prepared_copies;
 use crate::changes;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
@@ -24,6 +25,7 @@ pub(crate) fn revise(
 /// - A record that is not settled is not changed.
 /// - A replica that may be newer than its owner is kept, not dropped.
 /// - A new replica goes only to a registered host, and reuses a retired copy there as its seed.
+/// - A copy that was only prepared is discarded when its move ends.
 /// - A copy is not discarded while a disk is being recovered from it.
 pub(crate) fn revise_within(
     cluster: &Cluster,
@@ -42,6 +44,7 @@ pub(crate) fn revise_within(
         .map_err(refuse)?;
 
     changes.extend(keep_dropped_replicas(cluster, record, &after));
+    changes.extend(discard_prepared_copies(cluster, record, &after));
 
     let is_new = |(location, role): &(&CopyLocation, Role)| {
         matches!(role, Role::Incoming | Role::Standby)

@@ -22,7 +22,7 @@ use tidewater_api::agent::{
 };
 use tidewater_api::{Alert, AlertKind, MoveState};
 use tidewater_ownership::{
-    CopyId, DiskId, DiskName, DiskRecord, HostName, MoveId, MoveStats, Position, Role,
+    CopyId, DiskId, DiskName, DiskRecord, HostName, Move, MoveId, MoveStats, Position, Role,
 };
 
 use crate::clock;
@@ -472,7 +472,10 @@ impl Fleet {
                 .progress
                 .entry(job.id)
                 .or_insert(MoveProgress::new(now));
-            if old_job.is_none_or(|old| (old.admitted, &old.to) != (job.admitted, &job.to)) {
+            let is_new_stage = |old: &Move| {
+                (old.admitted, old.background, &old.to) != (job.admitted, job.background, &job.to)
+            };
+            if old_job.is_none_or(is_new_stage) {
                 progress.is_heard |= old_job.is_none_or(|old| !old.admitted);
                 *progress = MoveProgress {
                     since: now,

@@ -37,7 +37,8 @@ pub(super) async fn await_sizes(controller: &Controller, disk: &DiskName, to: Op
     controller.wait_at_most(REPORT_TIMEOUT, is_known).await;
 }
 
-/// Checks that `to` can take a copy of the disk or, without `to`, has the planner choose a host.
+/// Checks that `to` can take a copy of the disk or, without `to`, has the planner choose a host. A
+/// background move of the disk is no obstacle, since it gives way.
 pub(super) fn choose(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -45,13 +46,13 @@ pub(super) fn choose(
     purpose: Purpose,
 ) -> ApiResult<HostName> {
     let name = &record.name;
-    let disk = decide::planner_disk(cluster, record);
+    let mut disk = decide::planner_disk(cluster, record);
     let Some(to) = to else {
-        let place = planner::place(
-            &decide::sites(cluster, cluster.catalog.hosts.keys()),
-            &disk,
-            purpose,
-        );
+        let sites = decide::sites(cluster, cluster.catalog.hosts.keys());
+        let mut place = planner::place(&sites, &disk, purpose);
+        if place.is_err() && disk.job.take_if(|job| job.background).is_some() {
+            place = planner::place(&sites, &disk, purpose);
+        }
         return place.map_err(|why| ApiError::conflict(format!("no host can take {name}: {why}")));
     };
     if *to == record.owner.host {
@@ -62,7 +63,8 @@ pub(super) fn choose(
     decide::expect_usable(cluster, to)?;
     let site = decide::sites(cluster, [to].into_iter()).hosts.remove(to);
     let site = site.unwrap_or_default();
-    if site.can_take(to, &[&disk]) {
+    let is_prepared = |job: &planner::Job| job.background && job.to == *to;
+    if site.can_take(to, &[&disk]) || disk.job.as_ref().is_some_and(is_prepared) {
         return Ok(to.clone());
     }
     let (needed, room) = (disk.bytes_needed_on(to), site.room_bytes());

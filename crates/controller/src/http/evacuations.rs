@@ -25,6 +25,7 @@ pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_evacuations, evacuate))
         .routes(routes!(show_evacuation))
+        .routes(routes!(start_evacuation))
         .routes(routes!(pause_evacuation))
         .routes(routes!(resume_evacuation))
         .routes(routes!(cancel_evacuation))
@@ -40,6 +41,7 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
         Ok(entries
             .map(|entry| Evacuation {
                 moves: Vec::new(),
+                unsafe_hosts: Vec::new(),
                 ..render::evacuation(cluster, entry)
             })
             .collect())
@@ -66,7 +68,8 @@ async fn show_evacuation(State(controller): Shared, Path(id): Path<String>) -> R
 }
 
 /// Cordons hosts, and moves every disk and standby off them. If one evacuation already covers
-/// all those hosts, that one is the answer.
+/// all those hosts, that one is the answer. Unless the request is only to prepare, it takes over
+/// whatever has been prepared for those hosts.
 #[utoipa::path(post, path = "/v1/evacuations", tag = "evacuations", responses((status = OK, body = Evacuation)))]
 async fn evacuate(
     State(controller): Shared,
@@ -86,10 +89,10 @@ async fn evacuate(
     }
     let decision = controller.decide(&caller, |cluster| {
         let entry = propose(cluster, &request)?;
-        let mut others = entry
-            .hosts
-            .iter()
-            .filter_map(|host| Some((host, cluster.catalog.evacuation_of(host)?)));
+        let mut others = entry.hosts.iter().filter_map(|host| {
+            let other = cluster.catalog.evacuation_of(host)?;
+            (entry.is_preparing || !other.is_preparing).then_some((host, other))
+        });
         if let Some((host, other)) = others.next() {
             if entry.hosts.iter().all(|host| other.hosts.contains(host)) {
                 return Ok((cluster.new_update(), other.id.clone()));
@@ -104,14 +107,7 @@ async fn evacuate(
                 "cannot evacuate {disk}, since {reason}"
             )));
         }
-        let note = format!("evacuation {} of {:?} is ordered", entry.id, entry.hosts);
-        Ok((
-            cluster
-                .new_update()
-                .replace(entry.id.as_str(), None, &entry)
-                .note(note),
-            entry.id,
-        ))
+        Ok(decide::order_evacuation(cluster, entry))
     });
     plan_and_show(&controller, &decision.await?).await
 }
@@ -163,7 +159,50 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
         started_at: Timestamp::now(),
         ended_at: None,
         error: None,
+        is_preparing: request.prepare,
     })
+}
+
+/// Lets a prepared evacuation cordon its hosts, send what is left and hand its disks over. It need not
+/// have copied everything yet.
+#[utoipa::path(post, path = "/v1/evacuations/{id}/start", tag = "evacuations", params(("id" = String, Path)),
+    responses((status = OK, body = Evacuation)))]
+async fn start_evacuation(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Reply<Evacuation> {
+    let decision = controller.decide(&caller, |cluster| {
+        let entry = cluster.evacuation_entry(&id)?;
+        if matches!(
+            entry.state,
+            EvacuationState::Cancelled | EvacuationState::Failed
+        ) {
+            return Err(has_ended(entry));
+        }
+        if !entry.is_preparing {
+            return Ok((cluster.new_update(), ()));
+        }
+        let started = EvacuationEntry {
+            state: EvacuationState::Running,
+            is_preparing: false,
+            ..entry.value.clone()
+        };
+        let edit = cluster.new_update().replace(&*id, Some(entry), &started);
+        Ok((edit.note(format!("evacuation {id} is started")), ()))
+    });
+    decision.await?;
+    plan_and_show(&controller, &id).await
+}
+
+/// The refusal of a request for an evacuation that has ended.
+fn has_ended(entry: &EvacuationEntry) -> ApiError {
+    let EvacuationEntry { id, state, .. } = entry;
+    let cause = entry.error.as_ref().map(|error| format!(" ({error})"));
+    let cause = cause.unwrap_or_default();
+    ApiError::conflict(format!(
+        "evacuation {id} has ended as {state}{cause}. Start a new one"
+    ))
 }
 
 /// Admits no more moves. Those that were admitted carry on.
@@ -190,7 +229,8 @@ async fn resume_evacuation(
     plan_and_show(&controller, &id).await
 }
 
-/// Aborts its moves, and leaves its standbys where they are. Its hosts stay cordoned.
+/// Aborts its moves, and leaves its standbys where they are. Its hosts stay cordoned, if it
+/// was started. Copies that were only prepared are deleted.
 #[utoipa::path(post, path = "/v1/evacuations/{id}/cancel", tag = "evacuations", params(("id" = String, Path)),
     responses((status = OK, body = Evacuation)))]
 async fn cancel_evacuation(
@@ -230,10 +270,7 @@ async fn set_state(
     let decision = controller.decide(caller, |cluster| {
         let entry = cluster.evacuation_entry(id)?;
         if entry.state.is_final() && entry.state != state {
-            let ended = entry.state;
-            return Err(ApiError::conflict(format!(
-                "evacuation {id} has ended as {ended}. Start a new one"
-            )));
+            return Err(has_ended(entry));
         }
         let ended_at = entry.ended_at.or(state.is_final().then(Timestamp::now));
         let changed = EvacuationEntry {

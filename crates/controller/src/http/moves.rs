@@ -98,7 +98,7 @@ async fn move_with_dirty_map(controller: &Controller, id: MoveId) -> Reply<Move>
     shown.await
 }
 
-/// Starts a move at once, ahead of any evacuation's.
+/// Starts a move at once, ahead of any evacuation's. It replaces a move that is only prepared.
 #[utoipa::path(post, path = "/v1/moves", tag = "moves", responses((status = OK, body = Move)))]
 async fn start_move(
     State(controller): Shared,
@@ -110,18 +110,22 @@ async fn start_move(
     destination::await_sizes(&controller, disk, request.to.as_ref()).await;
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(disk)?;
-        if let Some(job) = &record.moving {
+        if let Some(job) = record.foreground_move() {
             return Err(ApiError::conflict(format!(
                 "cannot move {disk}: {}",
                 Refusal::Moving(job.id)
             )));
         }
         let to = destination::choose(cluster, record, request.to.as_ref(), Purpose::Move)?;
+        let fresh = new_move(record, &to);
+        // What a background move has copied to that host is not sent again.
+        let prepared = record.moving.as_ref().filter(|job| job.to.host == to);
         let job = ownership::Move {
+            to: prepared.map_or(&fresh.to, |job| &job.to).clone(),
             held: request.hold,
             limit_bytes_per_second: request.limit_bytes_per_second,
             give_up_seconds: request.give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
-            ..new_move(record, &to)
+            ..fresh
         };
         let id = job.id;
         Ok((

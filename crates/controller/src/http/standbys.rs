@@ -67,17 +67,17 @@ async fn add_standby(
             )));
         }
         let host = destination::choose(cluster, record, request.to.as_ref(), Purpose::Standby)?;
-        Ok((
-            decide::revise(
-                cluster,
-                record,
-                &[Change::AddStandby {
-                    location: new_copy_on(&host),
-                    mode,
-                }],
-            )?,
-            (),
-        ))
+        let in_the_way = record
+            .moving
+            .iter()
+            .filter(|job| job.background && job.to.host == host);
+        let withdrawal = in_the_way.map(|job| Change::Withdraw {
+            id: job.id,
+            reason: format!("{host} was chosen for the disk's standby"),
+        });
+        let location = new_copy_on(&host);
+        let changes = Vec::from_iter(withdrawal.chain([Change::AddStandby { location, mode }]));
+        Ok((decide::revise(cluster, record, &changes)?, ()))
     });
     decision.await?;
     controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
@@ -130,7 +130,7 @@ async fn promote_standby(
     let (asked_at, standby_copy) = controller.read_current(as_asked).await?;
     let is_alive = |cluster: &Cluster, record: &DiskRecord| {
         let has_reported = cluster.has_reported_since(&record.owner.host, asked_at);
-        cluster.is_serving(record) && (record.moving.is_none() || has_reported)
+        cluster.is_serving(record) && (record.foreground_move().is_none() || has_reported)
     };
     let is_clear = |cluster: &Cluster| {
         cluster.catalog.named(&disk).is_none_or(|record| {
@@ -206,7 +206,7 @@ fn promotion(
     if let Some(job) = record.moving.as_ref().filter(|job| job.may_fail_over) {
         return Ok((cluster.new_update(), job.id));
     }
-    let in_the_way = record.moving.as_ref().map(|job| Change::Abort(job.id));
+    let in_the_way = record.foreground_move().map(|job| Change::Abort(job.id));
     let job = Move {
         may_fail_over: true,
         rank: 0,

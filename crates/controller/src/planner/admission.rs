@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_ownership::{DriveId, HostName};
 
-use super::model::{Disk, Job, MoveStage, Sites, Wait};
+use super::model::{Disk, Job, MoveStage, Order, Sites, Wait};
 use super::placement::Traffic;
 
 /// The moves that each drive of a source always gets: the one that copies, and the one that is next.
@@ -28,6 +28,9 @@ const SMALL_MOVES_PER_SOURCE: usize = 16;
 const LINGERING_PER_SOURCE: usize = 3;
 /// Enough moves are admitted to keep a link busy for this long.
 const LOOKAHEAD_SECONDS: f64 = 0.5;
+/// A prepared move that would take no longer than this to finish is started without admission. A
+/// host's twenty such moves together take a second.
+const NEARLY_DONE_SECONDS: f64 = 0.05;
 /// A move's rate means nothing until it has run for this long.
 const WARM_UP_SECONDS: f64 = 1.5;
 /// A link counts as full once this share of its rate is used.
@@ -38,7 +41,7 @@ const GUESTS_SHARE_MAX: f64 = 0.5;
 /// A move without its peer for this long no longer counts as using the link.
 pub(super) const SILENT_SECONDS: f64 = 1.0;
 /// The bytes per second that the lookahead assumes for a host with no configured uplink.
-const ASSUMED_UPLINK: u64 = 1_000_000_000;
+pub(super) const ASSUMED_UPLINK: u64 = 1_000_000_000;
 /// A destination takes no new source once this many of its senders are measured not to fill their
 /// links.
 const STARVED_SENDERS_MAX: usize = 2;
@@ -62,8 +65,16 @@ struct Load {
     guest_load: f64,
 }
 
-/// How the admitted moves use the links of sources, racks and destinations. A round of planning
-/// counts every move into this, and then checks each queued move against it.
+/// The use of the links, counted apart for ordinary moves and for background moves. An agent serves
+/// ordinary moves first, so each kind is admitted as if the other were not there.
+#[derive(Debug, Default)]
+pub(super) struct AllLinks {
+    ordinary: Links,
+    background: Links,
+}
+
+/// How admitted moves use the links of sources, racks and destinations. A round of planning counts
+/// every move into this, and then checks each queued move against it.
 #[derive(Debug, Default)]
 pub(super) struct Links {
     sources: BTreeMap<HostName, Load>,
@@ -84,7 +95,7 @@ impl Load {
         let is_limited = job
             .limit_bytes_per_second
             .is_some_and(|limit| link.is_none_or(|link| (limit as f64) < link as f64 * FULL_SHARE));
-        if job.stage != MoveStage::Copying || is_limited {
+        if !job.is_copying() || is_limited {
             return;
         }
         let is_warmed_up = job.seconds_admitted >= WARM_UP_SECONDS;
@@ -138,9 +149,44 @@ fn link(sites: &Sites, host: &HostName) -> Option<u64> {
     })
 }
 
-impl Links {
+/// Whether so little is left of a move from `source` that it could not get in the way of another.
+pub(super) fn is_nearly_done(sites: &Sites, source: &HostName, job: &Job) -> bool {
+    let link = link(sites, source).unwrap_or(ASSUMED_UPLINK);
+    let is_little = job.bytes_remaining as f64 <= link as f64 * NEARLY_DONE_SECONDS;
+    job.stage == MoveStage::Ready || (job.is_copied && is_little)
+}
+
+impl AllLinks {
     /// Adds a disk's move to the links that it uses, if it has been admitted.
     pub(super) fn count(&mut self, sites: &Sites, disk: &Disk) {
+        match disk.job.as_ref().is_some_and(|job| job.background) {
+            true => self.background.count(sites, disk),
+            false => self.ordinary.count(sites, disk),
+        }
+    }
+
+    /// The links as the moves of an evacuation with these options compete for them.
+    pub(super) fn of(&self, order: Order) -> &Links {
+        match order.is_preparing {
+            true => &self.background,
+            false => &self.ordinary,
+        }
+    }
+}
+
+impl Traffic for AllLinks {
+    fn is_silent(&self, destination: &HostName) -> bool {
+        self.ordinary.is_silent(destination) || self.background.is_silent(destination)
+    }
+
+    fn other_senders(&self, source: &HostName, destination: &HostName) -> usize {
+        self.ordinary.other_senders(source, destination)
+            + self.background.other_senders(source, destination)
+    }
+}
+
+impl Links {
+    fn count(&mut self, sites: &Sites, disk: &Disk) {
         let Some(job) = disk
             .job
             .as_ref()
@@ -173,7 +219,7 @@ impl Links {
             if sites.hosts.get(&disk.owner).is_some_and(|source| source.up) {
                 self.silent.insert(job.to.clone());
             }
-        } else if job.stage == MoveStage::Copying {
+        } else if job.is_copying() {
             self.senders
                 .entry(job.to.clone())
                 .or_default()

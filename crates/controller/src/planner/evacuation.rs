@@ -3,14 +3,14 @@
 //! A round queues a move for each disk that must leave, redirects moves whose destinations are
 //! lost, releases the holds of VMs whose disks are all ready, admits queued moves while the links
 //! have room, and finds new hosts for standbys. It keeps no state: the next round starts again from
-//! the records.
+//! the records. The `preparation` module has the steps that only prepared evacuations need.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use tidewater_ownership::{DiskId, HostName};
 
-use super::admission::Links;
+use super::admission::{ASSUMED_UPLINK, AllLinks};
 use super::model::{Decision, Disk, Job, MoveStage, Order, Plan, Sites, Step, Wait};
 use super::placement::{NoPlace, Purpose, place_together};
 
@@ -24,14 +24,14 @@ const GROUP_MAX: usize = 24;
 
 /// Indexes into [`Round::disks`] of disks that go to one host, and are admitted and released
 /// together. A group is either the disks of one VM or a single disk.
-type Group = Vec<usize>;
+pub(super) type Group = Vec<usize>;
 
 /// The working state of a round. [`Round::apply`] keeps `sites`, `disks` and `links` as they will
 /// be once `steps` are carried out, so that each decision sees the earlier ones.
-struct Round {
-    sites: Sites,
-    disks: Vec<Disk>,
-    links: Links,
+pub(super) struct Round {
+    pub sites: Sites,
+    pub disks: Vec<Disk>,
+    links: AllLinks,
     /// The steps decided so far, for each of `disks`.
     steps: Vec<Vec<Step>>,
     waiting: BTreeMap<DiskId, Wait>,
@@ -40,7 +40,7 @@ struct Round {
 /// Plans one round. `disks` must include every disk that is moving, and every disk with a copy on a
 /// host under evacuation.
 pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
-    let mut links = Links::default();
+    let mut links = AllLinks::default();
     disks.iter().for_each(|disk| links.count(&sites, disk));
     let steps = vec![Vec::new(); disks.len()];
     let mut round = Round {
@@ -55,9 +55,12 @@ pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
     round.queue(&mut groups);
     for group in &groups {
         round.redirect_if_lost(group);
+        round.leave_unfit_destination(group);
+        round.activate_if_nearly_done(group);
         round.release_hold(group);
     }
     round.admit(&groups);
+    round.settle_background_replacements();
     round.rehome_standbys();
 
     let alone = (0..round.disks.len()).map(|index| vec![index]);
@@ -137,7 +140,7 @@ impl Round {
                 if self.disks[index].job.is_none() {
                     // An agent shares its link among moves of one rank.
                     rank += u64::from(!self.order(group).all_at_once);
-                    let held = group.len() > 1 || self.order(group).hold;
+                    let held = self.is_held(group) || self.order(group).is_preparing;
                     self.apply(
                         index,
                         Step::Start {
@@ -171,6 +174,8 @@ impl Round {
             let bytes_done = disk.allocated_bytes.saturating_sub(job.bytes_remaining) as f64;
             let redo_seconds = match source.uplink {
                 Some(uplink) => bytes_done / uplink.max(1) as f64,
+                // A background move may have done little in a long time.
+                None if job.background => bytes_done / ASSUMED_UPLINK as f64,
                 None => job.seconds_admitted - job.silent_seconds,
             };
             job.silent_seconds >= redo_seconds.max(REDIRECT_SECONDS_MIN)
@@ -189,19 +194,19 @@ impl Round {
 
     /// Lets a group hand over once all its moves are ready, unless the operator is to do that.
     fn release_hold(&mut self, group: &Group) {
-        if self.order(group).hold {
+        if self.order(group).hold || self.order(group).is_preparing {
             return;
         }
         let ready = self
             .jobs(group)
-            .filter(|job| job.stage == MoveStage::Ready)
+            .filter(|job| job.stage == MoveStage::Ready && !job.background)
             .count();
         for &index in group {
             let disk = &self.disks[index];
             if disk
                 .job
                 .as_ref()
-                .is_some_and(|job| job.held && job.stage == MoveStage::Ready)
+                .is_some_and(|job| job.held && job.stage == MoveStage::Ready && !job.background)
             {
                 if ready == group.len() {
                     self.apply(index, Step::ReleaseHold);
@@ -217,7 +222,10 @@ impl Round {
     /// together. Otherwise the last would be left alone, with a link too narrow to fill the uplink.
     fn admit(&mut self, groups: &[Group]) {
         let mut queued: Vec<&Group> = groups.iter().collect();
-        queued.retain(|group| self.jobs(group).any(|job| job.stage == MoveStage::Queued));
+        queued.retain(|group| {
+            self.jobs(group).any(|job| job.stage == MoveStage::Queued)
+                || self.awaits_activation(group)
+        });
         queued.sort_by_key(|group| self.jobs(group).map(|job| job.rank).min());
         let mut queues = BTreeMap::<HostName, VecDeque<&Group>>::new();
         for group in queued {
@@ -235,7 +243,12 @@ impl Round {
             let bytes_left = disks
                 .map(Disk::bytes_remaining)
                 .fold(0, u64::saturating_add);
-            (Reverse(round.links.moves_from(&source)), bytes_left, source)
+            let order = queue.front().map(|group| round.order(group));
+            let moves = round
+                .links
+                .of(order.unwrap_or_default())
+                .moves_from(&source);
+            (Reverse(moves), bytes_left, source)
         };
         let mut sources: BinaryHeap<_> = queues
             .iter()
@@ -266,7 +279,7 @@ impl Round {
         }
     }
 
-    /// Admits the group's queued moves, or says why they must wait.
+    /// Admits the group's queued moves and activates its prepared ones, or says why they must wait.
     fn try_admit(&mut self, group: &Group, source: &HostName) -> Result<(), Wait> {
         let order = self.order(group);
         if order.paused {
@@ -286,7 +299,9 @@ impl Round {
         }
         if !order.all_at_once {
             let drive = self.disks[group[0]].drive;
-            self.links.check_source(&self.sites, source, drive)?;
+            self.links
+                .of(order)
+                .check_source(&self.sites, source, drive)?;
         }
         // The destination is chosen again, because only now is it known which links are free.
         let under_way = self.jobs(group).find(|job| job.stage != MoveStage::Queued);
@@ -297,10 +312,13 @@ impl Round {
                 .map_err(|why| Wait::NoDestination(why.to_string()))?,
         };
         if !order.all_at_once {
-            self.links.check_rack(&self.sites, source, &to)?;
-            self.links.check_destination(&self.sites, source, &to)?;
+            self.links.of(order).check_rack(&self.sites, source, &to)?;
+            self.links
+                .of(order)
+                .check_destination(&self.sites, source, &to)?;
         }
         self.redirect(group, &to);
+        self.activate(group);
         for &index in group {
             if is_queued(&self.disks[index]) {
                 self.apply(index, Step::Admit);
@@ -319,10 +337,17 @@ impl Round {
                 .as_ref()
                 .and_then(|host| self.sites.hosts.get(host));
             let is_under_way = replacement.is_some_and(|site| site.up && !site.evacuating);
-            if !disk.standby_must_leave || disk.order.is_some() || is_under_way {
+            let is_preparing =
+                (disk.standby.as_ref()).is_some_and(|host| self.sites.is_preparing(host));
+            // A move that is only prepared may not start for hours.
+            let moves_first = disk
+                .order
+                .is_some_and(|it| !it.is_preparing || is_preparing);
+            if !disk.standby_must_leave || moves_first || is_under_way {
                 continue;
             }
             match place_together(&self.sites, &[disk], Purpose::Standby, &self.links) {
+                Ok(to) if is_preparing => self.apply(index, Step::PrepareReplacement(to)),
                 Ok(to) => self.apply(index, Step::RehomeStandby(to)),
                 Err(why) => {
                     self.waiting
@@ -332,14 +357,19 @@ impl Round {
         }
     }
 
-    fn jobs(&self, group: &Group) -> impl Iterator<Item = &Job> {
+    pub(super) fn jobs(&self, group: &Group) -> impl Iterator<Item = &Job> {
         group
             .iter()
             .filter_map(|index| self.disks[*index].job.as_ref())
     }
 
-    fn order(&self, group: &Group) -> Order {
+    pub(super) fn order(&self, group: &Group) -> Order {
         self.disks[group[0]].order.unwrap_or_default()
+    }
+
+    /// Whether the group's moves must stop short of their handoffs until they are released.
+    pub(super) fn is_held(&self, group: &Group) -> bool {
+        group.len() > 1 || self.order(group).hold
     }
 
     fn wait(&mut self, group: &Group, wait: &Wait) {
@@ -351,7 +381,7 @@ impl Round {
     }
 
     /// Chooses a destination for a group, without counting the space that it has already reserved.
-    fn choose(&mut self, group: &Group) -> Result<HostName, NoPlace> {
+    pub(super) fn choose(&mut self, group: &Group) -> Result<HostName, NoPlace> {
         group
             .iter()
             .for_each(|index| self.reserve(*index, u64::saturating_sub));
@@ -370,7 +400,7 @@ impl Round {
             .ok()
     }
 
-    fn redirect(&mut self, group: &Group, to: &HostName) {
+    pub(super) fn redirect(&mut self, group: &Group, to: &HostName) {
         for &index in group {
             if self.disks[index]
                 .job
@@ -394,18 +424,21 @@ impl Round {
     }
 
     /// Records a step, and makes the rest of the round see its effect.
-    fn apply(&mut self, index: usize, step: Step) {
+    pub(super) fn apply(&mut self, index: usize, step: Step) {
         self.reserve(index, u64::saturating_sub);
         let disk = &mut self.disks[index];
         let former = (disk.job.as_ref()).and_then(|job| self.sites.hosts.get_mut(&job.to));
         if let Some(drives) = former.and_then(|site| site.drives.as_mut()) {
             drives.needs.remove(&disk.id);
         }
-        let queued = |to: &HostName, rank, held| Job {
+        let is_preparing = disk.order.is_some_and(|order| order.is_preparing);
+        let queued = |to: &HostName, rank, held, background| Job {
             to: to.clone(),
             planned: true,
             stage: MoveStage::Queued,
             held,
+            background,
+            is_copied: false,
             rank,
             limit_bytes_per_second: None,
             bytes_remaining: disk.allocated_bytes,
@@ -415,20 +448,32 @@ impl Round {
             waits_for_space: false,
         };
         match (&step, &mut disk.job) {
-            (Step::Start { to, rank, held }, job) => *job = Some(queued(to, *rank, *held)),
-            (Step::Redirect(to), Some(job)) => *job = queued(to, job.rank, job.held),
+            (Step::Start { to, rank, held }, job) => {
+                *job = Some(queued(to, *rank, *held, is_preparing))
+            }
+            (Step::Redirect(to), Some(job)) => {
+                *job = queued(to, job.rank, job.held, job.background)
+            }
             (Step::ReleaseHold, Some(job)) => job.held = false,
             (Step::Admit, Some(job)) => {
                 job.stage = MoveStage::Copying;
                 self.links.count(&self.sites, disk);
             }
-            (Step::RehomeStandby(to), _) => {
+            (Step::Activate, Some(job)) => {
+                job.background = false;
+                job.seconds_admitted = 0.0;
+                self.links.count(&self.sites, disk);
+            }
+            (Step::Withdraw(_), job) => *job = None,
+            (Step::ActivateReplacement, _) => disk.background_replacement = false,
+            (Step::DropReplacement, _) => disk.replacement = None,
+            (Step::RehomeStandby(to) | Step::PrepareReplacement(to), _) => {
                 if let Some(site) = self.sites.hosts.get_mut(to) {
                     site.incoming_bytes = site.incoming_bytes.saturating_add(disk.allocated_bytes);
                     site.expect_on_drives(to, disk);
                 }
             }
-            (Step::Redirect(_) | Step::ReleaseHold | Step::Admit, None) => {
+            (Step::Redirect(_) | Step::ReleaseHold | Step::Admit | Step::Activate, None) => {
                 unreachable!("{step:?} for a disk with no move")
             }
         }

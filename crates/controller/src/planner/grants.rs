@@ -7,13 +7,15 @@ pub struct Demand {
     pub standbys: u64,
     /// What the host's moves want.
     pub moves: u64,
+    /// What its background streams want, which goes last.
+    pub background: u64,
 }
 
 /// Moves keep a fifth of the uplink, whatever standbys want. The share is a judgement.
 const MOVES_SHARE_DIVISOR: u64 = 5;
 
 /// One grant for each demand, which together never exceed `uplink`. Standbys are served first,
-/// then moves, and what is left is headroom for all.
+/// then moves, then background streams, and what is left is headroom for all.
 pub fn share_uplink(uplink: u64, demands: &[Demand]) -> Vec<u64> {
     let wanted_by_moves = demands
         .iter()
@@ -31,6 +33,7 @@ pub fn share_uplink(uplink: u64, demands: &[Demand]) -> Vec<u64> {
         left + kept_for_moves,
         demands.iter().map(|demand| demand.moves),
     );
+    let left = fill(&mut grants, left, demands.iter().map(|it| it.background));
     fill(&mut grants, left, demands.iter().map(|_| u64::MAX));
     assert!(
         grants.iter().sum::<u64>() <= uplink,
@@ -62,6 +65,7 @@ mod tests {
         let mover = Demand {
             standbys: 0,
             moves: 1000,
+            background: 0,
         };
         let grants = share_uplink(
             1000,
@@ -69,6 +73,7 @@ mod tests {
                 Demand {
                     standbys: 400,
                     moves: 0,
+                    background: 0,
                 },
                 mover,
                 mover,
@@ -83,13 +88,28 @@ mod tests {
             Demand {
                 standbys: 5000,
                 moves: 0,
+                background: 0,
             },
             Demand {
                 standbys: 0,
                 moves: 1000,
+                background: 0,
             },
         ];
         assert_eq!(share_uplink(1000, &demands), [800, 200]);
+    }
+
+    #[test]
+    fn background_streams_get_only_what_moves_leave() {
+        let demand = |moves, background| Demand {
+            standbys: 0,
+            moves,
+            background,
+        };
+        assert_eq!(
+            share_uplink(1000, &[demand(700, 0), demand(0, 1000)]),
+            [700, 300]
+        );
     }
 
     #[test]
@@ -98,10 +118,12 @@ mod tests {
             Demand {
                 standbys: 100,
                 moves: 0,
+                background: 0,
             },
             Demand {
                 standbys: 300,
                 moves: 0,
+                background: 0,
             },
         ];
         assert_eq!(share_uplink(1000, &demands), [400, 600]);

@@ -12,6 +12,7 @@ mod evacuation;
 mod grants;
 mod model;
 mod placement;
+mod preparation;
 
 pub use drives::{Drives, Holding, Need};
 pub use estimate::seconds_left;

@@ -32,6 +32,8 @@ pub struct Site {
     pub cordoned: bool,
     /// Whether an evacuation is emptying the host.
     pub evacuating: bool,
+    /// The id of the evacuation that is being prepared for the host, if there is one.
+    pub preparation: Option<String>,
     /// The size of the host's file system.
     pub capacity_bytes: u64,
     /// The free space on that file system.
@@ -77,6 +79,8 @@ pub struct Disk {
     pub standby_differs: bool,
     /// The host on which a replacement for the standby is being seeded.
     pub replacement: Option<HostName>,
+    /// Whether that replacement is only being prepared.
+    pub background_replacement: bool,
     /// The hosts that have a stale copy, with that copy's size. A move to one of them sends only
     /// what has changed.
     pub seeds: Vec<(HostName, u64)>,
@@ -86,7 +90,7 @@ pub struct Disk {
     pub siblings: Option<HostName>,
     /// The options of the evacuation that takes the disk off its owner's host, if there is one.
     pub order: Option<Order>,
-    /// Whether an evacuation wants its standby elsewhere now.
+    /// Whether an evacuation wants its standby elsewhere, or is preparing for that.
     pub standby_must_leave: bool,
     /// The disk's move, queued or under way.
     pub job: Option<Job>,
@@ -101,6 +105,8 @@ pub struct Order {
     pub hold: bool,
     /// Whether every move is admitted, however full the links are.
     pub all_at_once: bool,
+    /// Whether the evacuation only copies ahead, with background moves.
+    pub is_preparing: bool,
 }
 
 /// A disk's move, as the planner sees it.
@@ -114,6 +120,10 @@ pub struct Job {
     pub stage: MoveStage,
     /// Whether the move waits in [`MoveStage::Ready`] instead of handing over.
     pub held: bool,
+    /// Whether the move only copies ahead, with what other moves leave of the links.
+    pub background: bool,
+    /// Whether the destination has been sent the whole disk once.
+    pub is_copied: bool,
     /// The move's priority. A source gives its link to the move with the lowest rank first.
     pub rank: u64,
     /// The rate limit that an operator has set.
@@ -164,7 +174,7 @@ pub struct Decision {
 /// One change to a disk's move or standby.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// Queues a move.
+    /// Queues a move. It is a background move if the evacuation is only preparing.
     Start {
         /// The destination, which may be chosen again at admission.
         to: HostName,
@@ -181,6 +191,16 @@ pub enum Step {
     ReleaseHold,
     /// Starts to seed a replacement for the standby on this host.
     RehomeStandby(HostName),
+    /// Turns a background move into an ordinary one, which is still held.
+    Activate,
+    /// Ends a background move, for this reason.
+    Withdraw(String),
+    /// Starts to seed a replacement for the standby on this host, in the background.
+    PrepareReplacement(HostName),
+    /// Turns a background replacement into an ordinary one.
+    ActivateReplacement,
+    /// Gives up a background replacement.
+    DropReplacement,
 }
 
 /// Why a disk does not advance. The message is shown to the operator.
@@ -218,6 +238,14 @@ pub enum Wait {
     NoStandbyHost(String),
 }
 
+impl Job {
+    /// Whether the move would take a whole link if it could. A background move that has copied its
+    /// disk once goes after those that have not, so it does not count.
+    pub fn is_copying(&self) -> bool {
+        self.stage == MoveStage::Copying && !(self.background && self.is_copied)
+    }
+}
+
 impl Site {
     /// Whether new copies may be placed on the host.
     pub fn is_open(&self) -> bool {
@@ -248,6 +276,11 @@ impl Site {
 }
 
 impl Sites {
+    /// Whether an evacuation is being prepared for `host`.
+    pub fn is_preparing(&self, host: &HostName) -> bool {
+        (self.hosts.get(host)).is_some_and(|site| site.preparation.is_some())
+    }
+
     /// The rack whose cap applies between two hosts, and that cap.
     pub fn cap_between(&self, from: &HostName, to: &HostName) -> Option<(&str, u64)> {
         let rack = &self.hosts.get(from)?.rack;

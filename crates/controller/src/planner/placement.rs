@@ -47,6 +47,8 @@ struct Cost {
     /// is to be emptied.
     displaces_standby: bool,
     unreachable: bool,
+    /// An evacuation is being prepared for the host, so the copy would soon have to move again.
+    is_to_be_emptied: bool,
     apart_from_siblings: bool,
     shares_rack_with_other_copy: bool,
     lacks_seed: bool,
@@ -66,7 +68,8 @@ impl Cost {
     fn is_faultless(self) -> bool {
         let is_risky =
             self.displaces_standby || self.unreachable || self.shares_rack_with_other_copy;
-        !is_risky && !self.crosses_capped_uplink && self.other_senders == 0
+        let is_costly = self.is_to_be_emptied || self.crosses_capped_uplink;
+        !is_risky && !is_costly && self.other_senders == 0
     }
 }
 
@@ -117,7 +120,7 @@ pub(super) fn place_together(
             continue;
         } else if !site.up {
             no_place.down += 1;
-        } else if !site.is_open() {
+        } else if !site.is_open() || constraints.iter().any(|it| it.is_leaving(site)) {
             no_place.cordoned += 1;
         } else if disks.iter().any(|disk| is_occupied(disk, host, purpose)) {
             no_place.occupied += 1;
@@ -185,6 +188,8 @@ struct Constraints<'a> {
     other_copys_rack: Option<&'a String>,
     /// The owner's rack, if leaving it crosses a cap and there is a choice.
     capped_rack: Option<&'a String>,
+    /// The id of the preparation that wants the copy, if one does.
+    preparation: Option<&'a String>,
 }
 
 impl<'a> Constraints<'a> {
@@ -203,8 +208,13 @@ impl<'a> Constraints<'a> {
         } else {
             destination.or(Some(&disk.owner))
         };
+        let leaves = match purpose {
+            Purpose::Move => disk.order.map(|_| &disk.owner),
+            Purpose::Standby => disk.standby.as_ref(),
+        };
         Self {
             disk,
+            preparation: leaves.and_then(|host| sites.hosts.get(host)?.preparation.as_ref()),
             planned: destination.filter(|_| is_move),
             siblings: disk.siblings.as_ref().filter(|_| is_move),
             other_copys_rack: other_copy.and_then(rack),
@@ -213,12 +223,18 @@ impl<'a> Constraints<'a> {
         }
     }
 
+    /// Whether `site` is among the hosts that the copy is being prepared to leave.
+    fn is_leaving(&self, site: &Site) -> bool {
+        self.preparation.is_some() && site.preparation.as_ref() == self.preparation
+    }
+
     fn cost(&self, number: u64, host: &HostName, site: &Site, traffic: &impl Traffic) -> Cost {
         let disk = self.disk;
         let (high, low) = disk.id.as_u64_pair();
         Cost {
             displaces_standby: disk.standby.as_ref() == Some(host),
             unreachable: traffic.is_silent(host) || disk.abandoned.contains(host),
+            is_to_be_emptied: site.preparation.is_some(),
             apart_from_siblings: self.siblings.is_some_and(|there| there != host),
             shares_rack_with_other_copy: self.other_copys_rack == Some(&site.rack),
             lacks_seed: disk.seeds.iter().all(|(seed_host, _)| seed_host != host),

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState};
+use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState, UnsafeHost};
 use tidewater_ownership::{DiskRecord, HostName};
 
+use super::hosts::unsafe_reasons;
 use super::moves::show_move;
 use crate::assess::RemainingWork;
 use crate::changes::new_move;
@@ -13,7 +14,7 @@ use crate::planner::Wait;
 use crate::store::{EvacuationEntry, MoveEntry, Versioned};
 use crate::{assess, decide, planner};
 
-/// The latest move that the evacuation has made of each disk.
+/// The latest move that the evacuation has made of each disk, unless that was withdrawn.
 fn latest_moves<'a>(
     cluster: &'a Cluster,
     evacuation: &str,
@@ -25,7 +26,8 @@ fn latest_moves<'a>(
         .get(evacuation)
         .into_iter()
         .flatten();
-    latest.filter_map(|(_, (_, id))| cluster.catalog.moves.get(id))
+    let latest = latest.filter_map(|(_, (_, id))| cluster.catalog.moves.get(id));
+    latest.filter(|entry| !entry.ending.as_ref().is_some_and(|it| it.is_withdrawn))
 }
 
 /// An evacuation as the API shows it.
@@ -46,9 +48,16 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
     let destinations = disks.iter().filter_map(|disk| Some(&disk.job.as_ref()?.to));
     let sites = decide::bare_sites(cluster, sources.into_iter().chain(destinations));
     let bytes_remaining = disks.iter().map(planner::Disk::bytes_remaining);
+    let state = match entry.announced_state() {
+        EvacuationState::Preparing if assess::is_prepared(cluster, entry, &remaining) => {
+            EvacuationState::Prepared
+        }
+        state => state,
+    };
     Evacuation {
         id: entry.id.clone(),
-        state: entry.state,
+        state,
+        is_preparing: entry.is_preparing && is_active,
         hosts: entry.hosts.clone(),
         disks_left: remaining.disks.len() as u64,
         standbys_left: remaining.standbys.len() as u64,
@@ -64,10 +73,24 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
             Vec::new()
         },
         moves,
+        unsafe_hosts: unsafe_hosts(cluster, entry),
         started_at: entry.started_at,
         ended_at: entry.ended_at,
         error: entry.error.clone(),
     }
+}
+
+/// The hosts that a completed evacuation has emptied, and that must stay on. A host that has been
+/// uncordoned is back in use, and no longer the evacuation's concern.
+fn unsafe_hosts(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<UnsafeHost> {
+    let is_cordoned = |host| (cluster.catalog.hosts.get(host)).is_some_and(|host| host.cordoned);
+    let emptied = (entry.hosts.iter())
+        .filter(|host| entry.state == EvacuationState::Completed && is_cordoned(*host));
+    let hosts = emptied.map(|host| UnsafeHost {
+        host: host.clone(),
+        reasons: unsafe_reasons(cluster, host),
+    });
+    hosts.filter(|host| !host.reasons.is_empty()).collect()
 }
 
 /// Shows what the planner would do first for an evacuation that has not been started. Nothing is

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 
 use tidewater_api::{Host, Rack, Status};
-use tidewater_ownership::{DiskRecord, HostName, Role};
+use tidewater_ownership::{DiskName, HostName, Role};
 
+use crate::assess::{self, Obstacle};
 use crate::clock;
 use crate::cluster::Cluster;
 use crate::store::HostEntry;
 
-/// A host as the API shows it.
+/// How many disks one reason names. The rest are counted.
+const DISKS_NAMED_MAX: usize = 20;
+
+/// A host as a list shows it.
 pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Host {
     let mut disks = 0;
     let mut standbys = 0;
@@ -29,23 +33,15 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
         .flat_map(|status| status.guests.values())
         .map(|count| u64::from(*count))
         .sum();
-    // An agent that has just started does not know yet whether its guests will reconnect.
-    let is_listening = |record: &DiskRecord| {
-        status.is_some_and(|status| status.sockets.contains_key(&record.name))
-    };
-    let knows_guests = cluster
-        .catalog
-        .on_host(name)
-        .all(|record| !record.attached.contains(name) || is_listening(record));
     let registration = &entry.registration;
     Host {
         name: name.clone(),
         rack: registration.rack.clone(),
         up,
         protocol_version: entry.protocol_version,
-        cordoned: entry.cordoned || cluster.catalog.evacuation_of(name).is_some(),
-        // A host that is only cut off from the controllers may still have its guests.
-        safe_to_power_off: up && knows_guests && disks + standbys + incoming + guests == 0,
+        cordoned: entry.cordoned || cluster.catalog.emptying(name).is_some(),
+        safe_to_power_off: assess::power_off_obstacles(cluster, name).next().is_none(),
+        unsafe_reasons: Vec::new(),
         disks,
         standbys,
         incoming,
@@ -60,6 +56,37 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
         certificate_expires_at: status
             .and_then(|status| status.certificate_expires_at.map(clock::from_unix_seconds)),
     }
+}
+
+/// What keeps `host` from being powered off, in words for the operator.
+pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> {
+    let mut obstacles = BTreeMap::<Obstacle, Vec<&str>>::new();
+    for (obstacle, disk) in assess::power_off_obstacles(cluster, host) {
+        let disks = obstacles.entry(obstacle).or_default();
+        disks.extend(disk.map(DiskName::as_str));
+    }
+    let explain = |(obstacle, mut names): (Obstacle, Vec<&str>)| {
+        names.sort_unstable();
+        let unnamed = names.split_off(names.len().min(DISKS_NAMED_MAX)).len();
+        let mut disks = names.join(", ");
+        if unnamed > 0 {
+            disks += &format!(" and {unnamed} more");
+        }
+        match obstacle {
+            Obstacle::Silent => "it does not report, so it may still have guests".to_owned(),
+            Obstacle::Unsettled => {
+                "the registry has restarted, and its disks are not all accounted for".to_owned()
+            }
+            Obstacle::Owner => format!("it owns {disks}"),
+            Obstacle::Standby => format!("it keeps the standby of {disks}"),
+            Obstacle::Incoming => format!("it is receiving {disks}"),
+            Obstacle::Guest => format!("guests there are connected to {disks}"),
+            Obstacle::UnknownGuest => {
+                format!("its agent has yet to say whether guests there use {disks}")
+            }
+        }
+    };
+    obstacles.into_iter().map(explain).collect()
 }
 
 /// Every rack that has a host or a cap.

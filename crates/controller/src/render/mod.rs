@@ -19,7 +19,7 @@ mod waiting;
 pub(crate) use alerts::{Firing, check_standbys, firing};
 pub(crate) use disks::{disk, uri};
 pub(crate) use evacuations::{dry_run, evacuation, stranded};
-pub(crate) use hosts::{host, racks, status};
+pub(crate) use hosts::{host, racks, status, unsafe_reasons};
 pub(crate) use moves::show_move;
 pub(crate) use orders::orders;
 pub(crate) use standbys::{standby, standbys};

@@ -32,6 +32,7 @@ pub(crate) fn show_move(cluster: &Cluster, entry: &MoveEntry) -> Move {
         pause_ms: move_stats.pause_micros as f64 / 1000.0,
         error: ending.and_then(|ending| ending.error.clone()),
         held: job.held,
+        background: job.background,
         limit_bytes_per_second: job.limit_bytes_per_second,
         copy_bytes_per_second: 0,
         dirty_bytes_per_second: 0,
@@ -93,6 +94,9 @@ fn why_waiting(
             "no contact with {} for {silent_seconds:.0} s",
             job.to.host
         ))
+    } else if job.background && assess::is_copied(cluster, record, job) {
+        let waiting = cluster.fleet.waiting.get(&record.id).cloned();
+        waiting.or_else(|| Some("copied, and kept near until its evacuation starts".to_owned()))
     } else if cluster
         .move_report(record, job)
         .is_some_and(|report| report.is_yielding)

@@ -25,7 +25,11 @@ pub(crate) fn store_settlement(
             update.delete::<MoveEntry>(&job.id)
         } else {
             let cause = "a roll call has replaced its source or its destination".to_owned();
-            let ended = (job.clone(), Outcome::Aborted(Some(cause)));
+            let outcome = match job.background {
+                true => Outcome::Withdrawn(cause),
+                false => Outcome::Aborted(Some(cause)),
+            };
+            let ended = (job.clone(), outcome);
             update.end_move(
                 cluster.catalog,
                 read,

@@ -338,7 +338,13 @@ impl Catalog {
             .filter(|evacuation| !evacuation.state.is_final())
     }
 
-    /// The running or paused evacuation that covers `host`.
+    /// The evacuation that covers `host`, if it has been started and has not ended.
+    pub(crate) fn emptying(&self, host: &HostName) -> Option<&Versioned<EvacuationEntry>> {
+        self.evacuation_of(host)
+            .filter(|evacuation| !evacuation.is_preparing)
+    }
+
+    /// The evacuation that covers `host` and has not ended. It may be only preparing.
     pub(crate) fn evacuation_of(&self, host: &HostName) -> Option<&Versioned<EvacuationEntry>> {
         self.active_evacuations()
             .find(|evacuation| evacuation.hosts.contains(host))

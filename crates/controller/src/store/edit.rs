@@ -199,6 +199,7 @@ fn ending(outcome: Outcome, reason: Option<&str>, reported: ReportedFigures) -> 
     let has_stats_from_source =
         matches!(outcome, Outcome::Completed(move_stats) if move_stats != MoveStats::default());
     let is_unheard = !reported.is_from_source && !has_stats_from_source;
+    let is_withdrawn = matches!(outcome, Outcome::Withdrawn(_));
     let reported = reported.move_stats;
     let (state, error, move_stats) = match outcome {
         Outcome::Completed(move_stats) => (MoveState::Completed, None, move_stats.higher(reported)),
@@ -208,6 +209,7 @@ fn ending(outcome: Outcome, reason: Option<&str>, reported: ReportedFigures) -> 
             reported,
         ),
         Outcome::Failed(reason) => (MoveState::Failed, Some(reason), reported),
+        Outcome::Withdrawn(reason) => (MoveState::Aborted, Some(reason), reported),
     };
     Ending {
         state,
@@ -215,6 +217,7 @@ fn ending(outcome: Outcome, reason: Option<&str>, reported: ReportedFigures) -> 
         move_stats,
         are_stats_final: false,
         is_unheard,
+        is_withdrawn,
         at: Timestamp::now(),
     }
 }

@@ -151,6 +151,9 @@ pub(crate) struct Ending {
     /// Whether the leader ended the move before its source had reported what it had sent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unheard: bool,
+    /// Whether the move was a background move that gave way to something else.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_withdrawn: bool,
     pub at: Timestamp,
 }
 
@@ -167,6 +170,19 @@ pub(crate) struct EvacuationEntry {
     pub started_at: Timestamp,
     pub ended_at: Option<Timestamp>,
     pub error: Option<String>,
+    /// Whether the evacuation has yet to be started. Its `state` is running or paused meanwhile.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_preparing: bool,
+}
+
+impl EvacuationEntry {
+    /// The state to announce, which does not tell whether a preparation has copied everything.
+    pub(crate) fn announced_state(&self) -> EvacuationState {
+        match self.state {
+            EvacuationState::Running if self.is_preparing => EvacuationState::Preparing,
+            state => state,
+        }
+    }
 }
 
 /// A registered host.

@@ -47,10 +47,11 @@ pub(super) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
             CatalogChange::Evacuation(id) => {
                 wakeups.planner = true;
                 if let Some(entry) = state.catalog.evacuations.get(&id) {
-                    let message = format!("evacuation {id} is {}", entry.state);
+                    let announced = entry.announced_state();
+                    let message = format!("evacuation {id} is {announced}");
                     state.fleet.events.push(Event {
                         evacuation: Some(id),
-                        ..event(EventKind::Evacuation, entry.state, message)
+                        ..event(EventKind::Evacuation, announced, message)
                     });
                 }
             }

@@ -143,6 +143,7 @@ fn carry_out(
                 let job = Move {
                     admitted: false,
                     held: *held,
+                    background: evacuation.is_preparing,
                     rank: *rank,
                     give_up_seconds: evacuation.give_up_seconds,
                     evacuation: Some(evacuation.id.clone()),
@@ -156,6 +157,14 @@ fn carry_out(
                 to: new_copy_on(to),
             },
             Step::Admit => Change::Admit(id?),
+            Step::Activate => Change::Activate(id?),
+            Step::Withdraw(reason) => Change::Withdraw {
+                id: id?,
+                reason: reason.clone(),
+            },
+            Step::PrepareReplacement(to) => Change::PrepareReplacement(new_copy_on(to)),
+            Step::ActivateReplacement => Change::ActivateReplacement,
+            Step::DropReplacement => Change::RehomeStandby(None),
             Step::ReleaseHold => Change::ReleaseHold(id?),
             Step::RehomeStandby(to) => Change::RehomeStandby(Some(new_copy_on(to))),
         });

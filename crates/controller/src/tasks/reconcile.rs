@@ -53,7 +53,9 @@ pub(super) fn reconcile(
         }
     }
     for (record, job) in cluster.moves_under_way() {
-        if let Some(reason) = why_abort(cluster, record, job) {
+        if let Some(take_over) = decide::take_over(cluster, record, job) {
+            updates.extend(decide::revise(cluster, record, &[take_over]));
+        } else if let Some(reason) = why_abort(cluster, record, job) {
             let abort = [Change::Abort(job.id)];
             updates.extend(decide::revise_within(
                 cluster,
@@ -71,9 +73,13 @@ pub(super) fn reconcile(
         }
     }
     for record in catalog.records(&catalog.index.rehoming) {
+        if let Some(change) = decide::drop_needless_replacement(cluster, record) {
+            updates.extend(decide::revise(cluster, record, &[change]));
+        }
         let replacement = record
             .standby
             .as_ref()
+            .filter(|standby| !standby.background_replacement)
             .and_then(|standby| standby.replacement.as_ref());
         if let Some(ready) =
             replacement.filter(|location| assess::is_caught_up(cluster, record, location))
@@ -96,7 +102,7 @@ pub(super) fn reconcile(
             Err(error) => tracing::warn!(%host, %error, "cannot clear up after a removed host"),
         }
     }
-    for evacuation in catalog.active_evacuations() {
+    for evacuation in catalog.active_evacuations().filter(|it| !it.is_preparing) {
         let cordons = cordons(cluster, evacuation);
         if cordons.is_empty() {
             updates.extend(conclusion(cluster, evacuation));

@@ -561,6 +561,7 @@ fn move_report(record: &DiskRecord) -> Option<MoveReport> {
         copy_bytes_per_second: if job.held { 0 } else { 50_000_000 },
         dirty_bytes_per_second: 0,
         throttled: 0.0,
+        is_copied: job.held,
         is_yielding: false,
         peer_silent_seconds: 0.0,
         dirty_map: Vec::new(),

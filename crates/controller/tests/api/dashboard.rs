@@ -153,6 +153,7 @@ fn enlarge(backup: &mut Value, model: &DiskRecord) {
             mode: Mode::Async,
             in_sync_from: None,
             replacement: None,
+            background_replacement: false,
         });
         entries.insert(format!("name/{}", record.name), json!(record.id));
         entries.insert(format!("disk/{}", record.id), json!(record));

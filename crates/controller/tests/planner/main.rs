@@ -51,6 +51,7 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         flushes_per_second: 0,
         standby: None,
         replacement: None,
+        background_replacement: false,
         seeds: Vec::new(),
         abandoned: Vec::new(),
         siblings: None,

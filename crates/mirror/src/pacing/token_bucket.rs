@@ -33,6 +33,10 @@ const PLACES: usize = 3;
 /// link. Without that, a busy guest could keep a move from ever ending.
 pub(crate) const BULK_GUARANTEE: u64 = 7;
 
+/// Bulk traffic with a priority value from here on is background traffic. It gets only what all other
+/// traffic leaves, and has no part in the [`BULK_GUARANTEE`].
+pub(crate) const BACKGROUND_RANKS: u64 = 3 << 62;
+
 /// A bulk copy's priority, and a number that is unique to the copy. The lowest priority value goes
 /// first, and copies with the same value share a threshold.
 pub(crate) type Rank = (u64, u64);
@@ -65,6 +69,8 @@ pub struct PriorityTokenBucket {
     pub(crate) waiting_guests: MemberCount,
     /// The moves that cross this link. They share the memory for writes that are in flight.
     pub(crate) moves: MemberCount,
+    /// The background moves that cross this link. They share as much memory again.
+    pub(crate) background_moves: MemberCount,
     /// The busy standbys whose streams cross this link. They share the memory for queued writes.
     pub(crate) busy_standbys: MemberCount,
 }
@@ -167,6 +173,11 @@ impl PriorityTokenBucket {
             Class::Standby => -1.0,
             Class::Forwarded if bucket.forwarding_credit >= step => -3.0,
             Class::Forwarded => -0.5,
+            // The extra half step puts it behind the copies that share the last place.
+            Class::Bulk { rank } if rank.0 >= BACKGROUND_RANKS => {
+                let ahead = bucket.ranks.range(..(rank.0, 0)).take(PLACES).count();
+                (ahead as f64).min(PLACES as f64 - 0.5)
+            }
             Class::Bulk { rank } => {
                 match bucket.ranks.range(..(rank.0, 0)).take(PLACES - 1).count() {
                     0 if bucket.bulk_credit >= step => -3.0,
@@ -321,6 +332,19 @@ mod tests {
             shares([(Class::Forwarded, 9.0), (FIRST, 9.0)]),
             [0.88, 0.12]
         );
+    }
+
+    #[test]
+    fn background_traffic_gets_only_what_all_else_leaves() {
+        let background = Class::Bulk {
+            rank: (BACKGROUND_RANKS, 0),
+        };
+        assert_eq!(
+            shares([(Class::Standby, 9.0), (background, 9.0)]),
+            [1.0, 0.0]
+        );
+        assert_eq!(shares([(SECOND, 9.0), (background, 9.0)]), [1.0, 0.0]);
+        assert_eq!(shares([(SECOND, 0.4), (background, 9.0)]), [0.4, 0.6]);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::pacing::drive_share::DriveShare;
-use crate::pacing::token_bucket::PriorityTokenBucket;
+use crate::pacing::token_bucket::{BACKGROUND_RANKS, PriorityTokenBucket};
 use crate::sender::cutover::{Cutover, StandbySeed, export_standby_state};
 use crate::sender::error::CommandError;
 use crate::sender::planner::IdleState;
@@ -39,6 +39,9 @@ pub struct MirrorConfig {
     pub limit_bytes_per_second: Option<u64>,
     /// The stream's priority among bulk copies. The lowest value goes first.
     pub rank: u64,
+    /// Whether the stream only copies ahead of need. It then goes after all other traffic, whatever
+    /// its `rank` is, and applies no backpressure.
+    pub is_background: bool,
     /// Whether a handoff is wanted.
     pub must_converge: bool,
     /// The rate above which a new stream opens lanes, if the operator has set one.
@@ -68,6 +71,8 @@ pub struct MirrorStats {
     pub bytes_sent: u64,
     /// How much is left to copy. During the first pass this is an estimate.
     pub bytes_remaining: u64,
+    /// Whether the peer has durably been sent every block once. It may lack any amount of later writes.
+    pub is_copied: bool,
     /// Whether the copy is waiting for its reads, which are limited for the sake of guests.
     pub is_yielding: bool,
     /// Whether the move has no stream yet, because it waits in its host's [`crate::MoveQueue`].
@@ -149,6 +154,7 @@ impl Mirror {
             passes: resume_state.map_or(0, |resume_state| resume_state.passes),
             bytes_sent: resume_state.map_or(0, |resume_state| resume_state.bytes_sent),
             bytes_remaining: volume.image().allocated_bytes(),
+            is_copied: false,
             is_yielding: false,
             is_waiting: false,
             heard_at: Instant::now(),
@@ -189,6 +195,18 @@ impl Mirror {
     /// Replaces the settings, for the running stream and for later ones.
     pub fn configure(&self, mirror_config: MirrorConfig) {
         self.mirror_config.send_replace(mirror_config);
+    }
+
+    /// Returns the stream's priority among bulk copies. Among background streams, those that have yet to
+    /// copy their disk once go first, so that busy guests cannot keep any disk from being copied.
+    pub(crate) fn rank(&self) -> u64 {
+        let is_copied = self.stats.lock().is_copied;
+        let config = self.mirror_config.borrow();
+        match (config.is_background, is_copied) {
+            (false, _) => config.rank.min(BACKGROUND_RANKS - 1),
+            (true, false) => (config.rank | BACKGROUND_RANKS).min(u64::MAX - 1),
+            (true, true) => u64::MAX,
+        }
     }
 
     /// Subscribes to the stream's status.

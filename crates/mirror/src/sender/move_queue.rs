@@ -130,17 +130,18 @@ fn observe(mirror: &Mirror, now: Instant) -> Observation {
         (stats.bytes_remaining, stats.heard_at)
     };
     let is_silent = mirror.status.borrow().is_lost && now >= heard_at + SILENT_AFTER;
+    let rank = mirror.rank();
     let config = mirror.mirror_config.borrow();
     let link_bytes_per_second = config.links.iter().filter_map(|link| link.rate()).min();
     let is_limited = (config.limit_bytes_per_second)
         .is_some_and(|limit| link_bytes_per_second.is_none_or(|link| limit < link));
     let class = Class::Bulk {
-        rank: (config.rank, mirror.peer.0),
+        rank: (rank, mirror.peer.0),
     };
-    let for_drives = (mirror.drive.precedence).delay(config.rank, config.to.as_ref(), now);
+    let for_drives = (mirror.drive.precedence).delay(rank, config.to.as_ref(), now);
     let for_links = config.links.iter().map(|link| link.delay(class, now));
     Observation {
-        rank: config.rank,
+        rank,
         bytes_remaining,
         link_bytes_per_second,
         wants_link: !is_limited && !is_silent,

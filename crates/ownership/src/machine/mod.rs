@@ -182,7 +182,7 @@ impl CopyMachine {
     /// Returns the replica whose stream may apply backpressure to the guest in `situation`. The
     /// driver must release the guest from any other stream, without the help of that stream.
     pub fn may_slow_guest(&self, situation: &Situation) -> Option<CopyId> {
-        let job = situation.record.moving.as_ref()?;
+        let job = situation.record.foreground_move()?;
         let is_moving = job.admitted && self.ownership.is_live();
         (is_moving && situation.stream(job.to.copy) != StreamState::Lost).then_some(job.to.copy)
     }

@@ -6,7 +6,7 @@ use crate::refusal::{Refusal, require};
 
 impl DiskRecord {
     pub(super) fn grow(&mut self, size_bytes: u64) -> Result<(), Refusal> {
-        self.expect_no_move()?;
+        self.expect_no_foreground_move()?;
         require(
             size_bytes >= self.size_bytes,
             Refusal::Shrink(self.size_bytes),

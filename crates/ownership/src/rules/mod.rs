@@ -95,10 +95,12 @@ impl DiskRecord {
             } => ended = Some(self.fail_over(*copy, *from, *id, *lost_writes, now)?),
             Change::PromoteRebuilt { copy, from } => self.promote_rebuilt(*copy, *from, now)?,
 
-            Change::StartMove(job) => self.start_move(job)?,
+            Change::StartMove(job) => ended = self.start_move(job, now)?,
             Change::Admit(id) => self.move_mut(*id)?.admitted = true,
             Change::Redirect { id, to } => self.redirect(*id, to, now)?,
             Change::ReleaseHold(id) => self.release_hold(*id)?,
+            Change::Activate(id) => self.move_mut(*id)?.background = false,
+            Change::Withdraw { id, reason } => ended = Some(self.withdraw(*id, reason, now)?),
             Change::SetLimit {
                 id,
                 bytes_per_second,
@@ -116,6 +118,11 @@ impl DiskRecord {
             } => self.mark_in_sync(*copy, *standby, *from)?,
             Change::RemoveStandby => self.remove_standby(now)?,
             Change::RehomeStandby(to) => self.rehome_standby(to.as_ref(), now)?,
+            Change::PrepareReplacement(to) => {
+                self.rehome_standby(Some(to), now)?;
+                self.standby_mut()?.background_replacement = true;
+            }
+            Change::ActivateReplacement => self.standby_mut()?.background_replacement = false,
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
 
             Change::Verified { equal, found } => self.store_verification(equal, found),

@@ -6,19 +6,48 @@ use crate::record::{CopyLocation, DiskRecord, Move, Outcome, UnixSeconds};
 use crate::refusal::Refusal;
 
 impl DiskRecord {
-    pub(super) fn start_move(&mut self, job: &Move) -> Result<(), Refusal> {
-        self.expect_no_move()?;
+    /// Starts `job`, and returns the background move that it replaces, if there is one.
+    pub(super) fn start_move(
+        &mut self,
+        job: &Move,
+        now: UnixSeconds,
+    ) -> Result<Option<(Move, Outcome)>, Refusal> {
+        self.expect_no_foreground_move()?;
+        let outcome = Outcome::Withdrawn(format!("move {} took its place", job.id));
+        // A commit names its move, so the copy can take the disk only through the new one.
+        let takes_over = |old: &mut Move| old.to == job.to && job.admitted;
+        let replaced = match self.moving.take_if(takes_over) {
+            Some(old) => Some((old, outcome)),
+            None => self.end_any_move(outcome, now),
+        };
+        if let Some((old, _)) = replaced.as_ref().filter(|(old, _)| old.id == job.id) {
+            return Err(Refusal::Moving(old.id));
+        }
         if !self.is_promotion(job) {
             self.expect_room_for(&job.to)?;
         }
         self.expect_equal_after_handoff(&job.to)?;
-        self.moving = Some(job.clone());
-        Ok(())
+        self.moving = Some(Move {
+            held: job.held || job.background,
+            ..job.clone()
+        });
+        Ok(replaced)
+    }
+
+    pub(super) fn withdraw(
+        &mut self,
+        id: MoveId,
+        reason: &str,
+        now: UnixSeconds,
+    ) -> Result<(Move, Outcome), Refusal> {
+        self.expect_no_foreground_move()?;
+        self.end_move(id, Outcome::Withdrawn(reason.to_owned()), now)
     }
 
     pub(super) fn release_hold(&mut self, id: MoveId) -> Result<(), Refusal> {
         let job = self.move_mut(id)?;
         job.held = false;
+        job.background = false;
         let to = job.to.clone();
         self.expect_equal_after_handoff(&to)
     }
@@ -75,11 +104,10 @@ impl DiskRecord {
             .ok_or(Refusal::MoveEnded(id))
     }
 
-    /// Checks that the disk is initialized and has no move.
-    pub(super) fn expect_no_move(&self) -> Result<(), Refusal> {
+    /// Checks that the disk is initialized and has no move apart from a background move.
+    pub(super) fn expect_no_foreground_move(&self) -> Result<(), Refusal> {
         self.expect_initialized()?;
-        self.moving
-            .as_ref()
+        self.foreground_move()
             .map_or(Ok(()), |job| Err(Refusal::Moving(job.id)))
     }
 

@@ -22,6 +22,7 @@ impl DiskRecord {
             mode,
             in_sync_from: None,
             replacement: None,
+            background_replacement: false,
         });
         Ok(())
     }
@@ -59,7 +60,9 @@ impl DiskRecord {
         if let Some(to) = to {
             self.expect_room_for(to)?;
         }
-        self.standby_mut()?.replacement = to.cloned();
+        let standby = self.standby_mut()?;
+        standby.replacement = to.cloned();
+        standby.background_replacement = false;
         Ok(())
     }
 
@@ -75,6 +78,7 @@ impl DiskRecord {
             .take_if(|location| location.copy == with);
         let old = std::mem::replace(&mut standby.location, new.ok_or(Refusal::Copy(with))?);
         standby.in_sync_from = None;
+        standby.background_replacement = false;
         self.retire(old, None, now).discard = true;
         Ok(())
     }

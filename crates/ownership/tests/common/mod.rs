@@ -52,6 +52,7 @@ pub(crate) fn job(id: MoveId, to: CopyId) -> Move {
         evacuation: None,
         rank: 0,
         started_at: 0,
+        background: false,
     }
 }
 

@@ -285,6 +285,7 @@ impl World {
             evacuation: None,
             rank: 0,
             started_at: 0,
+            background: false,
         })
     }
 

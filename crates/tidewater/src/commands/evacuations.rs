@@ -2,12 +2,12 @@
 
 use anyhow::{bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
-use tidewater_api::{Blocked, Client, Evacuation, EvacuationState, StartEvacuation};
+use tidewater_api::{Blocked, Client, Evacuation, EvacuationState, StartEvacuation, UnsafeHost};
 use tidewater_ownership::HostName;
 
 use super::hook::Hook;
 use super::values::{GiveUp, Waiting};
-use crate::output::Output;
+use crate::output::{Output, remark};
 use crate::wait;
 
 #[derive(Debug, Args)]
@@ -22,6 +22,10 @@ pub(crate) struct Evacuate {
     /// Show the plan and how long it should take, and change nothing. Exits 1 if a disk is blocked
     #[arg(long, conflicts_with_all = ["wait", "exec"])]
     dry_run: bool,
+    /// Only copy ahead, at the lowest priority, until `evacuation start`. With --wait, exit 0 once
+    /// every disk has been copied once
+    #[arg(long, conflicts_with = "exec")]
+    prepare: bool,
     /// Keep each move `ready` until `move complete` or `move abort`
     #[arg(long)]
     hold: bool,
@@ -50,6 +54,7 @@ impl Evacuate {
             hold: self.hold || self.exec.is_some(),
             all_at_once: self.all_at_once,
             give_up_seconds: self.give_up.seconds(),
+            prepare: self.prepare,
         };
         let evacuation = client.evacuate(&request).await?;
         if self.dry_run {
@@ -82,6 +87,13 @@ pub(crate) enum EvacuationCommand {
     },
     /// List the evacuations
     List,
+    /// Let a prepared evacuation cordon its hosts, send what is left and hand its disks over
+    Start {
+        /// The evacuation's id, as `evacuation list` shows it
+        id: String,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
     /// Start no more of the evacuation's moves. Those under way continue
     Pause {
         /// The evacuation's id, as `evacuation list` shows it
@@ -92,7 +104,7 @@ pub(crate) enum EvacuationCommand {
         /// The evacuation's id, as `evacuation list` shows it
         id: String,
     },
-    /// Abort the evacuation's moves. Its hosts stay cordoned until `host uncordon`
+    /// Abort the evacuation's moves. Hosts that it has cordoned stay so until `host uncordon`
     Cancel {
         /// The evacuation's id, as `evacuation list` shows it
         id: String,
@@ -106,6 +118,10 @@ impl EvacuationCommand {
                 follow(client, client.evacuation(&id).await?, waiting, exec, output).await
             }
             Self::List => output.show(&client.evacuations().await?),
+            Self::Start { id, waiting } => {
+                let started = client.start_evacuation(&id).await?;
+                follow(client, started, waiting, None, output).await
+            }
             Self::Pause { id } => output.show(&client.pause_evacuation(&id).await?),
             Self::Resume { id } => output.show(&client.resume_evacuation(&id).await?),
             Self::Cancel { id } => output.show(&client.cancel_evacuation(&id).await?),
@@ -113,8 +129,8 @@ impl EvacuationCommand {
     }
 }
 
-/// Prints the evacuation. With `--wait` or `--exec`, this first waits for it to end, and fails
-/// unless it completed.
+/// Prints the evacuation. With `--wait` or `--exec`, this first waits until it has ended or is
+/// prepared, and fails unless it completed or is prepared.
 async fn follow(
     client: &Client,
     mut evacuation: Evacuation,
@@ -129,7 +145,7 @@ async fn follow(
     let waited = wait::until_ended(
         client,
         &mut evacuation,
-        waiting.silence_timeout,
+        waiting.patience.silence_timeout,
         |evacuation| {
             if let Some(hook) = &mut hook {
                 hook.run_for_ready(&evacuation.moves);
@@ -139,8 +155,17 @@ async fn follow(
     .await;
     output.show(&evacuation)?;
     waited?;
+    for UnsafeHost { host, reasons } in &evacuation.unsafe_hosts {
+        let reasons = reasons.join("; ");
+        remark(format_args!(
+            "{host} must stay on for now: {reasons}. `tidewater host wait {host} --safe` waits for that"
+        ));
+    }
     ensure!(
-        evacuation.state == EvacuationState::Completed,
+        matches!(
+            evacuation.state,
+            EvacuationState::Completed | EvacuationState::Prepared
+        ),
         "the evacuation {}, so its hosts are not empty{}",
         if evacuation.state == EvacuationState::Cancelled {
             "was cancelled"

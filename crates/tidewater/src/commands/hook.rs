@@ -48,7 +48,8 @@ impl Hook {
         }
         for ((vm, _), moves) in by_vm {
             let due = |job: &Move| {
-                job.state == MoveState::Ready && job.held && !self.started.contains(&job.id)
+                let is_held = job.state == MoveState::Ready && job.held && !job.background;
+                is_held && !self.started.contains(&job.id)
             };
             if moves.iter().all(due) {
                 self.started.extend(moves.iter().map(|job| job.id));

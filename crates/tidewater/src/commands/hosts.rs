@@ -6,8 +6,9 @@ use serde_json::json;
 use tidewater_api::{Client, DiskFilter, HostFilter, RetireDrive, Waive};
 use tidewater_ownership::{DriveId, HostName};
 
-use super::values::Cap;
+use super::values::{Cap, Patience};
 use crate::output::Output;
+use crate::wait;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum HostCommand {
@@ -16,6 +17,16 @@ pub(crate) enum HostCommand {
         /// Only those in this rack
         #[arg(long)]
         rack: Option<String>,
+    },
+    /// Wait until a host may be powered off, and meanwhile say why it may not
+    Wait {
+        /// The host's name
+        host: HostName,
+        /// Wait until it has no disk, no standby and no guest
+        #[arg(long, required = true)]
+        safe: bool,
+        #[command(flatten)]
+        patience: Patience,
     },
     /// List a host's drives, and say what is wrong with any
     Drives {
@@ -68,6 +79,10 @@ impl HostCommand {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
         match self {
             Self::List { rack } => output.show(&client.hosts(&HostFilter { rack }).await?),
+            Self::Wait { host, patience, .. } => {
+                let safe = wait::until_safe(client, &host, patience.silence_timeout).await?;
+                output.answer(&safe, format!("{host} is safe to power off."))
+            }
             Self::Drives { host } => {
                 let mut hosts = client.hosts(&HostFilter::default()).await?.into_iter();
                 let found = hosts.find(|found| found.name == host).with_context(|| {

@@ -124,7 +124,8 @@ impl MoveCommand {
         if !waiting.wait {
             return output.show(&job);
         }
-        let waited = wait::until_ended(client, &mut job, waiting.silence_timeout, |_| ()).await;
+        let waited =
+            wait::until_ended(client, &mut job, waiting.patience.silence_timeout, |_| ()).await;
         output.show(&job)?;
         waited?;
         ensure!(

@@ -42,6 +42,12 @@ pub(crate) struct Waiting {
     /// Show progress until the end, and exit 0 only if it completed
     #[arg(long)]
     pub(super) wait: bool,
+    #[command(flatten)]
+    pub(super) patience: Patience,
+}
+
+#[derive(Clone, Copy, Debug, Args)]
+pub(crate) struct Patience {
     /// While waiting, exit 3 if no controller has answered for this long
     #[arg(long = "patience", value_name = "TIME", default_value = "90s", value_parser = parse_duration)]
     pub(super) silence_timeout: Duration,

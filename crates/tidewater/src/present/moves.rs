@@ -119,6 +119,11 @@ impl ForPeople for Evacuation {
                 took(self.started_at, self.ended_at).filter(|_| real),
             ),
             ("Error", self.error.clone()),
+            (
+                "Next",
+                (real && self.is_preparing)
+                    .then(|| format!("`tidewater evacuation start {}`", self.id)),
+            ),
         ])];
         if real && !self.moves.is_empty() {
             parts.push(self.moves.for_people());
@@ -142,6 +147,10 @@ impl ForPeople for Evacuation {
                 .map(|blocked| cells![blocked.disk, blocked.reason]);
             parts.push(table(&["BLOCKED", "WHY"], blocked));
         }
+        if !self.unsafe_hosts.is_empty() {
+            let hosts = (self.unsafe_hosts.iter()).map(|it| cells![it.host, it.reasons.join("; ")]);
+            parts.push(table(&["MUST STAY ON", "WHY"], hosts));
+        }
         parts.join("\n\n")
     }
 }
@@ -154,10 +163,15 @@ pub(crate) fn evacuation_left(evacuation: &Evacuation) -> Option<String> {
         text += &format!(", {}", counted(evacuation.standbys_left, "standby"));
     }
     text += &format!(", {}", show_size(evacuation.bytes_remaining));
+    let when = if evacuation.is_preparing {
+        " if started now"
+    } else {
+        ""
+    };
     text.extend(
         evacuation
             .seconds_left
-            .map(|left| format!(", about {}", show_seconds(left))),
+            .map(|left| format!(", about {}{when}", show_seconds(left))),
     );
     (evacuation.state != EvacuationState::Completed).then_some(text)
 }

@@ -4,16 +4,20 @@
 //! a round trip. It is also polled on a timer, which keeps the figures fresh and covers a lost
 //! event.
 
+mod host;
 mod progress;
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Context;
-use tidewater_api::{Client, ClientError, Evacuation, Event, EventKind, Move, MoveState};
+use tidewater_api::{
+    Client, ClientError, Evacuation, EvacuationState, Event, EventKind, Move, MoveState,
+};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::host::until_safe;
 use self::progress::{Line, ProgressDisplay};
 use crate::present::evacuation_left;
 
@@ -31,6 +35,7 @@ pub(crate) trait Job: Clone {
     const NOUN: &str;
 
     fn id(&self) -> String;
+    /// Whether the wait is over. For a preparation, it is once everything has been copied.
     fn has_ended(&self) -> bool;
     /// Whether `event` is a reason to poll this job at once.
     fn is_affected_by(&self, event: &Event) -> bool;
@@ -137,7 +142,7 @@ impl Job for Evacuation {
     }
 
     fn has_ended(&self) -> bool {
-        self.state.is_final()
+        self.state.is_final() || self.state == EvacuationState::Prepared
     }
 
     fn is_affected_by(&self, event: &Event) -> bool {

@@ -217,7 +217,7 @@ impl PeerTracker {
         if let Some(end) = self
             .image
             .hot_until(start)
-            .filter(|_| !backlog.resume_state().compare)
+            .filter(|_| backlog.is_deferring && !backlog.resume_state().compare)
         {
             let run = BlockRange::new(start, end.min(extent.end));
             backlog.take(run);

@@ -14,6 +14,7 @@ const ALLOWANCE: SendAllowance = SendAllowance {
     may_copy: true,
     bytes_per_second: None,
     other_moves: 0,
+    is_background: false,
 };
 
 /// One connection. Each end can go on for a while after the other has stopped.

@@ -99,6 +99,7 @@ impl World {
                 may_copy: true,
                 bytes_per_second: None,
                 other_moves: 0,
+                is_background: false,
             },
             has_faults: false,
             known_record: registry.record().clone(),

@@ -110,6 +110,7 @@ impl Cluster {
             evacuation: None,
             rank: 0,
             started_at: 0,
+            background: false,
         }
     }
 

@@ -94,17 +94,14 @@ fn has_current_standby(cluster: &Cluster, record: &DiskRecord) -> bool {
     render::standby(cluster, record).is_some_and(|standby| standby.state == StandbyState::Current)
 }
 
-/// Asks the hosts of the owner and the standbys whether their file systems allow an image of
-/// `size_bytes`. A standby that is down is skipped.
+/// Asks the hosts of the owner and the replicas whether their file systems allow an image of
+/// `size_bytes`. A replica that is down is skipped.
 async fn expect_fit(
     controller: &Controller,
     record: &DiskRecord,
     size_bytes: u64,
 ) -> ApiResult<()> {
-    for CopyLocation { host, copy } in [&record.owner]
-        .into_iter()
-        .chain(record.standby_locations())
-    {
+    for CopyLocation { host, copy } in [&record.owner].into_iter().chain(record.replicas()) {
         let refuse =
             |why: &str| ApiError::conflict(format!("cannot grow {} on {host}: {why}", record.name));
         let host_task = HostTaskHandle::new(

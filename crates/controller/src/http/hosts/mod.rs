@@ -5,12 +5,16 @@ pub(super) mod racks;
 pub(super) mod removal;
 pub(super) mod waivers;
 
+use std::time::Duration;
+
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::{Host, HostFilter, Page, Paging};
 use tidewater_ownership::HostName;
 use utoipa_axum::routes;
 
+use crate::assess;
+use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::decide;
 use crate::failure::ApiError;
@@ -18,9 +22,13 @@ use crate::http::reply::{Reply, Routes, Shared, after, page};
 use crate::render;
 use crate::store::HostEntry;
 
+/// How long to wait for a report that is known to be new. That takes two, and they come a second apart.
+const NEXT_REPORT_TIMEOUT: Duration = Duration::from_millis(2500);
+
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_hosts))
+        .routes(routes!(show_host))
         .routes(routes!(cordon_host))
         .routes(routes!(uncordon_host))
 }
@@ -55,6 +63,33 @@ async fn list_hosts(
     hosts.await.map(Json)
 }
 
+/// One host, with whatever keeps it from being powered off. It is called safe only on the evidence of
+/// a report that it made after this request arrived.
+#[utoipa::path(get, path = "/v1/hosts/{host}", tag = "hosts", params(("host" = String, Path)),
+    responses((status = OK, body = Host)))]
+async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Reply<Host> {
+    controller.await_hosts().await;
+    let asked_at = controller.read(|cluster| cluster.now);
+    let is_known = |cluster: &Cluster| {
+        cluster.has_reported_since(&host, asked_at)
+            || assess::power_off_obstacles(cluster, &host).next().is_some()
+    };
+    controller.wait_at_most(NEXT_REPORT_TIMEOUT, is_known).await;
+    let shown = controller.read_current(|cluster| {
+        let listed = render::host(cluster, &host, cluster.host_entry(&host)?);
+        let mut unsafe_reasons = render::unsafe_reasons(cluster, &host);
+        if !is_known(cluster) {
+            unsafe_reasons.push("its next report is late".to_owned());
+        }
+        Ok(Host {
+            safe_to_power_off: unsafe_reasons.is_empty(),
+            unsafe_reasons,
+            ..listed
+        })
+    });
+    shown.await.map(Json)
+}
+
 /// Keeps placement from choosing a host.
 #[utoipa::path(post, path = "/v1/hosts/{host}/cordon", tag = "hosts", params(("host" = String, Path)),
     responses((status = OK, body = Host)))]
@@ -85,7 +120,7 @@ async fn set_cordon(
 ) -> Reply<Host> {
     let decision = controller.decide(caller, |cluster| {
         let entry = cluster.host_entry(host)?;
-        if let Some(evacuation) = cluster.catalog.evacuation_of(host).filter(|_| !cordoned) {
+        if let Some(evacuation) = cluster.catalog.emptying(host).filter(|_| !cordoned) {
             let id = &evacuation.id;
             return Err(ApiError::conflict(format!(
                 "{host} is being evacuated. Cancel evacuation {id} first"

@@ -25,6 +25,9 @@ const FRAME_DATA_BYTES_MIN: u64 = 16 << 10;
 const FRAME_DATA_BYTES_MAX: u64 = 512 << 10;
 /// After a wait for a shared link, that link counts as the bottleneck for this long.
 const LINK_BOUND_TIME: Duration = Duration::from_millis(500);
+/// A background frame that has been planned waits no longer than this for its tokens. The receiver
+/// would otherwise end the stream, and the frame's memory would stay in use.
+const BACKGROUND_WAIT_MAX: Duration = Duration::from_secs(5);
 /// The longest sleep for tokens, so that a change of rate is soon noticed.
 pub(super) const SLEEP_MAX: Duration = Duration::from_millis(50);
 
@@ -97,7 +100,10 @@ impl<'a> Budget<'a> {
             .links
             .first()
             .filter(|_| mirror_config.must_converge)
-            .map(|link| &link.moves);
+            .map(|link| match mirror_config.is_background {
+                true => &link.background_moves,
+                false => &link.moves,
+            });
         self.move_membership.replace(moves.map(MemberCount::join));
         let links = || {
             mirror_config
@@ -116,6 +122,7 @@ impl<'a> Budget<'a> {
             may_copy: self.copy_delay(now).is_zero(),
             bytes_per_second: links().filter_map(PriorityTokenBucket::guest_share).min(),
             other_moves: moves.map_or(0, |moves| moves.count() - 1),
+            is_background: mirror_config.is_background,
         }
     }
 
@@ -191,10 +198,11 @@ impl<'a> Budget<'a> {
     /// Waits until the token buckets allow a frame that was not paid for in advance.
     pub(super) async fn wait_to_send(&self) {
         let mut memberships = None;
+        let since = Instant::now();
         loop {
             let class = self.write_class();
             let delay = self.delay(class, Instant::now());
-            if delay.is_zero() {
+            if delay.is_zero() || (self.is_background() && since.elapsed() >= BACKGROUND_WAIT_MAX) {
                 return;
             }
             if class == Class::Guest && memberships.is_none() {
@@ -254,7 +262,9 @@ impl<'a> Budget<'a> {
     /// Returns the class of mirrored writes, which depends on whether a guest may wait for them.
     fn write_class(&self) -> Class {
         let is_awaited = self.mirror.volume.sync_acks().standby() == Some(self.mirror.peer);
-        if self.mirror.purpose == Purpose::Move || is_awaited {
+        if self.is_background() {
+            self.copy_class()
+        } else if self.mirror.purpose == Purpose::Move || is_awaited {
             Class::Guest
         } else {
             Class::Standby
@@ -265,13 +275,17 @@ impl<'a> Budget<'a> {
     /// is more urgent than filling a new one.
     fn copy_class(&self) -> Class {
         let is_catching_up = self.mirror.stats.lock().has_point == Some(true);
-        if is_catching_up {
+        if is_catching_up && !self.is_background() {
             Class::Standby
         } else {
             Class::Bulk {
-                rank: (self.mirror.mirror_config.borrow().rank, self.mirror.peer.0),
+                rank: (self.mirror.rank(), self.mirror.peer.0),
             }
         }
+    }
+
+    fn is_background(&self) -> bool {
+        self.mirror.mirror_config.borrow().is_background
     }
 
     fn delay(&self, class: Class, now: Instant) -> Duration {

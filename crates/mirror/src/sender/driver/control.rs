@@ -302,6 +302,7 @@ impl<'a> ControlLoop<'a> {
         let resume_state = outbound.resume_state();
         let is_mirroring = outbound.is_mirroring_whole_disk();
         let bytes_remaining = outbound.bytes_remaining();
+        let is_copied = outbound.is_copied();
         let reading_since = self.stream.reading_since.get();
         let is_yielding = reading_since.is_some()
             && mirror.drive.queue.is_limited_by_guests(now)
@@ -311,6 +312,7 @@ impl<'a> ControlLoop<'a> {
             stats.passes = resume_state.passes;
             stats.bytes_sent = resume_state.bytes_sent;
             stats.bytes_remaining = bytes_remaining;
+            stats.is_copied = is_copied;
             stats.is_yielding = is_yielding;
             // A stream that is waiting for tokens still counts as in contact, as long as the peer
             // has acknowledged every frame that was sent.

@@ -65,6 +65,12 @@ impl Convergence {
         self.mode
     }
 
+    /// Returns the mode that a background move is to use from now on. It only makes passes.
+    pub(crate) fn observe_in_background(&mut self) -> Mode {
+        self.mode = Mode::Passes;
+        self.mode
+    }
+
     /// Returns the mode to use from now on. Passes go on while each leaves at most half of what it
     /// found. A move never leaves [`Mode::Converging`].
     pub(crate) fn observe(&mut self, observation: Observation, now: Instant) -> Mode {

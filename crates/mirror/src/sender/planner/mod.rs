@@ -82,6 +82,8 @@ pub struct SendAllowance {
     pub bytes_per_second: Option<u64>,
     /// How many other moves are leaving this host.
     pub other_moves: u64,
+    /// See [`crate::MirrorConfig::is_background`].
+    pub is_background: bool,
 }
 
 /// Plans the frames of one stream from the owner to a peer.
@@ -345,6 +347,16 @@ impl Outbound {
         self.peer_tracker.backlog().has_blocks_to_copy()
     }
 
+    /// Returns whether the peer has durably been sent every block once.
+    pub fn is_copied(&self) -> bool {
+        let backlog = self.peer_tracker.backlog();
+        let resume_state = backlog.resume_state();
+        // A first pass that compares hashes leaves the blocks that differ to the second.
+        let has_sent_differences = !resume_state.compare || resume_state.passes > 2;
+        resume_state.durable_cursor == backlog.unscanned().end
+            && (has_sent_differences || !backlog.has_blocks_to_copy())
+    }
+
     /// Returns whether the first pass is over, and the guest's writes are being mirrored.
     pub(crate) fn is_mirroring_whole_disk(&self) -> bool {
         let backlog = self.peer_tracker.backlog();
@@ -417,7 +429,8 @@ impl Outbound {
             _ => None,
         };
         let must_keep_up = self.standby.is_some() || self.convergence.mode() == Mode::Converging;
-        let holds = must_keep_up && !self.is_stalled && self.peer_tracker.backlog().is_mirroring();
+        let may_slow = must_keep_up && !allowance.is_background && !self.is_stalled;
+        let holds = may_slow && self.peer_tracker.backlog().is_mirroring();
         holds.then(|| {
             pre_sync
                 .unwrap_or(u64::MAX)

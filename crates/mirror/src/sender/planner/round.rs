@@ -102,6 +102,8 @@ impl Outbound {
         let is_ahead = self.lag_bytes() >= window;
         let bytes_remaining = self.bytes_remaining();
         let mut backlog = self.peer_tracker.backlog();
+        // The end of a background first pass must mean that the whole disk has been copied.
+        backlog.set_deferring(!allowance.is_background);
         if self.standby.is_some() {
             return backlog.start_mirroring();
         }
@@ -120,7 +122,10 @@ impl Outbound {
             rewrites,
             is_window_full,
         };
-        let mode = self.convergence.observe(observation, now);
+        let mode = match allowance.is_background {
+            true => self.convergence.observe_in_background(),
+            false => self.convergence.observe(observation, now),
+        };
         // A guest that is far ahead of a stalled peer would have to wait for all of that lag once
         // the peer returned. Its writes are marked as dirty instead.
         if mode == Mode::Passes || (self.is_stalled && is_ahead) {

@@ -142,6 +142,8 @@ pub struct Backlog {
     early: Option<Front>,
     rewrites: Rewrites,
     written_ahead_bytes: u64,
+    /// Whether the first pass leaves the regions that the guest writes most for a later pass.
+    pub(super) is_deferring: bool,
 }
 
 impl Backlog {
@@ -174,6 +176,7 @@ impl Backlog {
             early: None,
             rewrites: Rewrites::default(),
             written_ahead_bytes: 0,
+            is_deferring: true,
         }
     }
 
@@ -279,6 +282,11 @@ impl Backlog {
     /// Puts new writes into the mirror queue from now on, until the queue outgrows its limit.
     pub fn start_mirroring(&mut self) {
         self.mirror_queue.get_or_insert_default();
+    }
+
+    /// Lets the first pass leave the regions that the guest writes most for a later pass, or forbids it.
+    pub fn set_deferring(&mut self, is_deferring: bool) {
+        self.is_deferring = is_deferring;
     }
 
     /// Lowers the mirror queue's limit to `share_bytes`, until this is called again.
