@@ -47,6 +47,13 @@ pub struct Config {
     /// connection cannot reach it, as on a long or lossy path [default: 2.7Gbit]
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub lanes_above: Option<u64>,
+    /// What may compress the blocks that it copies to other hosts, while a link is the limit
+    #[arg(long, value_enum, default_value = "auto")]
+    pub compression: CompressionMode,
+    /// How many CPUs may compress and decompress, however busy the host is [default: a share of
+    /// those that are idle, and at most 6]
+    #[arg(long, value_name = "COUNT")]
+    pub compression_cpus: Option<u16>,
     /// Space to set aside under --data and on each --drive, so that a full host can be evacuated [default: in
     /// proportion to the disks that it owns]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -54,4 +61,15 @@ pub struct Config {
     /// A directory whose images `disk import` may adopt
     #[arg(long, value_name = "DIR")]
     pub allow_import: Vec<PathBuf>,
+}
+
+/// The codecs that an agent may send with. It can always receive all of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CompressionMode {
+    /// LZ4 or a level of zstd, as suits the link's rate and the spare CPU time
+    Auto,
+    /// Only LZ4
+    Lz4,
+    /// Nothing
+    Off,
 }

@@ -15,7 +15,7 @@
 //!   connection.
 //! - `receiver` is the peer's end. [`Inbound`] applies the frames, and [`receive`] runs it on a
 //!   connection.
-//! - `pacing` shares links and devices between streams and guests.
+//! - `pacing` shares links, devices and CPUs between streams and guests.
 //!
 //! [`Outbound`] and [`Inbound`] are not pure: both work on a volume, and so do disk I/O. But they
 //! use no socket and no timer, so the simulation can run them on simulated storage.
@@ -26,8 +26,10 @@ mod receiver;
 mod sender;
 
 pub use pacing::bandwidth::SocketCounters;
+pub use pacing::cpu::CpuShare;
 pub use pacing::drive_share::DriveShare;
 pub use pacing::token_bucket::{Class, PriorityTokenBucket};
+pub use protocol::compression::{Codec, decompress_frame};
 pub use protocol::error::ProtocolError;
 pub use protocol::lane::LaneId;
 pub use protocol::message::{Content, CutoverMessage, Frame, Message, ReceiverHello, Reply, Span};
@@ -35,6 +37,7 @@ pub use protocol::wire;
 pub use receiver::driver::{HandoffTarget, ReceivedCutover, receive};
 pub use receiver::inbound::{Inbound, Step};
 pub use receiver::lanes::{IncomingLane, LaneTable};
+pub use sender::compressor::Compression;
 pub use sender::cutover::{Cutover, StandbyBacklogs, StandbySeed, export_standby_state};
 pub use sender::driver::{LaneDialer, OutgoingLane, Route};
 pub use sender::error::{CommandError, Error};

@@ -7,6 +7,7 @@ use serde::Deserialize;
 
 use crate::{
     direct,
+    images::ImageBytes,
     units::{BLOCK, MIB, index},
 };
 
@@ -27,6 +28,8 @@ pub(crate) struct Content {
     pub(crate) ranges: Vec<Range<u64>>,
     /// This much of every block is zeroes.
     pub(crate) compressible_percent: u8,
+    /// If there is an image, the ranges hold it over and over instead of random bytes.
+    pub(crate) image: Option<ImageBytes>,
     pub(crate) seed: u64,
 }
 
@@ -45,6 +48,7 @@ impl Content {
             size_bytes: size_mib * MIB,
             ranges,
             compressible_percent: 0,
+            image: None,
             seed,
         }
     }
@@ -76,6 +80,9 @@ impl Content {
             .ranges
             .get(self.ranges.partition_point(|range| range.end <= offset));
         let allocated = next.is_some_and(|range| range.contains(&offset));
+        if let (Some(ImageBytes(image)), true) = (self.image, allocated) {
+            return block.copy_from_slice(&image[index(offset) % image.len()..][..block.len()]);
+        }
         let noise_percent = if allocated {
             100 - self.compressible_percent.min(100)
         } else {

@@ -1,5 +1,6 @@
 //! Benchmarks of Tidewater, with QEMU measured in the same run. See `lab/README.md`.
 
+mod codecs;
 mod content;
 mod direct;
 mod drives;
@@ -7,6 +8,7 @@ mod evacuate;
 mod footprint;
 mod guest;
 mod handoff;
+mod images;
 mod ledger;
 mod limits;
 mod long_move;
@@ -74,6 +76,8 @@ enum Benchmark {
         /// A file that holds them, among any other lines
         samples: PathBuf,
     },
+    /// LZ4 and the levels of zstd on realistic images, in CPU time
+    Codecs(codecs::Options),
 }
 
 fn main() -> Result<()> {
@@ -105,6 +109,7 @@ fn main() -> Result<()> {
         Benchmark::Restart(options) => restart::round(&setup, options, &mut report),
         Benchmark::LongMove(options) => long_move::round(&setup, options, &mut report),
         Benchmark::Plot { .. } => unreachable!("plotting is no benchmark"),
+        Benchmark::Codecs(options) => codecs::round(options, &mut report),
     });
     // The runs before a failure took long, and are still worth having.
     print!("{report}");

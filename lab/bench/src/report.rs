@@ -44,6 +44,11 @@ impl Figures {
         }
     }
 
+    /// Returns the figure with this name, if the run has it.
+    pub(crate) fn value(&self, name: &str) -> Option<f64> {
+        self.find(name).map(|figure| figure.value)
+    }
+
     fn find(&self, name: &str) -> Option<&Figure> {
         self.0.iter().find(|figure| figure.name == name)
     }

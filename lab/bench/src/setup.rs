@@ -31,6 +31,12 @@ pub(crate) struct Setup {
     /// Give the binary with this label `nbd-socket` guests, since it cannot serve libblkio
     #[arg(long, global = true, value_name = "LABEL")]
     nbd_for: Vec<String>,
+    /// The agents' `--compression`; give several, such as `auto,lz4,off`, to alternate them
+    #[arg(long, global = true, value_delimiter = ',', value_name = "MODE")]
+    compression: Vec<String>,
+    /// The agents' `--compression-cpus`, for a machine that is too busy to spare any
+    #[arg(long, global = true, value_name = "COUNT")]
+    compression_cpus: Option<u16>,
     /// Leave the agents to find the link's rate
     #[arg(long, global = true)]
     no_uplink: bool,
@@ -106,7 +112,29 @@ impl Setup {
                 no_uplink: self.no_uplink,
             }));
         }
-        Ok(products)
+        Ok(self.with_compression(products))
+    }
+
+    /// Returns each of the `products` once for each mode of compression that was asked for.
+    fn with_compression(&self, mut products: Vec<Product>) -> Vec<Product> {
+        if let Some(cpus) = self.compression_cpus {
+            let flag = ["--compression-cpus", &cpus.to_string()];
+            for product in &mut products {
+                product.builder = product.builder.clone().args(Role::Agent, &flag);
+            }
+        }
+        if self.compression.is_empty() {
+            return products;
+        }
+        let mut variants = Vec::new();
+        for product in &products {
+            variants.extend(self.compression.iter().map(|mode| Product {
+                label: format!("{} {mode}", product.label),
+                builder: (product.builder.clone()).args(Role::Agent, &["--compression", mode]),
+                ..*product
+            }));
+        }
+        variants
     }
 
     /// Makes the drives at the first call, and returns the same ones from then on.

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use crate::{
     content::{Content, Layout},
     guest::Job,
+    images::Image,
     setup::Setup,
 };
 
@@ -38,6 +39,8 @@ struct Group {
     allocated_mib: f64,
     layout: Layout,
     compressible_percent: u8,
+    /// The realistic image that the disks hold, in place of random bytes.
+    image: Option<Image>,
     standby: bool,
     #[serde(default)]
     stays: bool,
@@ -107,7 +110,7 @@ impl Workload {
     }
 
     /// The disks, spread round-robin over the sources, or over the destinations if they stay.
-    pub(crate) fn plan(&self, setup: &Setup) -> Vec<DiskPlan> {
+    pub(crate) fn plan(&self, setup: &Setup) -> Result<Vec<DiskPlan>> {
         let groups = self
             .disks
             .iter()
@@ -116,7 +119,7 @@ impl Workload {
             let size_mib = setup.scaled_mib(group.size_gib * 1024.0);
             let allocated_mib = setup.scaled_mib(group.allocated_mib);
             let content = Content::new(size_mib, allocated_mib, group.layout, number as u64);
-            DiskPlan {
+            Ok(DiskPlan {
                 name: format!("disk-{number}"),
                 host: if group.stays {
                     self.sources + number % self.destinations
@@ -126,11 +129,12 @@ impl Workload {
                 stays: group.stays,
                 content: Content {
                     compressible_percent: group.compressible_percent,
+                    image: group.image.map(Image::load).transpose()?,
                     ..content
                 },
                 standby: group.standby,
                 guest: group.guest.clone(),
-            }
+            })
         };
         groups.enumerate().map(plan).collect()
     }

@@ -4,6 +4,7 @@
 //! script, and add the checksums themselves, since an attacker would.
 
 mod allocator;
+mod compressed;
 mod copies;
 mod nbd;
 mod peer;
@@ -13,6 +14,7 @@ mod stream;
 
 use std::sync::LazyLock;
 
+pub use compressed::compressed;
 pub use nbd::{nbd_client, nbd_server};
 pub use peer::{frames, greeting};
 pub use registry::{registry_entries, registry_file};

@@ -9,11 +9,11 @@ use bytes::Bytes;
 use serde::Deserialize;
 use tidewater_mirror::wire::FrameWriter;
 use tidewater_mirror::{
-    Content, Cutover, DriveShare, Error, HandoffTarget, LaneTable, Message, Outbound,
-    ReceiverHello, Span, VerifyMode, receive,
+    Codec, Content, CpuShare, Cutover, DriveShare, Error, HandoffTarget, LaneTable, Message,
+    Outbound, ReceiverHello, Span, VerifyMode, receive,
 };
 use tidewater_ownership::{Attempt, Epoch, MoveId, MoveStats};
-use tidewater_volume::{BLOCK_BYTES, Runs, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, ByteRange, Runs, WriteOp};
 
 use crate::copies::{Copy, PACE, PEER, SIZE_BYTES, data, send};
 use crate::{block_on, may_fail, script};
@@ -28,6 +28,12 @@ enum SenderStep {
     /// A valid step, which random input would take long to find.
     Start {
         resumes: bool,
+    },
+    /// A block that is properly compressed, with zstd or LZ4, and that is said to be for these bytes.
+    SayCompressed {
+        is_zstd: bool,
+        offset: u64,
+        length: u16,
     },
 }
 
@@ -63,6 +69,10 @@ impl HandoffTarget for Unreachable {
         Arc::default()
     }
 
+    fn cpu(&self) -> Arc<CpuShare> {
+        Arc::new(CpuShare::new(Some(0)))
+    }
+
     fn bytes_received(&self) -> u64 {
         0
     }
@@ -78,6 +88,12 @@ fn start(resumes: bool) -> Message {
     }
 }
 
+fn compressed_block(is_zstd: bool, bytes: ByteRange) -> (Bytes, Message) {
+    let codec = if is_zstd { Codec::Zstd(1) } else { Codec::Lz4 };
+    let (content, payload) = codec.compress(&[7; 4096]).expect("it is compressible");
+    (payload, Message::Blocks(vec![Span { bytes, content }]))
+}
+
 fn payload(message: &Message, shortfall: u8) -> Bytes {
     let Message::Blocks(spans) = message else {
         return Bytes::new();
@@ -85,7 +101,7 @@ fn payload(message: &Message, shortfall: u8) -> Bytes {
     let bytes_of = |Span { bytes, content }: &Span| {
         let length = bytes.end.saturating_sub(bytes.start).min(128 << 10);
         match content {
-            Content::Data | Content::Compressed(_) => length,
+            Content::Data | Content::Compressed(_) | Content::Zstd(_) => length,
             Content::Hashes => length.div_ceil(BLOCK_BYTES) * 16,
             Content::Zeroes | Content::ExpectZeroes => 0,
         }
@@ -111,6 +127,11 @@ pub fn inbound(input: &[u8]) {
                     SenderStep::Say(message, shortfall) => (payload(&message, shortfall), message),
                     SenderStep::SayWithPayload(message, payload) => (payload.into(), message),
                     SenderStep::Start { resumes } => (Bytes::new(), start(resumes)),
+                    SenderStep::SayCompressed {
+                        is_zstd,
+                        offset,
+                        length,
+                    } => compressed_block(is_zstd, offset..offset.saturating_add(length.into())),
                     SenderStep::Reconnect | SenderStep::RestartReceiver => {
                         restarts = matches!(step, SenderStep::RestartReceiver);
                         break;

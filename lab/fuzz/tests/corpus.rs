@@ -32,7 +32,7 @@ macro_rules! survives_its_corpus {
 
 survives_its_corpus! {
     nbd_server, nbd_client, greeting, frames, inbound, outbound, volume_files, registry_entries,
-    registry_file,
+    registry_file, compressed,
 }
 
 /// An input that a change of format has made undecodable still survives, but tests nothing.

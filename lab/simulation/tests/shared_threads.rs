@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader};
-use tidewater_mirror::{DriveShare, HandoffTarget, LaneTable, Reply, receive};
+use tidewater_mirror::{CpuShare, DriveShare, HandoffTarget, LaneTable, Reply, receive};
 use tidewater_ownership::{CopyId, Epoch, Position, Sequence};
 use tidewater_simulation::{Disk, interleaved, new_identity};
 use tidewater_volume::{BLOCK_BYTES, RecoveryPoint, Volume, WriteOp};
@@ -23,6 +23,10 @@ impl HandoffTarget for NoHandoff {
 
     fn bytes_received(&self) -> u64 {
         0
+    }
+
+    fn cpu(&self) -> Arc<CpuShare> {
+        Arc::default()
     }
 
     fn drive(&self) -> Arc<DriveShare> {

@@ -24,14 +24,14 @@ pub(crate) use record_cache::{CachedRecord, RecordCache};
 pub(crate) use registry::CasOutcome;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
-use tidewater_mirror::{MoveQueue, PriorityTokenBucket};
+use tidewater_mirror::{Compression, CpuShare, MoveQueue, PriorityTokenBucket};
 use tidewater_ownership::HostName;
 use tidewater_transport::Security;
 use tidewater_volume::storage::Reserve;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::config::Config;
+use crate::config::{CompressionMode, Config};
 use crate::drives::Drives;
 use crate::drives::index::Index;
 
@@ -70,6 +70,8 @@ pub(crate) struct Context {
     pub drives: Drives,
     /// The peers that have several drives.
     pub peers_with_drives: Mutex<BTreeSet<HostName>>,
+    /// Limits the CPU time that all streams together spend on compression.
+    pub cpu: Arc<CpuShare>,
     cas_queue: CasQueue,
     addresses: Mutex<HashMap<HostName, String>>,
 }
@@ -86,6 +88,7 @@ impl Context {
             drives: Drives::new(&config),
             peers_with_drives: Mutex::default(),
             links: Links::new(PriorityTokenBucket::new(config.uplink)),
+            cpu: Arc::new(CpuShare::new(config.compression_cpus)),
             moves: Arc::default(),
             forwarding: Forwarding::default(),
             guests: Guests::default(),
@@ -114,6 +117,14 @@ impl Context {
             data: &self.config.data,
             reserve: &self.reserve,
         }
+    }
+
+    /// What this host's streams may compress with, if anything.
+    pub(crate) fn compression(&self) -> Option<Compression> {
+        (self.config.compression != CompressionMode::Off).then(|| Compression {
+            cpu: Arc::clone(&self.cpu),
+            allows_zstd: self.config.compression == CompressionMode::Auto,
+        })
     }
 
     /// The links that traffic to `host` crosses.

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_mirror::{CutoverMessage, DriveShare, HandoffTarget, LaneId, receive};
+use tidewater_mirror::{CpuShare, CutoverMessage, DriveShare, HandoffTarget, LaneId, receive};
 use tidewater_ownership::{DiskRecord, Epoch, Event};
 use tidewater_transport::{Connection, LowWaterReader, ThreadPool};
 use tidewater_volume::{crash, unblock};
@@ -273,6 +273,10 @@ impl HandoffTarget for Receiver {
             last_frame_at: Some(Instant::now()),
             bytes,
         });
+    }
+
+    fn cpu(&self) -> Arc<CpuShare> {
+        Arc::clone(&self.0.context.cpu)
     }
 
     fn drive(&self) -> Arc<DriveShare> {

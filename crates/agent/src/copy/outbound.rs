@@ -199,6 +199,7 @@ impl Streams {
             is_background: record.is_background(replica),
             must_converge: job.is_some(),
             lanes_above_bytes_per_second: self.copy.context.config.lanes_above,
+            compression: self.copy.context.compression(),
         }
     }
 

@@ -10,6 +10,7 @@
 pub(crate) mod awake;
 pub(crate) mod bandwidth;
 pub(crate) mod burst_limit;
+pub(crate) mod cpu;
 pub(crate) mod drive_share;
 pub(crate) mod precedence;
 pub(crate) mod token_bucket;

@@ -85,6 +85,8 @@ struct Bucket {
     /// The tokens in the bucket, in bytes. It is negative after a charge for more than there were.
     level: f64,
     refilled_at: Option<Instant>,
+    /// The link's time whose tokens were lost because the bucket was full.
+    idle: Duration,
     /// The bytes that bulk copy has earned under [`BULK_GUARANTEE`], and may send ahead of its
     /// class.
     bulk_credit: f64,
@@ -244,6 +246,13 @@ impl PriorityTokenBucket {
         self.bucket.lock().burst_limit.delay(now)
     }
 
+    /// Returns for how long in all nothing has used the link, while it had a limit.
+    pub(crate) fn idle_time(&self, now: Instant) -> Duration {
+        let mut bucket = self.bucket.lock();
+        bucket.refill(now);
+        bucket.idle
+    }
+
     /// Returns tokens that were charged in advance and then not needed.
     pub(crate) fn refund(&self, bytes: u64) {
         self.bucket.lock().level += bytes as f64;
@@ -269,7 +278,9 @@ impl Bucket {
         let since = self.refilled_at.unwrap_or(now);
         self.refilled_at = Some(now.max(since));
         let earned = rate * now.saturating_duration_since(since).as_secs_f64();
-        self.level = (self.level + earned).min(step * PLACES as f64);
+        let uncapped = self.level + earned;
+        self.level = uncapped.min(step * PLACES as f64);
+        self.idle += Duration::from_secs_f64((uncapped - self.level) / rate);
         Some((rate, step))
     }
 }

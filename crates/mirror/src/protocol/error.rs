@@ -87,12 +87,12 @@ pub enum ProtocolError {
     /// A span of hashes does not begin at a block, or a frame has too many hashes.
     #[error("the sender asked for a comparison that is too large, or misaligned")]
     InvalidComparison,
-    /// A compressed span is too long, or expands to a length other than its own.
+    /// A compressed span or its frame is too long, or the span expands to a length other than its own.
     #[error("a span does not decompress to its size")]
     WrongDecompressedSize,
-    /// A compressed span is not valid LZ4, or expands beyond its length.
+    /// A compressed span is not valid for its codec, or expands beyond its length.
     #[error("a span cannot be decompressed: {0}")]
-    Decompression(lz4_flex::block::DecompressError),
+    Decompression(String),
 
     /// The receiver reported differing blocks that the disk does not have.
     #[error("the peer replied with blocks outside the disk")]

@@ -132,8 +132,10 @@ pub enum Content {
     /// The receiver reports the blocks that are not zeroes, and writes nothing. There is no
     /// payload.
     ExpectZeroes,
-    /// The payload holds the data to write, compressed to this many bytes.
+    /// The payload holds the data to write, compressed to this many bytes with LZ4.
     Compressed(u64),
+    /// The payload holds the data to write, compressed to this many bytes with zstd.
+    Zstd(u64),
 }
 
 /// The last message of a handoff. It means that the source has closed its gate, and that every
@@ -179,6 +181,9 @@ pub enum Reply {
     Failed(String),
     /// The receiver is waiting for its disk. The connection works, so a new one would not help.
     Busy,
+    /// The receiver's host has no CPU time to spare for decompressing. This is sent only on a stream that
+    /// has carried [`Content::Zstd`], because older senders do not know it.
+    ShortOfCpu,
 }
 
 /// A message and its payload.
@@ -237,19 +242,11 @@ impl Blocks {
         self.push_span(bytes, Content::Hashes, hashes);
     }
 
-    pub(crate) fn push_compressed(&mut self, bytes: ByteRange, compressed: Bytes) {
-        self.push_span(
-            bytes,
-            Content::Compressed(compressed.len() as u64),
-            compressed,
-        );
-    }
-
     pub(crate) fn expect_zeroes(&mut self, bytes: ByteRange) {
         self.push_span(bytes, Content::ExpectZeroes, Bytes::new());
     }
 
-    fn push_span(&mut self, bytes: ByteRange, content: Content, payload: Bytes) {
+    pub(crate) fn push_span(&mut self, bytes: ByteRange, content: Content, payload: Bytes) {
         self.spans.push(Span { bytes, content });
         self.payload.push(payload);
     }

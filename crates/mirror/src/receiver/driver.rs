@@ -11,17 +11,18 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use tidewater_ownership::{DiskRecord, Epoch};
 use tidewater_volume::{Buffer, Checkpoint, CopyQueue, Runs, Volume, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, WriteHalf};
 use tokio::sync::{Mutex, mpsc, watch};
 
 use crate::pacing::awake::Awake;
+use crate::pacing::cpu::CpuShare;
 use crate::pacing::drive_share::DriveShare;
 use crate::protocol::lane::StreamId;
 use crate::protocol::message::{Content, CutoverMessage, Message, Reply};
 use crate::protocol::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
+use crate::receiver::decompressor::{Arrival, Decompressor, PendingArrival};
 use crate::receiver::inbound::{Inbound, Step};
 use crate::receiver::lanes::{JoinedLanes, LaneTable};
 
@@ -40,8 +41,6 @@ const WAITING_FRAMES_MAX: usize = 32;
 /// Up to this much data is written on the stream's own thread, which saves a change of thread.
 const INLINE_BYTES_MAX: usize = 128 << 10;
 
-type Arrival = (Message, Bytes);
-
 /// What a receiver needs from the agent: the preparation for a handoff, and the state that outlives
 /// one stream.
 pub trait HandoffTarget {
@@ -57,6 +56,9 @@ pub trait HandoffTarget {
 
     /// Returns the limit that this host's copies share on its drive.
     fn drive(&self) -> Arc<DriveShare>;
+
+    /// Returns the CPU time that this host has for compression.
+    fn cpu(&self) -> Arc<CpuShare>;
 }
 
 /// The cutover message that ended a stream, and the means to answer it.
@@ -91,6 +93,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
     let receiver = Receiver {
         volume,
         replies: Mutex::new(FrameWriter::new(writer)),
+        decompressor: Decompressor::new(target.cpu()),
         background_work: Arc::default(),
         ordered_work: Arc::default(),
     };
@@ -103,7 +106,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         Err(error) = receiver.keep_saving(to_save) => Err(error),
         Err(error) = receiver.keep_retiring(to_retire) => Err(error),
         cutover = receiver.apply_frames(arrivals, target, &unsaved, &retire) => cutover.map(Some),
-        never = read_frames(reader, lanes, target, arrive) => match never {},
+        never = read_frames(reader, lanes, target, &receiver.decompressor, arrive) => match never {},
     };
     // Work on other threads holds these locks, so taking them waits until that work has ended.
     drop(receiver.ordered_work.lock().await);
@@ -127,7 +130,8 @@ async fn read_frames(
     reader: impl AsyncRead + Unpin,
     lane_table: &LaneTable,
     target: &impl HandoffTarget,
-    arrivals: mpsc::Sender<io::Result<Arrival>>,
+    decompressor: &Decompressor,
+    arrivals: mpsc::Sender<PendingArrival>,
 ) -> Infallible {
     let mut frames = FrameReader::new(BufReader::with_capacity(4 << 10, reader), FRAME_BYTES_MAX);
     // This counts what earlier streams and this stream's lanes have brought.
@@ -155,7 +159,7 @@ async fn read_frames(
         }
         // An error is queued like a frame, so that all frames before it are applied first.
         let has_failed = frame.is_err();
-        let arrival = frame.map(|(arrival, _)| arrival);
+        let arrival = decompressor.start(frame.map(|(arrival, _)| arrival)).await;
         if arrivals.send(arrival).await.is_err() || has_failed {
             break;
         }
@@ -184,6 +188,7 @@ async fn read_frame(
 struct Receiver<'a, W> {
     volume: &'a Arc<Volume>,
     replies: Mutex<FrameWriter<W>>,
+    decompressor: Decompressor,
     /// Held by work on another thread that overlaps with later frames.
     background_work: Arc<Mutex<()>>,
     /// Held by work on another thread that the next frame waits for.
@@ -194,7 +199,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
     /// Sends the hello, and then applies and acknowledges frames in order, up to the cutover.
     async fn apply_frames(
         &self,
-        mut arrivals: mpsc::Receiver<io::Result<Arrival>>,
+        mut arrivals: mpsc::Receiver<PendingArrival>,
         target: &impl HandoffTarget,
         unsaved: &watch::Sender<Option<Checkpoint>>,
         retire: &watch::Sender<()>,
@@ -212,7 +217,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             if next.is_none() {
                 // Only a standby that guests wait for gets one recovery point right after another.
                 let is_awaited = std::mem::take(&mut follows_point);
-                next = awake.wait_for(is_awaited, arrivals.recv()).await;
+                let pending = awake.wait_for(is_awaited, arrivals.recv()).await;
+                let pending = pending.ok_or(io::ErrorKind::BrokenPipe)?;
+                next = Some(self.while_busy(pending.finish()).await?);
             }
             let mut batch = Vec::new();
             let joins_batch = |next: &mut io::Result<Arrival>| {
@@ -221,7 +228,12 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             };
             while let Some(arrival) = next.take_if(joins_batch) {
                 batch.push(arrival?);
-                next = arrivals.try_recv().ok();
+                // More frames can arrive while this loop waits for one to be decompressed.
+                if batch.len() <= WAITING_FRAMES_MAX
+                    && let Ok(pending) = arrivals.try_recv()
+                {
+                    next = Some(self.while_busy(pending.finish()).await?);
+                }
             }
             if !batch.is_empty() {
                 let is_point_next = matches!(&next, Some(Ok((message, _))) if message.is_point());
@@ -313,6 +325,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         for differing in differing {
             replies.hold(&Reply::Applied { differing, durable }, &[])?;
         }
+        if self.decompressor.take_shortage() {
+            replies.hold(&Reply::ShortOfCpu, &[])?;
+        }
         Ok(inbound)
     }
 
@@ -326,10 +341,16 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         if is_quick {
             return work(self.volume);
         }
-        let mut running = std::pin::pin!(self.run_holding(&self.ordered_work, work));
+        self.while_busy(self.run_holding(&self.ordered_work, work))
+            .await?
+    }
+
+    /// Waits for `work`, and tells the sender now and then that this end is busy.
+    async fn while_busy<T>(&self, work: impl Future<Output = T>) -> io::Result<T> {
+        let mut running = std::pin::pin!(work);
         loop {
             match tokio::time::timeout(BUSY_INTERVAL, &mut running).await {
-                Ok(result) => return result,
+                Ok(result) => return Ok(result),
                 Err(_) => self.reply(Reply::Busy).await?,
             }
         }

@@ -11,7 +11,7 @@ use tidewater_volume::{
     WriteOp, block_count, crash,
 };
 
-use crate::protocol::compression::decompress;
+use crate::protocol::compression::decompress_frame;
 use crate::protocol::error::ProtocolError;
 use crate::protocol::message::{
     Content, CutoverMessage, HASH_BYTES, Key, Message, ReceiverHello, Reply, Span,
@@ -26,8 +26,7 @@ const COMPARING_THREADS_MAX: usize = 8;
 /// has three at most: for a standby, for its replacement and for the source's successor.
 const INHERITED_BACKLOGS_MAX: usize = 8;
 
-/// Bounds the memory of the writes that are made together, which decompression can make larger than
-/// their frames. The value is a judgement.
+/// Bounds the writes that are made together. The value is a judgement.
 const PENDING_BYTES_MAX: u64 = 16 << 20;
 
 /// What the caller of [`Inbound::apply`] must still do about a frame.
@@ -191,6 +190,11 @@ impl Inbound {
     pub fn apply_blocks(&mut self, frames: Vec<(Vec<Span>, Bytes)>) -> io::Result<Vec<Runs>> {
         let (_, key) = self.start.ok_or(ProtocolError::NotStarted)?;
         self.frames += frames.len() as u64;
+        let decompress = |(spans, payload)| decompress_frame(spans, payload);
+        let frames: Vec<_> = frames
+            .into_iter()
+            .map(decompress)
+            .collect::<Result<_, _>>()?;
         let only_compares = |(spans, _): &(Vec<Span>, Bytes)| {
             !spans.is_empty() && spans.iter().all(|span| span.content == Content::Hashes)
         };
@@ -390,9 +394,8 @@ impl Inbound {
                     let data = take(length)?;
                     pending.push(WriteOp::Data { offset, data }, self)?;
                 }
-                Content::Compressed(compressed_bytes) => {
-                    let data = decompress(&take(*compressed_bytes)?, length)?;
-                    pending.push(WriteOp::Data { offset, data }, self)?;
+                Content::Compressed(_) | Content::Zstd(_) => {
+                    unreachable!("decompressed by the caller")
                 }
                 Content::Zeroes => pending.push(WriteOp::Zero { offset, length }, self)?,
                 Content::Hashes => {

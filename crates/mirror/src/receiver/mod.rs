@@ -5,6 +5,7 @@
 //! moves to another thread.
 
 mod compare;
+mod decompressor;
 pub(crate) mod driver;
 pub(crate) mod inbound;
 pub(crate) mod lanes;

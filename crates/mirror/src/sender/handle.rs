@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::pacing::drive_share::DriveShare;
 use crate::pacing::token_bucket::{BACKGROUND_RANKS, PriorityTokenBucket};
+use crate::sender::compressor::Compression;
 use crate::sender::cutover::{Cutover, StandbySeed, export_standby_state};
 use crate::sender::error::CommandError;
 use crate::sender::planner::IdleState;
@@ -46,6 +47,8 @@ pub struct MirrorConfig {
     pub must_converge: bool,
     /// The rate above which a new stream opens lanes, if the operator has set one.
     pub lanes_above_bytes_per_second: Option<u64>,
+    /// What the stream may compress with, unless the operator has turned compression off.
+    pub compression: Option<Compression>,
 }
 
 /// The state of the stream, for tasks that wait for it to change.

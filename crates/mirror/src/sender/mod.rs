@@ -9,8 +9,10 @@
 //! opening its first stream while other moves fill the link.
 //!
 //! [`reader`] and [`verification`] hold the reads of the image, which run on other threads so that
-//! a slow device does not delay the guest's mirrored writes.
+//! a slow device does not delay the guest's mirrored writes. Those threads also run the
+//! [`compressor`].
 
+pub(crate) mod compressor;
 pub(crate) mod cutover;
 pub(crate) mod driver;
 pub(crate) mod error;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tidewater_volume::{CopyBatch, CopyQueue, PeerTracker, WriteOp, block_on, crash};
 
-use crate::protocol::compression::Compressor;
 use crate::protocol::message::{Blocks, Frame, Key};
+use crate::sender::compressor::Compressor;
 
 /// Reads the copy batches of one stream. Several threads may use it at once.
 #[derive(Debug)]
@@ -37,22 +37,21 @@ impl Reader {
     }
 
     fn encode(&self, copy_batch: &CopyBatch, writes: Vec<WriteOp>) -> Frame {
-        let mut blocks = Blocks::default();
+        let mut parts = Vec::new();
         for write in writes {
-            let WriteOp::Data { offset, data } = &write else {
-                blocks.push(write);
-                continue;
-            };
-            for part in WriteOp::sparse(*offset, data) {
-                match part {
-                    WriteOp::Data { offset, data } if copy_batch.compare => {
-                        blocks.push_hashes(&self.key, offset, &data)
-                    }
-                    part => match self.compressor.compress(part.payload()) {
-                        Some(compressed) => blocks.push_compressed(part.bytes(), compressed),
-                        None => blocks.push(part),
-                    },
-                }
+            match &write {
+                WriteOp::Data { offset, data } => parts.extend(WriteOp::sparse(*offset, data)),
+                WriteOp::Zero { .. } => parts.push(write),
+            }
+        }
+        if !copy_batch.compare {
+            return self.compressor.encode(parts).into();
+        }
+        let mut blocks = Blocks::default();
+        for part in parts {
+            match part {
+                WriteOp::Data { offset, data } => blocks.push_hashes(&self.key, offset, &data),
+                WriteOp::Zero { .. } => blocks.push(part),
             }
         }
         blocks.into()

@@ -24,6 +24,7 @@ mod bad_input;
 mod clients;
 mod clocks;
 mod command_line;
+mod compression;
 mod dead_guests;
 mod disks;
 mod drives;

@@ -113,7 +113,7 @@ fn compare(
     drives: Option<&Drives>,
     mut add: impl FnMut(&str, Figures),
 ) -> Result<()> {
-    let plan = workload.plan(setup);
+    let plan = workload.plan(setup)?;
     let empty_drives = || drives.map_or(Ok(&[][..]), |drives| drives.emptied(workload.hosts()));
     let trial = measure_limits(setup, options, workload, &plan, empty_drives()?)?;
     let rival = |variant| {
@@ -134,6 +134,7 @@ fn compare(
             Contender::Forceful => add("qemu-forceful", rival(Variant::Forceful)?),
             Contender::Gentle => add("qemu-gentle", rival(Variant::Gentle)?),
             Contender::Tidewater => {
+                let mut runs = Vec::new();
                 for ours in setup.products()? {
                     let hosts = product::hosts(&ours, workload, empty_drives()?);
                     let figures = with_cluster(hosts, |cluster| {
@@ -146,12 +147,35 @@ fn compare(
                             ours.guests,
                         )?)
                     })?;
-                    add(&ours.label, figures);
+                    runs.push((ours.label, figures));
+                }
+                compare_with_lz4(&mut runs);
+                for (label, figures) in runs {
+                    add(&label, figures);
                 }
             }
         }
     }
     Ok(())
+}
+
+/// Gives each run with `--compression auto` its time over that of the same product with `lz4`.
+fn compare_with_lz4(runs: &mut [(String, Figures)]) {
+    let lz4_seconds: Vec<_> = (runs.iter())
+        .filter_map(|(label, run)| {
+            Some((label.strip_suffix(" lz4")?.to_owned(), run.value("time_s")?))
+        })
+        .collect();
+    for (product, lz4_seconds) in lz4_seconds {
+        let auto = runs
+            .iter_mut()
+            .find(|(label, _)| *label == format!("{product} auto"));
+        if let Some((_, run)) = auto
+            && let Some(seconds) = run.value("time_s")
+        {
+            run.cost("time_over_lz4", seconds / lz4_seconds);
+        }
+    }
 }
 
 fn measure_limits<'a>(

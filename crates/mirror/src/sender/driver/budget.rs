@@ -13,6 +13,7 @@ use crate::pacing::bandwidth::{SocketCounters, SocketSampler};
 use crate::pacing::bytes_in;
 use crate::pacing::precedence::Bottleneck;
 use crate::pacing::token_bucket::{Class, MemberCount, PriorityTokenBucket, Rank};
+use crate::sender::compressor::{Compressor, LinkUse, PERIOD};
 use crate::sender::handle::{Mirror, MirrorConfig, Purpose};
 use crate::sender::planner::SendAllowance;
 
@@ -56,6 +57,8 @@ pub(super) struct Budget<'a> {
     queued_on: RefCell<Option<(Vec<Arc<PriorityTokenBucket>>, Rank)>>,
     /// When copying last had to wait for a shared link.
     waited_at: Cell<Option<Instant>>,
+    /// When the compressor's period began, and each link's idle time until then.
+    period: RefCell<Option<(Instant, Vec<Duration>)>>,
     /// Counts this stream among the moves that leave the host, if it is one.
     move_membership: RefCell<Option<Arc<()>>>,
     /// Counts this stream among the host's busy standbys, while it is one.
@@ -71,6 +74,7 @@ impl<'a> Budget<'a> {
             sampler: RefCell::default(),
             queued_on: RefCell::default(),
             waited_at: Cell::default(),
+            period: RefCell::default(),
             move_membership: RefCell::default(),
             standby_membership: RefCell::default(),
         }
@@ -142,6 +146,47 @@ impl<'a> Budget<'a> {
         self.waited_at
             .get()
             .is_some_and(|at| now < at + LINK_BOUND_TIME)
+    }
+
+    /// Tells `compressor` whether a link is the limit, and after each period how well the links were used.
+    pub(super) fn steer(&self, compressor: &Compressor, now: Instant) {
+        let MirrorConfig {
+            links, compression, ..
+        } = &*self.mirror.mirror_config.borrow();
+        let period = &mut *self.period.borrow_mut();
+        if period
+            .as_ref()
+            .is_none_or(|(began, _)| now >= *began + PERIOD)
+        {
+            let idle_times: Vec<_> = links.iter().map(|link| link.idle_time(now)).collect();
+            let earlier = period
+                .take()
+                .map(|(_, earlier)| earlier)
+                .unwrap_or_default();
+            let uses =
+                links
+                    .iter()
+                    .zip(&idle_times)
+                    .zip(earlier)
+                    .filter_map(|((link, idle), earlier)| {
+                        Some(LinkUse {
+                            bytes_per_second: link.rate()?,
+                            idle: idle.saturating_sub(earlier),
+                        })
+                    });
+            if let Some(fullest) = uses.min_by_key(|link| link.idle) {
+                compressor.end_period(fullest, now);
+            }
+            *period = Some((now, idle_times));
+        }
+        let rates = links.iter().filter_map(|link| link.rate());
+        let limiting_rate = self.is_link_bound(now).then(|| rates.min()).flatten();
+        compressor.update(
+            compression.as_ref(),
+            self.route.version() >= Version::ZSTD,
+            limiting_rate,
+            now,
+        );
     }
 
     /// Returns how long the next copy batch must wait for the links, and for copies that go first.

@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::budget::SLEEP_MAX;
 use super::{Queued, SILENCE_TIMEOUT, Stream, respond};
 use crate::pacing::awake::Awake;
+use crate::protocol::compression::free_spare_encoders;
 use crate::sender::error::Error;
 use crate::sender::handle::{Command, Purpose, Status, unix_millis};
 use crate::sender::planner::pre_sync::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
@@ -150,10 +151,7 @@ impl<'a> ControlLoop<'a> {
         (self.stream.mirror.drive.queue).note_staged_wait(staged_wait, now);
         let allowance = budget.allowance(now);
         outbound.share_memory_with(budget.other_busy_standbys(outbound.is_busy_standby()));
-        outbound
-            .reader()
-            .compressor
-            .set_wanted(budget.is_link_bound(now));
+        budget.steer(&outbound.reader().compressor, now);
         match command {
             None => {}
             // The cutover message is a stream's last. A handoff that is retried needs a new stream.
@@ -347,6 +345,7 @@ impl Drop for ControlLoop<'_> {
         let mirror = self.stream.mirror;
         mirror.volume.backpressure().set_limit(mirror.peer, None);
         Buffer::free_spare();
+        free_spare_encoders();
         *mirror.idle_state.lock() = None;
         *mirror.commands.lock() = None;
         mirror.report_lost();

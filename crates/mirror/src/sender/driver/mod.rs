@@ -229,6 +229,10 @@ impl Stream<'_> {
                     self.mirror.stats.lock().heard_at = Instant::now();
                 }
                 Reply::Busy => self.busy_at.set(Instant::now()),
+                Reply::ShortOfCpu => {
+                    let outbound = self.outbound.borrow();
+                    (outbound.reader().compressor).peer_is_short_of_cpu(Instant::now());
+                }
                 Reply::CasResult(record) => {
                     let cas_result = self
                         .cas_result
