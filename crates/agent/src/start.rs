@@ -111,16 +111,17 @@ pub async fn run(
         .map(std::path::absolute)
         .transpose()
         .map_err(unusable)?;
+    // This comes before any other file is touched, because it refuses a directory that is too new.
+    let owner = open_host_file(&config).map_err(unusable)?;
+    if owner != config.name {
+        return Err(Error::OtherHost { path, owner });
+    }
     let reserve = Reserve::open(Arc::new(LocalDirectory(config.data.clone()))).map_err(unusable)?;
     let unix_listener = config
         .nbd_socket
         .as_deref()
         .map(|path| listen_nbd_socket(path, &reserve))
         .transpose()?;
-    let owner = open_host_file(&config).map_err(unusable)?;
-    if owner != config.name {
-        return Err(Error::OtherHost { path, owner });
-    }
 
     let registration = register(&config, peer_address, nbd_address);
     let revocations = Revocations::load(&config.data, &security);

@@ -1,6 +1,9 @@
 //! The top level of the command line: the global flags and the list of commands.
 
+use std::sync::LazyLock;
+
 use clap::{Parser, Subcommand};
+use tidewater_version::{FILE_FORMAT, Version};
 
 use crate::access::{Access, EVERY_COMMAND};
 use crate::commands::{Dashboard, ManualCommand, OperatorCommand, RegistryCommand, TlsCommand};
@@ -11,8 +14,14 @@ const CONVENTIONS: &str = "\
 Sizes are powers of two (4K, 512M, 2T). Rates are decimal, per second (25Gbit, 300MB).
 Exit 0: done. 1: refused, or failed for good. 2: bad usage. 3: the outcome is unknown.";
 
+/// What `--version` prints after the program's name.
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let (release, protocol) = (env!("CARGO_PKG_VERSION"), Version::CURRENT);
+    format!("{release} (protocol version {protocol}, file format {FILE_FORMAT})")
+});
+
 #[derive(Debug, Parser)]
-#[command(version, about, after_help = CONVENTIONS, max_term_width = 100)]
+#[command(version = VERSION.as_str(), about, after_help = CONVENTIONS, max_term_width = 100)]
 pub(crate) struct Arguments {
     #[command(subcommand)]
     pub(crate) command: Command,

@@ -1,7 +1,8 @@
 //! Decides which versions of Tidewater work together.
 //!
 //! One number covers the protocol between agents, the HTTP API and the registry's entries. The files
-//! on a host have a number of their own, because only that host reads them. There are two rules:
+//! on a host have a number of their own, [`FILE_FORMAT`], because only that host reads them. There are
+//! two rules:
 //!
 //! 1. Two programs that talk to each other may be one version apart, and then both speak the older
 //!    version ([`Version::agree`]).
@@ -14,6 +15,13 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+
+/// The format in which this build writes the files on a host.
+pub const FILE_FORMAT: u32 = 4 - cfg!(feature = "previous-version") as u32;
+
+/// The oldest format of those files that this build reads. Some files are written only once, and so
+/// keep the format of the version that made them for as long as their copy exists.
+pub const FILE_FORMAT_MIN: u32 = 3;
 
 /// A version of the formats in which Tidewater's programs talk to each other and share the registry.
 #[derive(

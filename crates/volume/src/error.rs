@@ -7,6 +7,7 @@ use std::io;
 use std::path::PathBuf;
 
 use tidewater_ownership::Sequence;
+use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN};
 
 /// Why an operation on a copy failed. This converts to an [`io::Error`] with the same text.
 #[derive(Debug, thiserror::Error)]
@@ -20,16 +21,23 @@ pub enum VolumeError {
         /// The image's path.
         image: PathBuf,
     },
-    /// A file was written by a version of Tidewater with another stored format.
-    #[error("{} has format {found}, and this version reads format {supported}; run the version that \
-         wrote it", file.display())]
-    UnsupportedFormat {
+    /// A file was written by a newer version of Tidewater.
+    #[error("the file `{}` has format {found}, and this version reads none after {FILE_FORMAT}. A newer \
+         version has used it, so run that version again", file.display())]
+    FormatTooNew {
         /// The file's name.
         file: PathBuf,
         /// The format that the file has.
         found: u32,
-        /// The format that this version reads.
-        supported: u32,
+    },
+    /// A file was written by a version of Tidewater whose format is no longer read.
+    #[error("the file `{}` has format {found}, and this version reads none before {FILE_FORMAT_MIN}. Run \
+         the version that wrote it, and move or copy the disks off this host", file.display())]
+    FormatTooOld {
+        /// The file's name.
+        file: PathBuf,
+        /// The format that the file has.
+        found: u32,
     },
     /// The copy has been closed, so its files may no longer change.
     #[error("the copy has been closed")]
@@ -148,7 +156,7 @@ impl VolumeError {
     pub fn kind(&self) -> io::ErrorKind {
         match self {
             Self::Corrupt(_) | Self::ImageMissing { .. } => io::ErrorKind::InvalidData,
-            Self::UnsupportedFormat { .. } => io::ErrorKind::Unsupported,
+            Self::FormatTooNew { .. } | Self::FormatTooOld { .. } => io::ErrorKind::Unsupported,
             Self::UnresolvedPath { .. } | Self::RecordTooLarge { .. } => {
                 io::ErrorKind::InvalidInput
             }

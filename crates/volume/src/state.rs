@@ -195,7 +195,8 @@ impl StateFile {
         if has_marker {
             state.cache = Cache::Lost;
         }
-        // What was read may be what a failed sync left in the cache.
+        // What was read may be what a failed sync left in the cache. Storing it also gives the file the
+        // present format before any log is written, so that an older version refuses the copy.
         slot.store(&state)?;
         if has_marker {
             directory.remove(marker)?;

@@ -11,27 +11,50 @@ use crate::process::Run;
 /// in the caller's own profile, and returns the path of the result.
 pub fn built_binary() -> Result<PathBuf> {
     static BUILT: Mutex<Option<PathBuf>> = Mutex::new(None);
-    if let Some(path) = env::var_os("TIDEWATER_BINARY") {
+    given_or_built("TIDEWATER_BINARY", &BUILT, build)
+}
+
+/// Returns `$TIDEWATER_PREVIOUS_BINARY` if it is set. Otherwise it builds the version before this
+/// checkout's once, with `scripts/build-previous`, and returns the path of the result.
+pub fn previous_binary() -> Result<PathBuf> {
+    static BUILT: Mutex<Option<PathBuf>> = Mutex::new(None);
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-previous");
+    let build = || Ok(building(script).run()?.trim().into());
+    given_or_built("TIDEWATER_PREVIOUS_BINARY", &BUILT, build)
+}
+
+fn given_or_built(
+    variable: &str,
+    built: &Mutex<Option<PathBuf>>,
+    build: impl FnOnce() -> Result<PathBuf>,
+) -> Result<PathBuf> {
+    if let Some(path) = env::var_os(variable) {
         return Ok(std::path::absolute(path)?);
     }
-    let mut built = BUILT.lock();
+    let mut built = built.lock();
     match &*built {
         Some(path) => Ok(path.clone()),
         None => Ok(built.insert(build()?).clone()),
     }
 }
 
-fn build() -> Result<PathBuf> {
-    let mut cargo = Command::new(env!("CARGO"));
-    cargo.current_dir(env!("CARGO_MANIFEST_DIR"));
+/// Returns a command for `program`, which is Cargo or runs it.
+fn building(program: &str) -> Command {
+    let mut command = Command::new(program);
+    command.current_dir(env!("CARGO_MANIFEST_DIR"));
     // Cargo sets these variables for the caller's package. Build scripts that watch them would run
     // again if the inner Cargo inherited them.
     for (name, _) in env::vars_os() {
         let text = name.to_string_lossy();
         if text.starts_with("CARGO_PKG_") || text.starts_with("CARGO_MANIFEST_") {
-            cargo.env_remove(name);
+            command.env_remove(name);
         }
     }
+    command
+}
+
+fn build() -> Result<PathBuf> {
+    let mut cargo = building(env!("CARGO"));
     cargo.args([
         "build",
         "--package=tidewater",

@@ -95,6 +95,14 @@ impl Cli {
         }
     }
 
+    /// Returns the same operator, who runs the command line of another `binary`.
+    pub fn with_binary(&self, binary: &Path) -> Self {
+        Self {
+            binary: binary.into(),
+            ..self.clone()
+        }
+    }
+
     /// Returns another user, whose certificates are in `directory`.
     pub fn with_identity(&self, directory: &Path) -> Self {
         Self {

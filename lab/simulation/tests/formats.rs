@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use tidewater_simulation::{Disk, Fault, seeds};
+use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN};
 use tidewater_volume::storage::{Directory, Reader, Slot, Writer};
 
 const SALT: u64 = 7;
@@ -75,13 +76,14 @@ fn a_slot_mends_any_one_damaged_byte_and_refuses_when_both_halves_are_damaged() 
 }
 
 #[test]
-fn a_slot_has_its_documented_layout_and_another_version_is_refused() {
+fn a_slot_has_its_documented_layout_and_an_unknown_format_is_refused() {
     let disk = Disk::default();
     let file = disk.create(name()).unwrap();
     for (version, expected) in [
-        (3_u32, Ok(Some(42))),
-        (2, Err(ErrorKind::Unsupported)),
-        (4, Err(ErrorKind::Unsupported)),
+        (FILE_FORMAT, Ok(Some(42))),
+        (FILE_FORMAT_MIN, Ok(Some(42))),
+        (FILE_FORMAT_MIN - 1, Err(ErrorKind::Unsupported)),
+        (FILE_FORMAT + 1, Err(ErrorKind::Unsupported)),
     ] {
         let version = version.to_le_bytes();
         let revision = [1; 8];

@@ -175,9 +175,13 @@ impl Candidate {
         }
         // A drive that has lost this directory is damaged, and must not be taken for empty.
         fs::read_dir(&root)?;
+        // An older agent must refuse the drive from now on, because it may get files of a newer format.
+        let directory = LocalDirectory(self.path.clone());
+        Slot::<HostName>::upgrade(&directory, Path::new(HOST_FILE))?;
+        Slot::<Label>::upgrade(&directory, Path::new(LABEL_FILE))?;
         let reserve = match reserve {
             Some(reserve) => reserve,
-            None => Arc::new(Reserve::open(Arc::new(LocalDirectory(self.path.clone())))?),
+            None => Arc::new(Reserve::open(Arc::new(directory))?),
         };
         Ok(Drive {
             device: self.directory.metadata()?.dev(),

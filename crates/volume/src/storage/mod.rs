@@ -41,9 +41,6 @@ pub use reserve::{RESERVE_FILE, Reserve, WithReserve};
 pub(crate) use slot::LazySlot;
 pub use slot::Slot;
 
-/// Files that this version wrote carry this number, and no others are read.
-pub const FORMAT_VERSION: u32 = 3;
-
 /// Without a map of a file's extents, a range up to this long is searched for holes block by block.
 /// It covers any data that a standby is sent in one write, and takes 256 quick system calls at most.
 const PROBED_BYTES_MAX: u64 = 1 << 20;

@@ -17,8 +17,9 @@ use bytes::{Buf, BufMut};
 use crc_fast::crc32_iscsi as crc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN};
 
-use super::{Directory, FORMAT_VERSION, File};
+use super::{Directory, File};
 use crate::error::{Corruption, VolumeError};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
@@ -31,6 +32,8 @@ const COPY_BYTES: usize = 8192;
 pub struct Slot<T> {
     file: Arc<dyn File>,
     revision: u64,
+    /// The format that the file had when it was opened.
+    format: u32,
     value: PhantomData<fn(T)>,
 }
 
@@ -44,6 +47,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
             let mut slot = Self {
                 file,
                 revision: 0,
+                format: FILE_FORMAT,
                 value: PhantomData,
             };
             slot.store_large(value)?;
@@ -62,18 +66,11 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         };
         let mut both = vec![0; 2 * COPY_BYTES];
         file.read_at(&mut both, 0)?;
-        let (revision, version, encoded) = (both.chunks(COPY_BYTES).filter_map(parse).max())
+        let (revision, format, encoded) = (both.chunks(COPY_BYTES).filter_map(parse).max())
             .ok_or_else(|| Corruption::Checksum {
                 file: name.to_owned(),
             })?;
-        if version != FORMAT_VERSION {
-            return Err(VolumeError::UnsupportedFormat {
-                file: name.to_owned(),
-                found: version,
-                supported: FORMAT_VERSION,
-            }
-            .into());
-        }
+        check_format(name, format)?;
         let value = postcard::from_bytes(encoded).map_err(Corruption::Undecodable)?;
         let (first, second) = both.split_at(COPY_BYTES);
         for (damaged, sound, offset) in [(first, second, 0), (second, first, COPY_BYTES as u64)] {
@@ -87,10 +84,20 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
             Self {
                 file,
                 revision,
+                format,
                 value: PhantomData,
             },
             value,
         )))
+    }
+
+    /// Rewrites the file in the present format, if it exists and has an older one. From then on an
+    /// older version refuses the file.
+    pub fn upgrade(directory: &dyn Directory, name: &Path) -> io::Result<()> {
+        match Self::open(directory, name)? {
+            Some((mut slot, value)) if slot.format < FILE_FORMAT => slot.store_large(&value),
+            _ => Ok(()),
+        }
     }
 
     /// Durably replaces the value with one that fits in a sector, with a single sync.
@@ -120,7 +127,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         self.revision += 1;
         let mut checked = Vec::new();
         checked.put_u32_le(MAGIC);
-        checked.put_u32_le(FORMAT_VERSION);
+        checked.put_u32_le(FILE_FORMAT);
         checked.put_u64_le(self.revision);
         checked.put_uint_le(encoded.len() as u64, 4);
         checked.put_slice(&encoded);
@@ -164,6 +171,16 @@ impl<T: Serialize + DeserializeOwned> LazySlot<T> {
             Self::Closed => return Err(VolumeError::Closed.into()),
         }
         Ok(())
+    }
+}
+
+/// Fails unless this version can read a file of format `found`.
+fn check_format(file: &Path, found: u32) -> Result<(), VolumeError> {
+    let file = file.to_owned();
+    match found {
+        ..FILE_FORMAT_MIN => Err(VolumeError::FormatTooOld { file, found }),
+        FILE_FORMAT_MIN..=FILE_FORMAT => Ok(()),
+        _ => Err(VolumeError::FormatTooNew { file, found }),
     }
 }
 

@@ -61,6 +61,7 @@ mod second_boots;
 mod security;
 mod standbys;
 mod timeouts;
+mod upgrades;
 mod verifying;
 mod versions;
 mod waiting_moves;

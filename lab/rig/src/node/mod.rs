@@ -232,6 +232,11 @@ impl Node {
             .set_offset(seconds)
     }
 
+    /// Makes the node run `binary` from its next start on, as installing a package would.
+    pub fn install(&self, binary: &Path) {
+        self.launch.lock().program = binary.into();
+    }
+
     /// Starts the process unless it is running, and restores the power first if that was cut. It
     /// does not wait for the process to answer.
     pub fn start(&self) -> Result<()> {
