@@ -229,6 +229,9 @@ pub struct CopyReport {
     /// The attachments that the copy has stored and enforces.
     #[serde(default, skip_serializing_if = "Attachments::is_unused")]
     pub attachments: Attachments,
+    /// Whether the copy has just been retired, and has yet to store what a return to its host needs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_retiring: bool,
     /// For a [`CopyState::Missing`] copy: its directory is not gone, but opening or making the copy
     /// failed, and `error` says why.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -68,6 +68,7 @@ pub(crate) fn new_move(record: &DiskRecord, to: &HostName) -> Move {
         rank: jiff::Timestamp::now().as_millisecond().unsigned_abs(),
         started_at: clock::unix_seconds(),
         background: false,
+        is_return: false,
     }
 }
 

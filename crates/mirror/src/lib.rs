@@ -38,7 +38,9 @@ pub use receiver::driver::{HandoffTarget, ReceivedCutover, receive};
 pub use receiver::inbound::{Inbound, Step};
 pub use receiver::lanes::{IncomingLane, LaneTable};
 pub use sender::compressor::Compression;
-pub use sender::cutover::{Cutover, StandbyBacklogs, StandbySeed, export_standby_state};
+pub use sender::cutover::{
+    Cutover, OtherCopies, StandbyBacklogs, StandbySeed, export_standby_state,
+};
 pub use sender::driver::{LaneDialer, OutgoingLane, Route};
 pub use sender::error::{CommandError, Error};
 pub use sender::handle::{Mirror, MirrorConfig, MirrorStats, Purpose, Status};

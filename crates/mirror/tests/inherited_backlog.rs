@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_mirror::wire::FRAME_BYTES_MAX;
-use tidewater_mirror::{CutoverMessage, export_standby_state};
+use tidewater_mirror::{CutoverMessage, OtherCopies, export_standby_state};
 use tidewater_ownership::{CopyId, DiskId, MoveId, MoveStats, Position};
 use tidewater_volume::storage::LocalDirectory;
 use tidewater_volume::{BlockRange, Checkpoint, Identity, ResumeState, Runs, Volume, block_count};
@@ -34,7 +34,11 @@ fn a_cutover_carries_half_a_minute_of_scattered_writes_to_a_2_tib_disk() {
         .track(|tracker| tracker.reset_peer_tracker(resume_state, lacking.clone()))
         .unwrap();
 
-    let (standbys, _) = export_standby_state(&volume, CopyId(3), None, 0).unwrap();
+    let others = OtherCopies {
+        standbys: vec![CopyId(2)],
+        successor: None,
+    };
+    let (standbys, _) = export_standby_state(&volume, CopyId(3), &others, 0).unwrap();
     let sent = postcard::to_stdvec(&CutoverMessage {
         id: MoveId(1),
         frames: 0,

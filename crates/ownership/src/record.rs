@@ -152,6 +152,17 @@ pub struct Move {
     /// and gives way to any other move of its disk.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub background: bool,
+    /// Whether the move brings a disk back to a host that an evacuation took it from.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_return: bool,
+}
+
+impl Move {
+    /// Returns whether the new owner is to record what changes after the handoff. That costs its
+    /// guest a little, so it is done only if the disk is likely to go back.
+    pub fn leaves_change_record(&self) -> bool {
+        self.evacuation.is_some() && !self.is_return
+    }
 }
 
 /// How a move ended.
@@ -255,9 +266,18 @@ pub struct Retired {
     /// Whether this record saw the copy stop serving before another copy took the disk from it.
     /// Any other former owner may have been overtaken by a failover.
     pub stopped_first: bool,
+    /// Whether the owner records the blocks in which the disk differs from this copy, so that a new
+    /// replica on its host needs only those. It is a wish: the owner may have no such record.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_tracked: bool,
 }
 
 impl Retired {
+    /// Returns whether the copy is neither a former owner nor a standby that was replaced.
+    pub fn is_abandoned(&self) -> bool {
+        self.owned.is_none() && !self.is_tracked
+    }
+
     /// Returns whether the copy is neither discarded nor kept, so that it may expire or seed a new
     /// copy.
     pub fn is_expendable(&self) -> bool {
@@ -374,6 +394,12 @@ impl DiskRecord {
         self.copies()
             .find(|(location, _)| location.copy == copy)
             .map(|(_, role)| role)
+    }
+
+    /// Returns the retired copies whose change records the owner should keep.
+    pub fn tracked_retired_copies(&self) -> impl Iterator<Item = CopyId> {
+        let tracked = |retired: &&Retired| retired.is_tracked && retired.is_expendable();
+        (self.retired.iter().filter(tracked)).map(|retired| retired.location.copy)
     }
 
     /// Returns the retired copies that only an operator may discard, each with the reason for that.

@@ -280,7 +280,7 @@ fn a_replacement_does_not_inherit_being_in_sync() {
         refusal(&record, &mark_in_sync(BIRCH, 1)),
         Refusal::Copy(BIRCH)
     );
-    assert_eq!(record.role(BIRCH), Some(Role::Discarded));
+    assert_eq!(record.role(BIRCH), Some(Role::Retired));
     assert_eq!(record.standby.unwrap().in_sync_from, None);
 }
 

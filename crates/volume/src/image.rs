@@ -422,6 +422,13 @@ impl Image {
         self.sync_and_raise(None)
     }
 
+    /// Makes the file's times and other attributes durable.
+    pub(crate) fn sync_attributes(&self) -> io::Result<()> {
+        let _synced = self.synced.lock();
+        self.check()?;
+        (self.file.sync_with_attributes()).inspect_err(|error| self.fail(error))
+    }
+
     /// Whether the writes up to this [`Image::write_count`] are known to be durable. It never waits.
     pub(crate) fn has_synced(&self, write_count: u64) -> bool {
         (self.synced.try_lock()).is_some_and(|synced| *synced >= write_count)

@@ -49,10 +49,11 @@ pub use storage::{block_on, unblock};
 pub use sync_ack::{StandbyProgress, SyncAckWaiter};
 pub use tidewater_device::Buffer;
 pub use tracking::{
-    Backlog, Backpressure, CopyBatch, Front, PeerTracker, ResumeState, Staged, Tracker, TrackerTask,
+    Backlog, Backpressure, CopyBatch, Front, PeerTracker, ResumeState, Staged, StreamGuard,
+    Tracker, TrackerTask,
 };
 pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };
-pub use volume::{Activity, Volume};
+pub use volume::{Activity, FinalCheckpoint, Volume};
 pub use write_op::WriteOp;

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use tidewater_mirror::{Cutover, StandbySeed, export_standby_state};
+use tidewater_mirror::{Cutover, OtherCopies, StandbySeed, export_standby_state};
 use tidewater_ownership::{
     Action, Attempt, CopyMachine, DiskRecord, DurableEpochs, Effect, Event, HandoffAbort,
     HandoffEvent, HandoffOperation, Input, MoveStats, OwnershipMachine, Timing,
@@ -21,7 +21,7 @@ pub(crate) struct Agent {
     pub machine: CopyMachine,
     pub inbox: VecDeque<Message>,
     pub operation: Option<Operation>,
-    /// What this copy's image will be as a standby, if the latest cutover promotes the standby.
+    /// What this copy's image may be taken for, if the latest cutover succeeds.
     pub standby_seed: Option<StandbySeed>,
     /// Whether the machine has had the gate closed for a handoff, so that the guest waits.
     pub is_guest_paused: bool,
@@ -126,9 +126,9 @@ pub(crate) fn cutover_for(
     attempt: Attempt,
 ) -> Result<(Cutover, Option<StandbySeed>), HandoffAbort> {
     let job = attempt.move_in(record).ok_or(HandoffAbort::Superseded)?;
-    let successor = record.is_promotion(job).then_some(job.successor);
+    let others = OtherCopies::of(record, job);
     let (standbys, standby_seed) =
-        export_standby_state(volume, attempt.to, successor, 0).ok_or(HandoffAbort::StreamEnded)?;
+        export_standby_state(volume, attempt.to, &others, 0).ok_or(HandoffAbort::StreamEnded)?;
     let cutover = Cutover {
         attempt,
         move_stats: MoveStats::default(),

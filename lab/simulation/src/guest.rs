@@ -126,6 +126,7 @@ impl Guest {
             .history
             .values_mut()
             .flatten()
+            .chain(self.instants.iter_mut().flatten().map(|(_, disk)| disk))
             .chain([&mut self.current]);
         disks.for_each(|stamps| stamps.resize(sectors, 0));
     }

@@ -30,6 +30,8 @@ pub(crate) struct Host {
     pub promised: Position,
     /// The state of the device to which a later step may roll it back.
     pub snapshot: Option<Files>,
+    /// The state of the device when it last held a retired copy.
+    pub when_retired: Option<Files>,
 }
 
 /// What may have been lost before a copy started.
@@ -123,6 +125,7 @@ impl Host {
             readers: Vec::new(),
             promised: Position::default(),
             snapshot: None,
+            when_retired: None,
         }
     }
 

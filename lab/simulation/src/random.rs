@@ -62,6 +62,8 @@ enum Action {
     RollBack,
     Damage,
     Grow,
+    ReturnStandby,
+    ReturnAgain,
 }
 
 /// How likely each action is. These are judgements, checked by the mutants that they must catch.
@@ -151,6 +153,21 @@ pub fn explore_pipelining() {
 pub fn explore_early_writes() {
     let more = [&[Action::SendEarly; 24][..], &[Action::RunTrackerTask; 4]];
     let (world, actions) = random_world(&more.concat());
+    world.borrow_mut().guest.instants = Some(Vec::new());
+    take_steps(&world, &actions, STEPS);
+    world.borrow_mut().finish();
+}
+
+/// Like [`explore`], where every move leaves a change record, and retired images are taken over.
+pub fn explore_returns() {
+    let more = [
+        [Action::ReturnStandby, Action::ReturnAgain].repeat(3),
+        [Action::CutOver, Action::RunTrackerTask].repeat(8),
+        [Action::Grow].repeat(any(&[0, 2])),
+        [Action::SendEarly].repeat(any(&[0, 24])),
+    ];
+    let (world, actions) = random_world(&more.concat());
+    world.borrow_mut().record_changes();
     world.borrow_mut().guest.instants = Some(Vec::new());
     take_steps(&world, &actions, STEPS);
     world.borrow_mut().finish();
@@ -389,6 +406,8 @@ impl World {
                 replica.promised = Position::default();
             }
             Action::Damage => self.damage(host),
+            Action::ReturnStandby => self.return_standby(),
+            Action::ReturnAgain => self.return_again(peer),
             Action::ApplyStaged | Action::RunTrackerTask | Action::ReadCopyBatch => {
                 unreachable!("these are interleaved")
             }

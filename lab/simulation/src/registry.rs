@@ -18,6 +18,8 @@ pub(crate) struct Registry {
     record: DiskRecord,
     /// The requests that have not arrived yet. They may arrive in any order.
     pub requests: Vec<Request>,
+    /// Whether moves are part of an evacuation.
+    pub is_evacuating: bool,
 }
 
 /// Returns the record's name for a new copy. Its host is named after it, since nothing in the
@@ -45,6 +47,7 @@ impl Registry {
         Self {
             record,
             requests: Vec::new(),
+            is_evacuating: false,
         }
     }
 
@@ -89,10 +92,11 @@ impl Registry {
             may_fail_over,
             limit_bytes_per_second: None,
             give_up_seconds: u64::MAX,
-            evacuation: None,
+            evacuation: self.is_evacuating.then(String::new),
             rank: 0,
             started_at: 0,
             background: false,
+            is_return: false,
         }));
     }
 

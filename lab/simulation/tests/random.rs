@@ -2,7 +2,7 @@
 
 use tidewater_simulation::{
     explore, explore_early_writes, explore_failover, explore_growth, explore_owner_rollback,
-    explore_pipelining, seeds,
+    explore_pipelining, explore_returns, seeds,
 };
 
 #[test]
@@ -23,6 +23,11 @@ fn every_promise_holds_while_a_standby_gets_early_writes() {
 #[test]
 fn a_disk_that_grows_amid_faults_keeps_every_promise() {
     seeds(0..1000, explore_growth);
+}
+
+#[test]
+fn replicas_that_resume_from_retired_images_keep_every_promise() {
+    seeds(0..1500, explore_returns);
 }
 
 #[test]

@@ -89,6 +89,7 @@ impl CopyTask {
     async fn refuse(&mut self) {
         self.copy.volume.refuse();
         self.outgoing.stop_all_but(&[]);
+        (self.copy.status).send_modify(|status| status.is_retiring = true);
         if self.machine.ownership().epochs().validity == Validity::Quarantined {
             tracing::error!("this copy is older than it has been seen to be, and will not serve");
         } else {

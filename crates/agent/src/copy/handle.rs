@@ -65,6 +65,8 @@ pub(super) struct CopyStatus {
     /// The replicas that this owner mirrors to.
     pub outgoing: BTreeMap<CopyId, Outgoing>,
     pub outgoing_move: Option<OutgoingMove>,
+    /// Whether the copy has stopped serving for good, and has yet to store its final checkpoint.
+    pub is_retiring: bool,
 }
 
 /// What a replica has received from its owner's streams.

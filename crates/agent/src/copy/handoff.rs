@@ -9,7 +9,7 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_mirror::CommandError;
+use tidewater_mirror::{CommandError, OtherCopies};
 use tidewater_ownership::{
     Attempt, DiskRecord, HandoffAbort, HandoffEvent, HandoffOperation, MoveId, MoveStats,
 };
@@ -234,7 +234,7 @@ async fn cut_over(copy: &Arc<LocalCopy>, attempt: Attempt) -> Result<HandoffEven
     let outgoing_move = outgoing_move(copy, attempt)?;
     let record = copy.record_cache.record().ok_or(HandoffAbort::Superseded)?;
     let job = attempt.move_in(&record).ok_or(HandoffAbort::Superseded)?;
-    let successor = record.is_promotion(job).then_some(job.successor);
+    let others = OtherCopies::of(&record, job);
     let move_stats = outgoing_move.move_stats(
         outgoing_move
             .switching_since
@@ -245,7 +245,7 @@ async fn cut_over(copy: &Arc<LocalCopy>, attempt: Attempt) -> Result<HandoffEven
     let sent = unblock(move || {
         let (seed, answer) = outgoing_move
             .mirror
-            .send_cutover(attempt, move_stats, successor)?;
+            .send_cutover(attempt, move_stats, &others)?;
         // The new owner's record can cancel this operation before the thread returns, so the seed
         // is stored here. If the image is taken over even sooner, it is compared by hash instead.
         if let Some(seed) = seed {

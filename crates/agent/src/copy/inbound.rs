@@ -261,8 +261,10 @@ impl HandoffTarget for Receiver {
         let located = self.0.context.locate(&self.0.volume.identity().name).await;
         let cached_record = located.map_err(CopyError::NoController)?;
         let is_current = cached_record.record.epoch == from;
+        let record = Arc::clone(&cached_record.record);
         self.0.record_cache.learn(cached_record);
         if is_current {
+            self.0.prepare_change_record(&record).await;
             self.0.raise(Event::Prepare(from)).await;
         }
         Ok(())

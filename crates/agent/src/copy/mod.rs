@@ -13,11 +13,13 @@
 //! | [`standby`] | runs the steps of a sync standby's enrollment and failover |
 //! | [`outbound`] | keeps a stream running from an owner to each replica |
 //! | [`inbound`] | takes an owner's stream on a replica, and the cutover at its end |
+//! | [`change_records`] | keeps what lets a disk return to a former host with only its changes |
 //! | [`notes`] | stores what a roll call must be told about the copy's replicas |
 //! | [`rebuild`] | rebuilds an owner's lost copy from its standby |
 //! | [`attachments`] | stores and enforces which guest may write |
 
 mod attachments;
+mod change_records;
 mod effects;
 mod error;
 mod handle;

@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 
+use super::change_records::backlogs_to_keep;
 use super::handle::{LocalCopy, Outgoing};
 use super::operation::Operation;
 use crate::context::Backoff;
@@ -95,12 +96,21 @@ impl Streams {
         if self.is_holding_back && !was_holding_back {
             tracing::info!("no new stream starts until the lost sync standby is back or dropped");
         }
-        if self.needs_cleanup && !self.is_stopping() && !self.cleanup.is_running() {
-            self.needs_cleanup = false;
-            if self.copy.volume.tracker().is_some() {
-                self.cleanup
-                    .start(forget_all_but(Arc::clone(&self.copy), wanted));
-            }
+        if !self.is_stopping() && !self.cleanup.is_running() {
+            self.start_cleanup_if_due(record);
+        }
+    }
+
+    fn start_cleanup_if_due(&mut self, record: &DiskRecord) {
+        let needs_cleanup = std::mem::take(&mut self.needs_cleanup);
+        let Some(tracker) = self.copy.volume.tracker() else {
+            return;
+        };
+        let kept = backlogs_to_keep(record, &tracker);
+        let mut peers = tracker.peer_trackers().into_iter();
+        if needs_cleanup || peers.any(|peer_tracker| !kept.contains(&peer_tracker.peer())) {
+            self.cleanup
+                .start(forget_all_but(Arc::clone(&self.copy), kept));
         }
     }
 

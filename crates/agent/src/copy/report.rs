@@ -75,6 +75,7 @@ impl LocalCopy {
                 _ => None,
             },
             attachments: volume.gate().enforced_attachments(),
+            is_retiring: status.is_retiring,
             cannot_open: false,
             is_unreadable: false,
             furthest: volume.highest_known_position(),

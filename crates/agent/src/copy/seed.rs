@@ -34,7 +34,7 @@ impl SeedSlot {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_ownership::{Position, Sequence};
+    use tidewater_ownership::{CopyId, Position, Sequence};
     use tidewater_volume::{Checkpoint, RecoveryPoint};
 
     use super::*;
@@ -53,7 +53,14 @@ mod tests {
             position,
             taken_at: 0,
         };
-        slot.store(epoch, StandbySeed { checkpoint, point });
+        slot.store(
+            epoch,
+            StandbySeed {
+                successor: CopyId(1),
+                checkpoint,
+                point,
+            },
+        );
     }
 
     #[test]

@@ -173,6 +173,7 @@ impl CopyTask {
         let decisions = async {
             while !copy.stopped.is_cancelled() {
                 self.run_once().await;
+                self.finish_retiring().await;
             }
         };
         tokio::join!(side_work, decisions);

@@ -8,9 +8,9 @@ use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_mirror::StandbySeed;
-use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName};
+use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName, Role};
 use tidewater_volume::storage::{Directory, LocalDirectory};
-use tidewater_volume::{Identity, Volume, WriteOp, pieces};
+use tidewater_volume::{FinalCheckpoint, Identity, Volume, WriteOp, pieces};
 
 use crate::context::Context;
 use crate::drives::drive::{copies_root, sync_directory};
@@ -97,21 +97,24 @@ impl CopyStore {
 
     /// Makes a replica that takes over the image of `seed`, a copy that is closed and discarded.
     /// The sender compares the image by hash, unless `standby_seed` says which recovery point it
-    /// equals.
+    /// equals, or it has a `final_checkpoint` from which the sender can resume.
     pub(crate) fn create_from_seed(
         &self,
         record: &DiskRecord,
         copy: CopyId,
         seed: CopyId,
         standby_seed: Option<StandbySeed>,
+        final_checkpoint: Option<FinalCheckpoint>,
     ) -> io::Result<Volume> {
         let directory = self.clear_all_but_image(copy)?;
         let old = LocalDirectory(self.path(seed));
         Volume::erase_identity(&old)?;
         let is_seeded = fs::rename(old.0.join(IMAGE_FILE), directory.0.join(IMAGE_FILE)).is_ok();
         let volume = self.create(directory, record, copy)?;
-        if let Some(StandbySeed { checkpoint, point }) = standby_seed.filter(|_| is_seeded) {
-            volume.replica().become_standby(checkpoint, point)?;
+        if let Some(known) = standby_seed.filter(|_| is_seeded) {
+            (volume.replica()).become_standby(known.checkpoint, known.point)?;
+        } else if let Some(checkpoint) = final_checkpoint.filter(|_| is_seeded) {
+            volume.resume_from(&checkpoint, record.role(copy) == Some(Role::Standby))?;
         }
         Ok(volume)
     }

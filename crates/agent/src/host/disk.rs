@@ -317,7 +317,7 @@ impl Disk {
             self.context.drives.expect_none_missing()?;
         }
         if may_make_replica {
-            self.make_replica(record, id, role).await
+            self.make_replica(record, id).await
         } else if is_new_disk {
             self.make_owner(record, id, find).await
         } else {
@@ -336,7 +336,6 @@ impl Disk {
         &self,
         record: Arc<DiskRecord>,
         id: CopyId,
-        role: Role,
     ) -> Result<Stored, StoreError> {
         let seeds = self
             .roles(&record)
@@ -361,10 +360,12 @@ impl Disk {
         let is_sound = self.close(seed.id()).await;
         let standby_seed = seed
             .standby_seed()
-            .filter(|_| is_sound && role == Role::Standby);
-        let seed = seed.id();
-        let make =
-            move |store: CopyStore| Ok(store.create_from_seed(&record, id, seed, standby_seed)?);
+            .filter(|known| is_sound && known.successor == id);
+        let may_resume = is_sound && !record.is_rebuilding(id);
+        let make = move |store: CopyStore| {
+            let checkpoint = seed.volume.final_checkpoint().filter(|_| may_resume);
+            Ok(store.create_from_seed(&record, id, seed.id(), standby_seed, checkpoint)?)
+        };
         self.make(drive, make).await
     }
 

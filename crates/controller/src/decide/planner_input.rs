@@ -169,9 +169,9 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
             .filter(|retired| retired.is_expendable())
     };
     let seeds = reusable()
-        .filter(|retired| retired.owned.is_some())
+        .filter(|retired| !retired.is_abandoned())
         .map(|retired| &retired.location);
-    let abandoned = reusable().filter(|retired| retired.owned.is_none());
+    let abandoned = reusable().filter(|retired| retired.is_abandoned());
     let owner = cluster.copy_report(&record.owner);
     let standby = record.standby.as_ref();
     let job = record.moving.as_ref().map(|job| Job {

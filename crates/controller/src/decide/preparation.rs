@@ -88,7 +88,7 @@ pub(super) fn discard_prepared_copies(
     // A redirection leaves a copy behind as well.
     let is_prepared = |retired: &&Retired| {
         let is_of_move = retired.location == job.to || retired.since >= job.started_at;
-        is_of_move && retired.owned.is_none() && retired.is_expendable()
+        is_of_move && retired.is_abandoned() && retired.is_expendable()
     };
     let prepared = after.retired.iter().filter(is_prepared);
     let discard = |retired: &Retired| Change::Discard {

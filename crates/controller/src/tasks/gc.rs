@@ -102,10 +102,10 @@ fn store_high_water_marks(cluster: &Cluster, host: &HostName) -> Option<Registry
 fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<RegistryUpdate> {
     let now = clock::unix_seconds();
     let is_expired = |retired: &&Retired| {
-        let keep = if retired.owned.is_some() {
-            config.keep_stale
-        } else {
+        let keep = if retired.is_abandoned() {
             config.keep_abandoned
+        } else {
+            config.keep_stale
         };
         retired.is_expendable() && now.saturating_sub(retired.since) > keep.unsigned_abs().as_secs()
     };
@@ -113,7 +113,11 @@ fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<RegistryUpdate> {
         .catalog
         .records(&cluster.catalog.index.retaining)
         .filter_map(|record| {
-            let copy = record.retired.iter().find(is_expired)?.location.copy;
+            // A move that is queued for that host will take the copy over.
+            let destination = record.moving.as_ref().map(|job| &job.to.host);
+            let mut expired = record.retired.iter().filter(is_expired);
+            let unwanted = expired.find(|retired| Some(&retired.location.host) != destination)?;
+            let copy = unwanted.location.copy;
             cluster
                 .is_serving(record)
                 .then(|| decide::revise(cluster, record, &[Change::Discard { copy }]).ok())?

@@ -526,6 +526,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         bytes_received: 0,
         no_loss_since: None,
         attachments: Default::default(),
+        is_retiring: false,
         cannot_open: false,
         is_unreadable: false,
         drive: None,

@@ -23,7 +23,7 @@ const COMPARED_BYTES_MAX: u64 = 64 << 20;
 /// How many frames of hashes are compared at once. The value is a judgement.
 const COMPARING_THREADS_MAX: usize = 8;
 /// The most backlogs that a cutover message may carry, since each costs a bitmap. An honest sender
-/// has three at most: for a standby, for its replacement and for the source's successor.
+/// has seven at most: for a standby, its replacement, the source's successor and four change records.
 const INHERITED_BACKLOGS_MAX: usize = 8;
 
 /// Bounds the writes that are made together. The value is a judgement.
@@ -260,6 +260,11 @@ impl Inbound {
                     theirs: size_bytes,
                 }
                 .into());
+            }
+            // Backlogs from a handoff that failed would miss this stream's writes. A standby can take
+            // the disk without another cutover, and must not have them then.
+            if self.volume.epochs().won == Epoch::UNINITIALIZED {
+                self.volume.track_only(&[])?;
             }
             if !resumes {
                 replica.forget_checkpoint()?;

@@ -1,6 +1,6 @@
 //! Gathers what the source passes on in a handoff, so that standbys need no new first pass.
 
-use tidewater_ownership::{Attempt, CopyId, MoveStats};
+use tidewater_ownership::{Attempt, CopyId, DiskRecord, Move, MoveStats};
 use tidewater_volume::{Checkpoint, PackedBlocks, RecoveryPoint, ResumeState, Volume, block_count};
 
 use crate::protocol::wire::FRAME_BYTES_MAX;
@@ -8,10 +8,41 @@ use crate::protocol::wire::FRAME_BYTES_MAX;
 /// How much of the cutover message's frame the standbys' backlogs may take. That is over 2.7 million
 /// scattered blocks of a 2 TiB disk. A standby that lacks more is compared by hash after the move.
 const EXPORTED_BYTES_MAX: usize = FRAME_BYTES_MAX - (64 << 10);
+/// How much all change records together may take, which is about 350,000 scattered blocks. The guest is
+/// paused while they are packed and sent, and they only make a possible return cheaper.
+const CHANGE_RECORDS_BYTES_MAX: usize = 1 << 20;
+/// The most change records that are passed on. The value is a judgement.
+const CHANGE_RECORDS_MAX: usize = 4;
 
-/// What the source may take its own image for, if it becomes the standby after the handoff.
+/// The copies, besides the destination, that a new owner should know about.
+#[derive(Clone, Debug, Default)]
+pub struct OtherCopies {
+    /// The disk's standby and its replacement. Any other backlog is a retired copy's change record.
+    pub standbys: Vec<CopyId>,
+    /// The id under which the new owner tracks the source's image, if it does.
+    pub successor: Option<CopyId>,
+}
+
+impl OtherCopies {
+    /// Returns the copies for the handoff that completes `job`. In a promotion the source's image
+    /// becomes the standby. Otherwise the source may get a change record under its own id.
+    pub fn of(record: &DiskRecord, job: &Move) -> Self {
+        let standbys = record.standby_locations();
+        Self {
+            standbys: standbys.map(|standby| standby.copy).collect(),
+            successor: match record.is_promotion(job) {
+                true => Some(job.successor),
+                false => job.leaves_change_record().then_some(record.owner.copy),
+            },
+        }
+    }
+}
+
+/// What the source may take its own image for after the handoff.
 #[derive(Clone, Copy, Debug)]
 pub struct StandbySeed {
+    /// See [`OtherCopies::successor`].
+    pub successor: CopyId,
     /// The checkpoint from which the new owner's stream will resume.
     pub checkpoint: Checkpoint,
     /// The standby's first recovery point, which is the source's final position.
@@ -37,26 +68,24 @@ pub struct Cutover {
 
 /// Returns the backlogs of all peers but `destination`, for the cutover message.
 ///
-/// In a promotion the source's image becomes the standby, under the copy id `successor`. That copy
-/// then gets an empty backlog and a matching [`StandbySeed`].
+/// The successor, if there is one, gets an empty backlog and a matching [`StandbySeed`].
 ///
 /// The gate must be drained, and all staged writes applied. Returns `None` if the volume tracks no
 /// writes.
 pub fn export_standby_state(
     volume: &Volume,
     destination: CopyId,
-    successor: Option<CopyId>,
+    others: &OtherCopies,
     unix_millis: u64,
 ) -> Option<(StandbyBacklogs, Option<StandbySeed>)> {
     let tracker = volume.tracker()?;
     let blocks = block_count(volume.size_bytes());
     let mut standbys = Vec::new();
     let mut bytes_left = EXPORTED_BYTES_MAX;
-    for peer_tracker in tracker
-        .peer_trackers()
-        .iter()
+    let (live, change_records): (Vec<_>, Vec<_>) = (tracker.peer_trackers().into_iter())
         .filter(|peer_tracker| peer_tracker.peer() != destination)
-    {
+        .partition(|peer_tracker| others.standbys.contains(&peer_tracker.peer()));
+    for peer_tracker in live {
         let backlog = peer_tracker.backlog();
         if let Some(unreplicated) = backlog.unreplicated(bytes_left) {
             bytes_left -= unreplicated.len_bytes();
@@ -68,7 +97,19 @@ pub fn export_standby_state(
             );
         }
     }
-    let standby_seed = successor.map(|copy| {
+    bytes_left = bytes_left.min(CHANGE_RECORDS_BYTES_MAX);
+    for peer_tracker in change_records.iter().take(CHANGE_RECORDS_MAX) {
+        let backlog = peer_tracker.backlog();
+        let Some(changed) = backlog.unreplicated(bytes_left) else {
+            tracing::info!(
+                "a change record is too large to pass on, so a return will compare hashes"
+            );
+            break;
+        };
+        bytes_left -= changed.len_bytes();
+        standbys.push((backlog.resume_state(), changed));
+    }
+    let standby_seed = others.successor.map(|copy| {
         let lineage = fastrand::u64(..);
         let position = tracker.position(tracker.applied_sequence());
         let resume_state = ResumeState {
@@ -82,6 +123,7 @@ pub fn export_standby_state(
             taken_at: unix_millis,
         };
         StandbySeed {
+            successor: copy,
             checkpoint: Checkpoint {
                 lineage,
                 number: 1,

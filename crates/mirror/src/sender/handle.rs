@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::pacing::drive_share::DriveShare;
 use crate::pacing::token_bucket::{BACKGROUND_RANKS, PriorityTokenBucket};
 use crate::sender::compressor::Compression;
-use crate::sender::cutover::{Cutover, StandbySeed, export_standby_state};
+use crate::sender::cutover::{Cutover, OtherCopies, StandbySeed, export_standby_state};
 use crate::sender::error::CommandError;
 use crate::sender::planner::IdleState;
 use crate::sender::verification::{Comparison, HashedStep, VerifyMode};
@@ -258,7 +258,7 @@ impl Mirror {
     }
 
     /// Orders the stream to send the cutover message. The gate must be drained, and all staged
-    /// writes applied. With a `successor`, the new owner will keep that copy as its standby.
+    /// writes applied.
     ///
     /// This does not wait for the stream. It returns the successor's seed, and a receiver for the
     /// result of the destination's compare-and-swap. The receiver fails if the stream ends first,
@@ -268,10 +268,10 @@ impl Mirror {
         &self,
         attempt: Attempt,
         move_stats: MoveStats,
-        successor: Option<CopyId>,
+        others: &OtherCopies,
     ) -> Result<(Option<StandbySeed>, oneshot::Receiver<DiskRecord>), CommandError> {
         let (standbys, standby_seed) =
-            export_standby_state(&self.volume, self.peer, successor, unix_millis())
+            export_standby_state(&self.volume, self.peer, others, unix_millis())
                 .ok_or(CommandError::NotTracking)?;
         let (cas_result, result) = oneshot::channel();
         let cutover = Cutover {

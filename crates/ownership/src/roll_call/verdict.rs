@@ -147,10 +147,11 @@ impl DiskRecord {
         if owner.is_none() {
             return Ok(Attendance::Answered);
         }
-        // A replica that the record has dropped is worth waiting for until it is discarded.
+        // A replica that the record has dropped is worth waiting for until it is discarded. A standby
+        // that has been replaced is not, because its replacement had caught up.
         let dropped = noted.filter(|noted| {
             self.retired_copy(noted.copy)
-                .is_some_and(|retired| retired.is_expendable())
+                .is_some_and(|retired| retired.is_expendable() && !retired.is_tracked)
         });
         let asked: Vec<_> = self.replicas().chain(dropped).collect();
         let silent: Vec<_> = asked

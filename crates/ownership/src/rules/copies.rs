@@ -39,6 +39,7 @@ impl DiskRecord {
             kept: None,
             was_found: false,
             stopped_first: false,
+            is_tracked: false,
         })
     }
 

@@ -127,7 +127,9 @@ impl DiskRecord {
             // The new standby reuses the old owner's data, unless that is in an imported file.
             self.retire(old, Some(from), now).discard = true;
         } else {
-            self.retire(old, Some(from), now).stopped_first = true;
+            let retired = self.retire(old, Some(from), now);
+            retired.stopped_first = true;
+            retired.is_tracked = job.leaves_change_record();
         }
         self.moving = None;
         Ok((job, Outcome::Completed(move_stats)))

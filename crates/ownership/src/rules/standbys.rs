@@ -79,7 +79,8 @@ impl DiskRecord {
         let old = std::mem::replace(&mut standby.location, new.ok_or(Refusal::Copy(with))?);
         standby.in_sync_from = None;
         standby.background_replacement = false;
-        self.retire(old, None, now).discard = true;
+        // Only an evacuation or its return replaces a standby, so this one may be wanted again.
+        self.retire(old, None, now).is_tracked = true;
         Ok(())
     }
 

@@ -53,6 +53,7 @@ pub(crate) fn job(id: MoveId, to: CopyId) -> Move {
         rank: 0,
         started_at: 0,
         background: false,
+        is_return: false,
     }
 }
 

@@ -286,6 +286,7 @@ impl World {
             rank: 0,
             started_at: 0,
             background: false,
+            is_return: false,
         })
     }
 

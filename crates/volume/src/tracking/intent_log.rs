@@ -57,6 +57,8 @@ pub(crate) enum Entry {
     /// The copy has been recovered, and goes on with this log. The batches since the last sync may have
     /// been lost, and the image is now durable.
     Reopened { staging_salt: u64 },
+    /// The copy `to` has taken over the image of the peer `from`, and now has its backlog.
+    Transferred { from: CopyId, to: CopyId },
 }
 
 impl Entry {

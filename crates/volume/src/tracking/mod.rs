@@ -39,7 +39,7 @@ mod tracker;
 
 pub use backlog::{Backlog, Front, ResumeState};
 pub use backpressure::Backpressure;
-pub use peer_tracker::{CopyBatch, PeerTracker};
+pub use peer_tracker::{CopyBatch, PeerTracker, StreamGuard};
 pub use staging_log::Staged;
 pub(crate) use staging_log::{PIECE_BYTES_MAX, Patience};
 pub use tracker::{Tracker, TrackerTask};

@@ -38,7 +38,10 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(1);
 /// [`PeerTracker::read`], and then calls [`Backlog::close_copy_batch`].
 #[derive(Debug)]
 pub struct PeerTracker {
-    peer: CopyId,
+    /// This is also in the backlog, whose lock may be held during I/O.
+    peer: Mutex<CopyId>,
+    /// Each stream that uses the backlog holds a clone, as a [`StreamGuard`].
+    streams: Arc<()>,
     image: Arc<Image>,
     backlog: Mutex<Backlog>,
     /// The last extent of data that the first pass found. It only saves searching for it again.
@@ -46,6 +49,12 @@ pub struct PeerTracker {
     /// What [`PeerTracker::map`] last returned.
     last_map: Mutex<Vec<u8>>,
     changed: Notify,
+}
+
+/// See [`PeerTracker::begin_stream`].
+#[derive(Debug)]
+pub struct StreamGuard {
+    _streams: Arc<()>,
 }
 
 /// Blocks that have been taken from a backlog, and must be read with [`PeerTracker::read`].
@@ -83,7 +92,8 @@ impl CopyBatch {
 impl PeerTracker {
     pub(crate) fn new(backlog: Backlog, image: &Arc<Image>) -> Arc<Self> {
         Arc::new(Self {
-            peer: backlog.resume_state().peer,
+            peer: backlog.resume_state().peer.into(),
+            streams: Arc::default(),
             image: Arc::clone(image),
             backlog: backlog.into(),
             extent: Mutex::default(),
@@ -94,7 +104,23 @@ impl PeerTracker {
 
     /// Returns the copy whose backlog this is.
     pub fn peer(&self) -> CopyId {
-        self.peer
+        *self.peer.lock()
+    }
+
+    /// Keeps the backlog from being transferred to another copy, until the guard is dropped.
+    pub fn begin_stream(&self) -> StreamGuard {
+        StreamGuard {
+            _streams: Arc::clone(&self.streams),
+        }
+    }
+
+    pub(crate) fn has_stream(&self) -> bool {
+        Arc::strong_count(&self.streams) > 1
+    }
+
+    pub(crate) fn transfer_to(&self, peer: CopyId) {
+        self.backlog().transfer_to(peer);
+        *self.peer.lock() = peer;
     }
 
     /// Locks the backlog. A stream holds this lock while it looks for holes in the image, so taking

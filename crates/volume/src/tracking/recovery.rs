@@ -246,6 +246,12 @@ impl Replay {
             Entry::Dropped { peer } => {
                 self.peer_trackers.remove(&peer);
             }
+            Entry::Transferred { from, to } => {
+                if let Some(mut recovered) = self.peer_trackers.remove(&from) {
+                    recovered.resume_state = recovered.resume_state.transferred_to(to);
+                    self.peer_trackers.insert(to, recovered);
+                }
+            }
             Entry::Reopened { staging_salt } => {
                 self.account_for_crash();
                 self.staging_salt = staging_salt;

@@ -1,5 +1,6 @@
 //! The life cycle of a copy: creation, recovery after a crash, change tracking, growth and closing.
 
+mod final_checkpoint;
 mod image_file;
 mod sequence;
 
@@ -11,8 +12,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position};
 
+pub use self::final_checkpoint::FinalCheckpoint;
 use crate::attachments::AttachmentsFile;
 use crate::doubt::DoubtFile;
+use crate::fingerprint::FileEvidence;
 use crate::gate::Gate;
 use crate::image::Image;
 use crate::io_wait::IoWaits;
@@ -162,9 +165,17 @@ impl Volume {
         let (attachments, stored_attachments) = AttachmentsFile::open(&*directory)?;
         let tracker =
             Tracker::recover(&directory, &state, &image, &backpressure, doubt.evidence())?;
+        let notes = NotesFile::open(&directory)?;
+        if let Some(tracker) = &tracker
+            && doubt.evidence() == FileEvidence::Replaced
+        {
+            // Files that were copied while in use may not fit together, so no change record is trusted.
+            let replicas = notes.get().replicas.replicas;
+            tracker.retain_peer_trackers(&Vec::from_iter(replicas.iter().map(|at| at.copy)))?;
+        }
         Ok(Some(Self {
             open_id: directory.salt()?,
-            notes: NotesFile::open(&directory)?,
+            notes,
             lost_writes: (state.get().cache == Cache::Lost).into(),
             is_image_rolled_back,
             tracker: RwLock::new(tracker),

@@ -432,8 +432,16 @@ impl Directory for Disk {
     }
 
     /// A simulated rollback is that of a block device, which leaves no trace in a file's metadata.
-    fn metadata(&self, _name: &Path) -> Option<Metadata> {
-        None
+    /// Only the image has any, and not even a write changes it, so that it hides no missing sync.
+    fn metadata(&self, name: &Path) -> Option<Metadata> {
+        (name == Path::new(IMAGE)).then_some(Metadata {
+            device: (0, 0),
+            inode: 0,
+            created: (0, 0),
+            changed: (0, 0),
+            was_last_written: true,
+            can_revert_while_mounted: false,
+        })
     }
 
     fn salt(&self) -> io::Result<u64> {

@@ -77,7 +77,7 @@ impl World {
     }
 
     /// Has the controller abort the move, if there is one.
-    pub(crate) fn abort_move(&mut self) {
+    pub fn abort_move(&mut self) {
         self.registry.abort_move();
         self.send(None, Event::RecordReceived(self.registry.record().clone()));
     }

@@ -4,11 +4,12 @@
 //! This file has the steps of the guest and of the streams. [`driver`] and [`handoff`] run the
 //! hosts' state machines, and [`succession`] decides which host plays the owner's part.
 //! [`rollback`] and [`space`] hold the checks for reverted devices and for full ones, and
-//! [`pipelining`] runs the tracker's task.
+//! [`pipelining`] runs the tracker's task. [`returns`] has replicas take over retired images.
 
 mod driver;
 mod handoff;
 mod pipelining;
+mod returns;
 mod rollback;
 mod space;
 mod succession;

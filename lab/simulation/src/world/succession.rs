@@ -1,7 +1,6 @@
 //! Which host plays the owner's part: how that changes after a handoff, and the owner's restart.
 
-use tidewater_mirror::StandbySeed;
-use tidewater_ownership::{Epoch, Event, Position};
+use tidewater_ownership::{CopyId, Epoch, Event, Position};
 
 use super::{Peer, World, new_copy};
 use crate::agent::Agent;
@@ -58,21 +57,31 @@ impl World {
             (Peer::Standby, Some(standby)) => standby.location.copy,
             _ => new_copy(),
         };
-        let old = &mut self.peers[to as usize];
+        match self.peers[to as usize].agent.standby_seed {
+            Some(seed) if to == Peer::Destination && self.registry.is_evacuating => {
+                self.retire_and_succeed(to, Some(seed.checkpoint), successor);
+            }
+            _ => self.reuse_old_owners_image(to, successor),
+        }
+        self.registry.release_retired_copies();
+        self.known_record = self.registry.record().clone();
+        self.open_new_owner();
+    }
+
+    /// Makes a new copy from the old owner's image, which is now on `peer`.
+    fn reuse_old_owners_image(&mut self, peer: Peer, successor: CopyId) {
+        let old = &mut self.peers[peer as usize];
         let standby_seed = old
             .agent
             .standby_seed
             .filter(|_| old.volume.close().is_ok() && !old.disk.is_down());
         *old = Host::install(old.disk.clone(), successor, old.volume.size_bytes(), false);
-        if let Some(StandbySeed { checkpoint, point }) = standby_seed {
+        if let Some(seed) = standby_seed {
             old.volume
                 .replica()
-                .become_standby(checkpoint, point)
+                .become_standby(seed.checkpoint, seed.point)
                 .expect("the disk is sound");
         }
-        self.registry.release_retired_copies();
-        self.known_record = self.registry.record().clone();
-        self.open_new_owner();
     }
 
     fn open_new_owner(&mut self) {

@@ -111,6 +111,7 @@ impl Cluster {
             rank: 0,
             started_at: 0,
             background: false,
+            is_return: false,
         }
     }
 

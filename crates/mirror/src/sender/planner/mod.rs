@@ -29,7 +29,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_ownership::{CopyId, Sequence};
 use tidewater_volume::{
-    Backlog, COUNT_MAX, Checkpoint, CopyBatch, PeerTracker, ResumeState, Runs, StandbyProgress,
+    Backlog, Checkpoint, CopyBatch, PeerTracker, ResumeState, Runs, StandbyProgress, StreamGuard,
     Tracker, Volume,
 };
 
@@ -109,6 +109,7 @@ pub struct Outbound {
     volume: Arc<Volume>,
     tracker: Arc<Tracker>,
     peer_tracker: Arc<PeerTracker>,
+    _stream_guard: StreamGuard,
     reader: Arc<Reader>,
     /// The frames that have been planned, and that the caller has not yet taken.
     items: VecDeque<Item>,
@@ -164,9 +165,9 @@ struct StandbyState {
 }
 
 impl Outbound {
-    /// Starts a stream to `peer`, and plans its first frame. The stream resumes if the checkpoint
-    /// in the peer's hello is of the owner's lineage, and no older than the last that the owner
-    /// completed. Otherwise it starts a first pass. This may block on the disk.
+    /// Starts a stream to `peer`, and plans its first frame. The stream resumes if the owner has a
+    /// backlog that covers the checkpoint in the peer's hello. Otherwise it starts a first pass.
+    /// This may block on the disk.
     pub fn open(
         volume: &Arc<Volume>,
         peer: CopyId,
@@ -180,17 +181,14 @@ impl Outbound {
         let resume_state = known
             .as_ref()
             .map(|peer_tracker| peer_tracker.backlog().resume_state());
-        let shared = hello
-            .checkpoint
-            .filter(|theirs| theirs.number < COUNT_MAX)
-            .filter(|theirs| {
-                resume_state.is_some_and(|ours| {
-                    ours.lineage == theirs.lineage
-                        && (1..=theirs.number).contains(&ours.durable_checkpoint)
-                })
-            });
-        let (tracker, peer_tracker) = volume.track(|tracker| {
-            let peer_tracker = match tracker.peer_tracker(peer).filter(|_| shared.is_some()) {
+        let mut shared = None;
+        let (tracker, stream_guard, peer_tracker) = volume.track(|tracker| {
+            let resumable = match &hello.checkpoint {
+                Some(theirs) => tracker.resumable_peer_tracker(peer, theirs)?,
+                None => None,
+            };
+            shared = hello.checkpoint.filter(|_| resumable.is_some());
+            let peer_tracker = match resumable {
                 Some(peer_tracker) => peer_tracker,
                 None => {
                     let compare = hello.has_data || hello.point.is_some();
@@ -205,7 +203,11 @@ impl Outbound {
                     )?
                 }
             };
-            Ok((Arc::clone(tracker), peer_tracker))
+            Ok((
+                Arc::clone(tracker),
+                peer_tracker.begin_stream(),
+                peer_tracker,
+            ))
         })?;
 
         // The first recovery point must have every write that an earlier stream has sent early.
@@ -251,6 +253,7 @@ impl Outbound {
                 compressor: Compressor::default(),
             }),
             peer_tracker,
+            _stream_guard: stream_guard,
             items: VecDeque::new(),
             in_flight: InFlight::new(now),
             convergence: Convergence::default(),

@@ -11,6 +11,7 @@ use tidewater_ownership::{CopyId, Sequence};
 pub use self::early::Front;
 use super::mirror_queue::MirrorQueue;
 use super::rewrites::Rewrites;
+use crate::state::{COUNT_MAX, Checkpoint};
 use crate::storage::Limits;
 use crate::units::{BlockBitmap, BlockRange, BlockSet, PackedBlocks, in_memory};
 use crate::write_op::WriteOp;
@@ -45,6 +46,24 @@ impl ResumeState {
             compare,
             passes: 1,
             bytes_sent: 0,
+        }
+    }
+
+    /// Whether the backlog has every block that a replica at `checkpoint` may lack. That checkpoint
+    /// must be of the same lineage, and no older than the last that was completed.
+    pub fn covers(&self, checkpoint: &Checkpoint) -> bool {
+        self.lineage == checkpoint.lineage
+            && checkpoint.number < COUNT_MAX
+            && (1..=checkpoint.number).contains(&self.durable_checkpoint)
+    }
+
+    /// Returns the state for a `peer` that has taken over this peer's image. Its statistics start anew.
+    pub(crate) fn transferred_to(self, peer: CopyId) -> Self {
+        Self {
+            peer,
+            passes: 0,
+            bytes_sent: 0,
+            ..self
         }
     }
 }
@@ -183,6 +202,10 @@ impl Backlog {
     /// Returns the state as of the last completed checkpoint, with up-to-date statistics.
     pub fn resume_state(&self) -> ResumeState {
         self.resume_state
+    }
+
+    pub(crate) fn transfer_to(&mut self, peer: CopyId) {
+        self.resume_state = self.resume_state.transferred_to(peer);
     }
 
     /// Returns the blocks that the first pass has yet to reach. They extend to the end of the disk.

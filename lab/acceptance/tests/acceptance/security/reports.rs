@@ -53,6 +53,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
 fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport {
     CopyReport {
         attachments: Default::default(),
+        is_retiring: false,
         cannot_open: false,
         is_unreadable: false,
         drive: None,

@@ -1,0 +1,77 @@
+//! What a copy does so that a disk or a standby can later return to a host with only its changes.
+//!
+//! The owner keeps a *change record* for each retired copy that the disk's record marks as tracked, and
+//! that copy stores the *final checkpoint* from which the record counts. See
+//! [`tidewater_volume::Volume::store_final_checkpoint`]. If either is missing, the return compares hashes.
+
+use std::sync::Arc;
+
+use tidewater_ownership::{CopyId, DiskRecord, Epoch, Validity};
+use tidewater_volume::{Tracker, unblock};
+
+use super::handle::{LocalCopy, LocalRole};
+use super::task::CopyTask;
+
+/// Returns the peers whose backlogs an owner must keep.
+pub(super) fn backlogs_to_keep(record: &DiskRecord, tracker: &Tracker) -> Vec<CopyId> {
+    let mut kept = Vec::from_iter(record.replicas().map(|replica| replica.copy));
+    // A retired copy is discarded as soon as a new replica is to take over its image. Its change record
+    // is needed until that replica's first stream has opened.
+    if kept
+        .iter()
+        .any(|copy| tracker.peer_tracker(*copy).is_none())
+    {
+        kept.extend(tracker.peer_trackers().iter().map(|other| other.peer()));
+    }
+    kept.extend(record.tracked_retired_copies());
+    kept
+}
+
+impl LocalCopy {
+    /// Starts to track writes ahead of a handoff that brings a change record. The syncs that this takes
+    /// would otherwise lengthen the guest's pause.
+    pub(super) async fn prepare_change_record(&self, record: &DiskRecord) {
+        if !(record.moving.as_ref()).is_some_and(|job| job.leaves_change_record()) {
+            return;
+        }
+        let volume = Arc::clone(&self.volume);
+        let started = unblock(move || volume.track(|tracker| tracker.sync_image()));
+        if let Err(error) = started.await {
+            tracing::warn!(%error, "cannot start to track writes ahead of the handoff");
+        }
+    }
+}
+
+impl CopyTask {
+    /// Stores the final checkpoint of a copy that has just been retired, once its streams have ended.
+    pub(super) async fn finish_retiring(&mut self) {
+        if !self.copy.status.borrow().is_retiring || self.outgoing.is_stopping() {
+            return;
+        }
+        if self.deserves_final_checkpoint() {
+            self.inbound.end().await;
+            let handed_over = self.copy.standby_seed().map(|seed| seed.checkpoint);
+            let volume = Arc::clone(&self.copy.volume);
+            if let Err(error) = unblock(move || volume.store_final_checkpoint(handed_over)).await {
+                tracing::warn!(%error, "cannot store a final checkpoint, so a return will compare hashes");
+            }
+        }
+        (self.copy.status).send_modify(|status| status.is_retiring = false);
+        self.copy.context.report_due.notify_one();
+    }
+
+    fn deserves_final_checkpoint(&self) -> bool {
+        let copy = &self.copy;
+        let is_tracked = (copy.record_cache.record())
+            .is_some_and(|record| record.tracked_retired_copies().any(|id| id == copy.id()));
+        let epochs = copy.volume.epochs();
+        let is_known = if epochs.won > Epoch::UNINITIALIZED {
+            copy.standby_seed().is_some()
+        } else {
+            // An operator may have changed an imported file while this agent was down, knowing that
+            // its standby had been replaced.
+            copy.volume.identity().image.is_relative() || copy.local_role() == LocalRole::Replica
+        };
+        is_tracked && is_known && epochs.validity == Validity::Stale
+    }
+}

@@ -1,0 +1,125 @@
+//! New replicas that take over a retired copy's image, and resume from the owner's change record.
+
+use std::sync::Arc;
+
+use tidewater_ownership::{Change, CopyId, Event, Mode};
+use tidewater_volume::storage::{Directory, RESERVE_FILE};
+use tidewater_volume::{Checkpoint, Volume};
+
+use super::{Peer, World, new_copy};
+use crate::disk::{Fault, IMAGE};
+use crate::host::{Host, random_fault};
+use crate::registry::location;
+use crate::tolerate;
+
+impl World {
+    /// Makes every later move part of an evacuation, so that it leaves a change record.
+    pub fn record_changes(&mut self) {
+        self.registry.is_evacuating = true;
+    }
+
+    /// Retires the standby, and gives its image to a new standby.
+    pub fn return_standby(&mut self) {
+        if self.is_busy_with(Peer::Standby) {
+            return;
+        }
+        self.disconnect(Peer::Standby);
+        let successor = self.renew_copy_of(Peer::Standby);
+        let record = self.registry.record().clone();
+        self.raise(Some(Peer::Standby), Event::RecordReceived(record));
+        self.registry.release_retired_copies();
+        self.retire_and_succeed(Peer::Standby, None, successor);
+    }
+
+    /// Reverts the device of `peer` to when it last held a retired copy, whose image a new replica then
+    /// takes over for a second time.
+    pub(crate) fn return_again(&mut self, peer: Peer) {
+        let Some(files) = self.peers[peer as usize].when_retired.clone() else {
+            return;
+        };
+        if !self.is_busy_with(peer) {
+            self.disconnect(peer);
+            let successor = self.renew_copy_of(peer);
+            self.registry.release_retired_copies();
+            self.disk(Some(peer)).restore(files);
+            self.take_over_image(peer, successor);
+        }
+    }
+
+    /// Has the retired copy on `peer` store its final checkpoint, and replaces it with `successor`. While
+    /// the faults last, the host may crash at any step, or be rolled back.
+    pub(super) fn retire_and_succeed(
+        &mut self,
+        peer: Peer,
+        handed_over: Option<Checkpoint>,
+        successor: CopyId,
+    ) {
+        let host = &mut self.peers[peer as usize];
+        let strikes = |one_in: u8| self.has_faults && fastrand::u8(..one_in) == 0;
+        if strikes(4) {
+            host.disk.arm(random_fault(), fastrand::u32(..30));
+        }
+        if !host.disk.is_down() {
+            tolerate(host.volume.store_final_checkpoint(handed_over));
+        }
+        let earlier = host.when_retired.replace(host.disk.snapshot());
+        match earlier {
+            Some(files) if strikes(8) => host.disk.restore(files),
+            _ if strikes(2) => host.disk.crash(Fault::PowerCut),
+            _ if strikes(4) => host.disk.crash(Fault::Kill),
+            _ => {}
+        }
+        self.take_over_image(peer, successor);
+    }
+
+    /// Does what an agent does when it is told to make a replica on a host that has a discarded copy.
+    fn take_over_image(&mut self, peer: Peer, successor: CopyId) {
+        let host = &mut self.peers[peer as usize];
+        host.disk.heal();
+        let retired = if host.disk.is_down() {
+            host.disk.restart();
+            let reopened = Volume::open(Arc::new(host.disk.clone()));
+            reopened.expect("the disk is sound").map(Arc::new)
+        } else {
+            Some(Arc::clone(&host.volume))
+        };
+        let checkpoint = retired
+            .filter(|volume| volume.close().is_ok())
+            .and_then(|volume| volume.final_checkpoint());
+        trace!("  the {peer:?} takes over an image with the checkpoint {checkpoint:?}");
+        // A real replica has a directory of its own.
+        for (name, _) in host.disk.list() {
+            if name != *IMAGE && name != *RESERVE_FILE {
+                host.disk.remove(&name).expect("the disk is sound");
+            }
+        }
+        let when_retired = host.when_retired.take();
+        *host = Host::install(host.disk.clone(), successor, self.owner.size_bytes, false);
+        host.when_retired = when_retired;
+        if let Some(checkpoint) = checkpoint {
+            let resumed = host.volume.resume_from(&checkpoint, peer == Peer::Standby);
+            resumed.expect("the disk is sound");
+        }
+    }
+
+    /// Returns whether `peer` is part of a move or a handoff, and so cannot be replaced now.
+    fn is_busy_with(&self, peer: Peer) -> bool {
+        self.registry.record().moving.is_some()
+            || self.is_guest_paused()
+            || self.registry.may_name_owner(self.host(Some(peer)).copy())
+    }
+
+    /// Returns the id for a new copy in the part of `peer`, and lists it if it is the standby.
+    fn renew_copy_of(&mut self, peer: Peer) -> CopyId {
+        let copy = new_copy();
+        if peer == Peer::Standby {
+            self.registry.order(&Change::RemoveStandby);
+            self.registry.order(&Change::AddStandby {
+                location: location(copy),
+                mode: Mode::Async,
+            });
+            self.send(None, Event::RecordReceived(self.registry.record().clone()));
+        }
+        copy
+    }
+}
