@@ -293,6 +293,7 @@ pub struct MoveReport {
     pub error: Option<String>,
     /// Whether the destination has durably been sent every block once.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_copied: bool,
 }
 

@@ -151,6 +151,7 @@ pub struct Move {
     /// always held. It uses only what other streams leave of links and drives, never slows the guest,
     /// and gives way to any other move of its disk.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub background: bool,
     /// Whether the move brings a disk back to a host that an evacuation took it from.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -219,6 +220,7 @@ pub struct Standby {
     /// Whether the replacement is only being prepared. It is then sent to as a background move's
     /// destination is, and does not yet become the standby.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub background_replacement: bool,
 }
 

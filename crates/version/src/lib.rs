@@ -73,6 +73,9 @@ impl Version {
     /// The first version whose streams may carry data that is compressed with zstd.
     pub const ZSTD: Self = Self(9);
 
+    /// The first version that can store an evacuation which is only prepared, and its background moves.
+    pub const PREPARED_EVACUATIONS: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

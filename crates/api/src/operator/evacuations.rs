@@ -122,5 +122,6 @@ pub struct StartEvacuation {
     /// Only copies ahead, at the lowest priority. Nothing is cordoned or handed over until the
     /// evacuation is started.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub prepare: bool,
 }

@@ -33,4 +33,4 @@ pub(crate) use preparation::{drop_needless_replacement, order_evacuation, take_o
 pub(crate) use promotion::{PromotionObstacle, check_failover, check_promotion};
 pub(crate) use removal::{removal_steps, removed_hosts};
 pub(crate) use revise::{revise, revise_within};
-pub(crate) use upgrades::{admit_agent, finish_upgrade};
+pub(crate) use upgrades::{admit_agent, expect_version, finish_upgrade};

@@ -60,3 +60,15 @@ pub(crate) fn admit_agent(cluster: &Cluster, name: &str, version: Version) -> Ap
         ))
     })
 }
+
+/// Refuses a `feature` that some daemon may not understand, until the cluster has version `since`.
+pub(crate) fn expect_version(cluster: &Cluster, since: Version, feature: &str) -> ApiResult<()> {
+    let ours = cluster.catalog.cluster_version();
+    if ours >= since {
+        return Ok(());
+    }
+    Err(ApiError::conflict(format!(
+        "{feature} needs version {since}, and the cluster has version {ours}. Upgrade every daemon, \
+         and then run `tidewater upgrade finish`"
+    )))
+}

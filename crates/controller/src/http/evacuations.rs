@@ -8,6 +8,7 @@ use axum::{Extension, Json};
 use jiff::Timestamp;
 use tidewater_api::{Blocked, Evacuation, EvacuationState, StartEvacuation};
 use tidewater_ownership::{Change, Standby};
+use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
@@ -129,6 +130,9 @@ async fn plan_and_show(controller: &Controller, id: &str) -> Reply<Evacuation> {
 
 /// Builds the entry for a new evacuation, with the request's racks expanded into hosts.
 fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<EvacuationEntry> {
+    if request.prepare {
+        decide::expect_version(cluster, Version::PREPARED_EVACUATIONS, "--prepare")?;
+    }
     let mut hosts = BTreeSet::new();
     for host in &request.hosts {
         cluster.host_entry(host)?;

@@ -322,6 +322,9 @@ async fn as_problem(response: Response) -> ApiResult<Response> {
         text if text.is_empty() => {
             ApiError::not_found("there is no such call. /openapi.json lists them")
         }
+        text if text.contains("unknown field") => ApiError::invalid(format!(
+            "{text}. If that option is new, finish upgrading the cluster first"
+        )),
         text => ApiError::invalid(text),
     })
 }

@@ -153,6 +153,7 @@ pub(crate) struct Ending {
     pub is_unheard: bool,
     /// Whether the move was a background move that gave way to something else.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_withdrawn: bool,
     pub at: Timestamp,
 }
@@ -172,6 +173,7 @@ pub(crate) struct EvacuationEntry {
     pub error: Option<String>,
     /// Whether the evacuation has yet to be started. Its `state` is running or paused meanwhile.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_preparing: bool,
 }
 

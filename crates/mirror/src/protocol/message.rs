@@ -135,6 +135,7 @@ pub enum Content {
     /// The payload holds the data to write, compressed to this many bytes with LZ4.
     Compressed(u64),
     /// The payload holds the data to write, compressed to this many bytes with zstd.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     Zstd(u64),
 }
 
@@ -183,6 +184,7 @@ pub enum Reply {
     Busy,
     /// The receiver's host has no CPU time to spare for decompressing. This is sent only on a stream that
     /// has carried [`Content::Zstd`], because older senders do not know it.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     ShortOfCpu,
 }
 

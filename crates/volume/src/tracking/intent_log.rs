@@ -58,6 +58,7 @@ pub(crate) enum Entry {
     /// been lost, and the image is now durable.
     Reopened { staging_salt: u64 },
     /// The copy `to` has taken over the image of the peer `from`, and now has its backlog.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     Transferred { from: CopyId, to: CopyId },
 }
 

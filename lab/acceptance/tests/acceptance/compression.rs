@@ -11,7 +11,7 @@ use tidewater_rig::{Builder, Cluster, MoveState, TIMEOUT, image, wait_until};
 
 use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts, words};
 
-const DISK_BYTES: u64 = 24 * MIB;
+pub(crate) const DISK_BYTES: u64 = 24 * MIB;
 /// The machine that runs the tests may have no idle CPU, so most of them fix the budget.
 const WITH_CPUS: &str = "--compression-cpus 2";
 
@@ -21,17 +21,17 @@ fn hosts(source: &str, destination: &str) -> Result<Builder> {
     Ok((builder.args("ash", &words(source))).args("birch", &words(destination)))
 }
 
-/// Imports a disk of log lines on ash, and returns its image. LZ4 leaves about 0.55 of it, and zstd 0.3.
-fn import_log(cluster: &Cluster) -> Result<PathBuf> {
+/// Imports a disk of log lines on `host`, and returns its image. LZ4 leaves about 0.55 of it, and zstd 0.3.
+pub(crate) fn import_log(cluster: &Cluster, host: &str) -> Result<PathBuf> {
     let mut random = fastrand::Rng::with_seed(1);
     let line = || format!("a request was served, trace_id={:032x}\n", random.u128(..));
     let lines = std::iter::repeat_with(line).flat_map(String::into_bytes);
-    let path = cluster.node("ash").import_dir().join("log");
+    let path = cluster.node(host).import_dir().join("log");
     fs::write(
         &path,
         lines.take(DISK_BYTES.try_into()?).collect::<Vec<_>>(),
     )?;
-    cluster.cli().disk_import("log", &path, "ash")?;
+    cluster.cli().disk_import("log", &path, host)?;
     Ok(path)
 }
 
@@ -39,7 +39,7 @@ fn import_log(cluster: &Cluster) -> Result<PathBuf> {
 fn share_sent(hosts: Builder) -> Result<f64> {
     let mut share = 0.0;
     run_scenario(hosts, |cluster| {
-        let source = import_log(cluster)?;
+        let source = import_log(cluster, "ash")?;
         share = cluster.move_to("log", "birch")?.bytes_sent as f64 / DISK_BYTES as f64;
         image::ensure_identical(&source, &cluster.image("log", "birch")?)
     })?;
@@ -99,7 +99,7 @@ fn a_source_whose_cpus_are_busy_sends_mostly_raw_data() -> Result<()> {
 fn a_compressed_move_on_lanes_survives_crashes_of_both_ends_under_a_writing_guest() -> Result<()> {
     let source = format!("{WITH_CPUS} --lanes-above 1KB");
     run_scenario(hosts(&source, WITH_CPUS)?, |cluster| {
-        let source = import_log(cluster)?;
+        let source = import_log(cluster, "ash")?;
         let uri = cluster.node("ash").follow_uri("log");
         let guest = Guest::install(Layout::scattered(DISK_BYTES, 2 * MIB), &uri)?;
         let writing = guest.start_reconnecting(&uri, Pattern::Random)?;

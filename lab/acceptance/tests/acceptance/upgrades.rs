@@ -9,10 +9,11 @@ use serde_json::Value;
 use tidewater_acceptance::{Guest, Layout, Pattern, Writing};
 use tidewater_rig::{
     Builder, Cluster, Move, MoveState, Node, Role, StandbyState, Store, TIMEOUT, built_binary,
-    previous_binary, wait_for,
+    image, previous_binary, wait_for,
 };
 use tidewater_version::Version;
 
+use crate::compression::{DISK_BYTES, import_log};
 use crate::harness::{ClusterExt, GIB, MIB, run_scenario, words};
 
 const NEW: u32 = Version::CURRENT.0;
@@ -145,11 +146,48 @@ fn complete(cluster: &Cluster, job: &Move) -> Result<()> {
     Ok(())
 }
 
+/// Moves compressible data from a new agent to an old one, which cannot decode zstd.
+fn ensure_no_zstd_is_sent(cluster: &Cluster, new: &str, old: Option<&str>) -> Result<()> {
+    let old = old.context("there is no old destination")?;
+    let source = import_log(cluster, new)?;
+    let job = cluster.cli().move_start("log", &["--to", old])?;
+    let job = wait_for("the move to end", TIMEOUT, || {
+        let job = cluster.cli().move_show(&job.id)?;
+        ensure!(job.state.is_final() || has_met_unknown_frame(cluster.node(old))?);
+        Ok(job)
+    })?;
+    ensure!(
+        job.state == MoveState::Completed,
+        "{old} was sent a new message"
+    );
+    ensure!(job.bytes_sent > DISK_BYTES / 2, "{job:?}");
+    image::ensure_identical(&source, &cluster.image("log", old)?)
+}
+
+fn has_met_unknown_frame(node: &Node) -> Result<bool> {
+    Ok(node.log()?.contains("cannot be decoded"))
+}
+
+/// Asks for a feature of the new version, whose records an old controller cannot read.
+fn ensure_preparing_is_refused(cluster: &Cluster) -> Result<()> {
+    let cli = cluster.cli().with_binary(&built_binary()?);
+    let result = cli.run(&words("evacuate --host birch --prepare"));
+    let refusal = result.err().context("a new feature was used too early")?;
+    ensure!(
+        refusal.is_refusal() && refusal.message.contains("finish"),
+        refusal
+    );
+    Ok(())
+}
+
 #[test]
 fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
     let builder = (old_cluster()?.tls(true).controllers(3))
         .store(Store::Etcd { members: 3 })
-        .args(Role::Agent, &words("--uplink 20MB --lanes-above 1KB"));
+        .args(
+            Role::Agent,
+            &words("--uplink 20MB --lanes-above 1KB --compression-cpus 2"),
+        );
     run_scenario(builder, |cluster| {
         let cli = cluster.cli();
         let mut guests = Guests {
@@ -189,6 +227,8 @@ fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
         run_as(cluster, first, NEW)?;
         run_as(cluster, early, NEW)?;
         complete(cluster, to_early.next().context(too_few)?)?;
+        ensure_no_zstd_is_sent(cluster, early.name(), to_others.as_slice()[0].to.as_deref())?;
+        ensure_preparing_is_refused(cluster)?;
         guests.ensure_all_is_well()?;
 
         // A new leader has an old follower, because one controller has gone back.
@@ -196,6 +236,7 @@ fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
         run_as(cluster, old_leader, NEW)?;
         let undone = followers(cluster)?[0];
         run_as(cluster, undone, OLD)?;
+        ensure_preparing_is_refused(cluster)?;
         complete(cluster, to_others.next().context(too_few)?)?;
         guests.ensure_all_is_well()?;
 
@@ -224,11 +265,14 @@ fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
         }
         cluster.operate(&format!("evacuation show {id} --wait"))?;
         ensure!((cli.moves()?.iter()).all(|job| job.state == MoveState::Completed));
+        let prepared = cli
+            .with_binary(&built_binary()?)
+            .evacuate(&words("--host birch --prepare"))?;
+        cluster.operate(&format!("evacuation cancel {}", prepared.id))?;
         guests.ensure_all_is_well()?;
         guests.stop_and_verify()?;
         for node in cluster.nodes() {
-            let log = node.log()?;
-            ensure!(!log.contains("cannot be decoded"), "see {}", node.name());
+            ensure!(!has_met_unknown_frame(node)?, "see {}", node.name());
         }
 
         undone.stop()?;
