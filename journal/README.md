@@ -63,6 +63,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [unrecorded-loss](unrecorded-loss.md) | a failed sync is admitted even when the state file cannot be synced either |
 | [simulated-handoff](simulated-handoff.md) | the simulation drives the shipped state machine, and what it leaves out |
 | [overtaken-owners](overtaken-owners.md) | a former owner whose promotion was forgotten is no point of the disk; a rig timeout that did not hold |
+| [writes-after-a-forced-start](writes-after-a-forced-start.md) | the checker does not take a new guest's write for part of the point that a disk was started from |
 | [seeding-in-doubt](seeding-in-doubt.md) | an owner that has lost its sync standby starts no stream to another replica until it wins an epoch |
 | [retries-after-restore](retries-after-restore.md) | a retry that a replaced registry refuses exits 3, not 1 |
 | [unreadable-blocks](unreadable-blocks.md) | a block that a replica cannot read counts as different; a replica that cannot be opened is not erased |

@@ -513,6 +513,19 @@ impl DiskHistory {
         self.connections.push(connection);
     }
 
+    /// Whether `connection` sent its first request only after the operator had written the disk off
+    /// and had begun to start it by force. Such a guest writes on top of whichever copy was started.
+    /// An earlier guest must be disconnected if that copy lacks any write.
+    pub fn began_after_forced_start(&self, connection: &Connection) -> bool {
+        let written_off = self.written_off.unwrap_or(NEVER);
+        let first_request = connection.requests.first();
+        self.commands.iter().any(|command| {
+            command.order == Order::ForceStart
+                && command.span.start >= written_off
+                && first_request.is_some_and(|first| first.span.start >= command.span.start)
+        })
+    }
+
     /// When a promotion, or a forced start that may have chosen another copy, may have taken effect.
     /// One whose outcome is unknown may land late.
     pub fn promotions(&self) -> impl Iterator<Item = Span> {

@@ -29,10 +29,13 @@ pub(super) fn check<'a>(
     for connection in disk.connections.iter().filter(|one| !one.export.is_live()) {
         let image = image(connection, findings);
         let answered = connection.first_success();
+        // A new guest's write to a disk that was started from its standby is not part of the point.
         let writes = image
             .iter()
             .filter_map(|(_, content)| ledger.write_of(*content));
-        let newest = writes.max_by_key(|write| write.sent);
+        let newest = writes
+            .filter(|write| !disk.began_after_forced_start(write.connection))
+            .max_by_key(|write| write.sent);
         let mut demand = |breach, before, only_flushed, why: &dyn Fn() -> String| {
             let expectation = Expectation {
                 before,

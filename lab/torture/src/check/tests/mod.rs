@@ -3,6 +3,7 @@
 mod destroyed_replicas;
 mod excuses;
 mod fences;
+mod forced_starts;
 mod scenario;
 mod unreadable;
 
