@@ -17,7 +17,7 @@ lost, and a run ends whenever nobody can rule a loss out. A needless new run cos
 | More evidence, such as a revision that went back | The evidence can come too late. A restored store's revision soon passes the old one. |
 | A new run whenever any controller or member restarts | Every rolling restart would need a roll call, which waits for an operator if a host is down. |
 | A lease that the controllers keep alive | A snapshot contains the lease, and etcd renews every lease after an election. |
-| Read from a majority after every commit | It adds a round trip to every handoff's pause, and still cannot tell that a member restarted. |
+| Read from a majority after every commit | By itself it cannot tell that a member restarted. It was rejected for its round trip too, which proved to be necessary. |
 | **A run lasts while some client keeps its connections to a majority** | Chosen. A member can forget only by restarting, and that closes its connections. |
 
 The embedded store needs none of this. It draws a new name whenever a process opens it. For a failure within one process, see
@@ -40,8 +40,44 @@ leader and the size of etcd's member list. A client that was given fewer address
 6. **A new session asks to be vouched for,** by writing `tidewater/run-question`. A client whose session belongs to the run deletes that key.
    If none does within two seconds, the asker writes a new name to `tidewater/run`. Every session that sees the name change joins the new run.
 
-Every read and commit is a transaction that also reads the name. If its response has the confirmed name and term, and came on a connection
-that took part in the last confirmation, `status` needs no round trip. This takes one of etcd's 128 operations, so a transaction may have 127.
+Every read and commit is a transaction that also reads the name. This takes one of etcd's 128 operations, so a transaction may have 127.
+If the response has the confirmed name and term, and came on a connection that took part in the last confirmation, `status` needs only a
+[probe](#a-response-from-one-member-proves-nothing-about-the-others). Any other response needs a round.
+
+## A response from one member proves nothing about the others
+
+At first such an ordinary response needed nothing more. Then `a_client_that_is_given_one_address_still_counts_every_member` failed once, at
+c2c3abf on a busy machine. It restarts both followers, reads from the leader, and expects a new run. The leader's term and connection were
+unchanged, and the round that would have raised a doubt had not ended yet, so `status` named the old run.
+
+That test loses no commit, and so it was tempting to let it wait for a round. But the same gap hides a real loss, with faults that the
+promises cover. `a_paused_leader_that_resumes_beside_an_old_member_begins_a_run` showed this at its first attempt:
+
+1. The machine that has etcd's leader and a controller is paused.
+2. The other two members elect a leader, and commit something, which could be a promotion.
+3. One of them is rolled back to before the election, and the other is cut off.
+4. The paused leader resumes, and has a quorum in its old term. For the two seconds of its next round, the controller accepted reads and
+   commits that ignored the lost one. It could therefore have given a disk a second owner. The test checks the registry alone.
+
+The missing rule is that **a response counts only once a majority has answered on kept connections after it.**
+
+| option | verdict |
+| --- | --- |
+| Doubt the run when a connection closes | A machine that loses power closes nothing, and a paused client may read the response first. |
+| Trust a confirmation for less than an election timeout | The clock of a paused virtual machine may stand still, and no promise may depend on a clock. |
+| A round after every response | A round is three calls in a row, and waits 200 ms for a member that is silent. |
+| **A probe after every response** | Chosen. It is one call to each member at once, which involves no Raft, and it ends with the first majority. |
+
+A probe succeeds if a majority report the confirmed term and leader on kept connections. Those members have forgotten nothing, and any other
+leader would have needed one of them. If a probe fails or takes 200 ms, a round decides. Callers that wait together share one probe, and an
+etcd of one member needs none.
+
+These figures are from a debug build with three members on loopback, at a load average of about 60 on 32 cores. Each case ran twice.
+
+| | without probes | with probes |
+| --- | --- | --- |
+| one writer: the median of `status` after a commit, which itself took 1.8 to 2.0 ms | 4 µs | 0.64 and 0.72 ms |
+| 64 writers: commits a second, each followed by `status` | 5,379 and 5,049 | 4,735 and 3,453 |
 
 ## An embedded store that opens its file again
 
@@ -64,7 +100,7 @@ Each figure is from one run. The restarts were made without pre-vote, and each m
 
 | | |
 | --- | --- |
-| `status` when nothing is in doubt | 0.4 µs |
+| `status` when nothing is in doubt, and no response awaits a probe | 0.4 µs |
 | the first `status` of a client that is vouched for | 0.27 s |
 | the first `status` of a client that is alone | 2.0 s |
 | one member's use of a core: no clients, three clients, three clients while another member is down | 1.1%, 3.4%, 13% |

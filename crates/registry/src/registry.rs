@@ -59,8 +59,9 @@ pub trait Registry: fmt::Debug + Send + Sync {
     /// Names the store's current run, so that a caller can tell whether commits may have been lost.
     ///
     /// The answer covers every read and commit that this client completed before the call, but not
-    /// what a watch has delivered. The call needs no round trip unless something has failed. It can
-    /// take a few seconds when the client has just started, or has been cut off.
+    /// what a watch has delivered. After a read or a commit, the call takes one round trip to a
+    /// store that has several members. It can take a few seconds when the client has just started,
+    /// or has been cut off.
     async fn status(&self) -> Result<Status, Error>;
 
     /// Describes, for an operator, each part of the store that does not work now. The store as a

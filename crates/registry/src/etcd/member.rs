@@ -89,15 +89,20 @@ impl Member {
         }
     }
 
+    /// The number of the latest connection to this member, which may have closed since.
+    pub(super) fn connection(&self) -> u64 {
+        self.connection.load(SeqCst)
+    }
+
     /// Awaits `calls` to this member. Also returns the number of the connection that served them,
     /// unless the channel connected meanwhile, which leaves that unknown.
     pub(super) async fn on_one_connection<T>(
         &self,
         calls: impl Future<Output = Result<T, Failure>>,
     ) -> Result<(Option<u64>, T), Failure> {
-        let before = self.connection.load(SeqCst);
+        let before = self.connection();
         let result = calls.await?;
-        let after = self.connection.load(SeqCst);
+        let after = self.connection();
         Ok(((before == after).then_some(after), result))
     }
 

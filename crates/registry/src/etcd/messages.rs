@@ -262,6 +262,8 @@ impl Method for MemberStatus {
 
 #[derive(Clone, PartialEq, Message)]
 pub(super) struct MemberStatusResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
     /// The id of the member that this one takes for Raft's leader.
     #[prost(uint64, tag = "4")]
     pub leader: u64,

@@ -148,7 +148,7 @@ fn clients_that_start_together_agree_on_one_run() {
 
 /// The client's only thread is blocked, so a call that needed the network could not return.
 #[test]
-fn naming_the_run_after_a_commit_needs_no_round_trip() {
+fn naming_the_run_of_a_single_member_needs_no_round_trip() {
     let etcd = Etcd::start(1);
     let [client, other] = [(); 2].map(|()| Client::start(&etcd, 0));
     let run = client.run();
@@ -405,4 +405,45 @@ fn a_quorum_of_an_old_member_and_a_lagging_one_begins_a_run() {
     let new = clients[ash].run();
     assert_ne!(new, old);
     assert_run([&clients[cedar], &bystander], &new);
+}
+
+/// Birch leads, and is paused together with its client. Ash and cedar elect a leader and commit.
+/// Cedar returns with old data while ash is cut off, so birch resumes as the leader of its old term.
+/// Nothing in its responses shows that, and they reach the client before a round has ended.
+#[test]
+fn a_paused_leader_that_resumes_beside_an_old_member_begins_a_run() {
+    if !have_root() {
+        return;
+    }
+    let mut etcd = Etcd::start_apart(3);
+    let birch = etcd.leader();
+    let [ash, cedar] = [1, 2].map(|distance| (birch + distance) % 3);
+    let url = format!("etcd://{}", etcd.address(birch));
+    let sleeper = Client::start_at(etcd.place(birch).clone(), &url);
+    let old = sleeper.run();
+    sleeper.put("kept");
+    let other = Client::start(&etcd, ash);
+    assert_eq!(other.run(), old);
+    etcd.wait_until_healthy();
+    let before_the_commit = snapshot(&mut etcd, cedar);
+
+    sleeper.sleep_through(|| {
+        etcd.pause(birch);
+        separate(&etcd, birch, ash);
+        separate(&etcd, birch, cedar);
+        other.put("lost");
+        drop(other);
+        revert(&mut etcd, cedar, before_the_commit.path());
+        separate(&etcd, ash, cedar);
+        for (from, to) in [(birch, cedar), (cedar, birch)] {
+            let unblocked = (etcd.network()).unblock(&[etcd.place(from)], &[etcd.place(to)]);
+            unblocked.expect("end a partition");
+        }
+        etcd.restart(cedar);
+        etcd.resume(birch);
+        etcd.wait_until_serving_or_ended(birch);
+    });
+
+    assert_eq!(sleeper.get(), b"kept");
+    assert_ne!(sleeper.run(), old);
 }

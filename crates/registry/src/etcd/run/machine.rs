@@ -5,6 +5,11 @@
 //! as a majority of the members answer on connections that the client has kept, and no commit is
 //! lost within a session.
 //!
+//! One member's response proves nothing about the others, which may have restarted since the last
+//! round. So a response counts only after a later round, or after a later *probe*. A probe is
+//! cheaper than a round: it asks each member for its term and leader, and ends with the first
+//! majority that answers on kept connections.
+//!
 //! A run is a chain of overlapping sessions, of any clients. Its name is stored in etcd. A client
 //! that begins a session does not know what happened before, so it writes a *question*. A client
 //! whose session already belongs to the run vouches for it by deleting the question. If no client
@@ -48,6 +53,15 @@ pub(super) struct Answer {
     pub question: Option<String>,
 }
 
+/// One member's answer to a probe.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ProbeAnswer {
+    /// The number of the connection, if it is known.
+    pub connection: Option<u64>,
+    pub term: u64,
+    pub leader: u64,
+}
+
 /// What the client must do after a round.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Action {
@@ -64,7 +78,7 @@ pub(super) enum Action {
     },
 }
 
-/// One client's knowledge of the run. Only one round may be open at a time.
+/// One client's knowledge of the run. Only one round and one probe may be open at a time.
 #[derive(Debug, Default)]
 pub(super) struct RunMachine {
     session: Option<Session>,
@@ -82,6 +96,10 @@ pub(super) struct RunMachine {
     revision_before_round: u64,
     /// A run that has certainly lost commits, so that nobody's word for it counts.
     refuted: Option<String>,
+    /// How many responses have called for a probe.
+    responses: u64,
+    /// How many of those responses had arrived before the last finished probe began.
+    probed_responses: u64,
 }
 
 /// A period in which this client has kept its connections to a majority of the members.
@@ -91,6 +109,7 @@ struct Session {
     kept: BTreeMap<u64, u64>,
     /// The members that took part in the last confirmation.
     present: Vec<u64>,
+    voters: usize,
     term: u64,
     leader: u64,
     run: Option<String>,
@@ -114,12 +133,54 @@ impl RunMachine {
         if session.is_some_and(|session| session.run == response.run) {
             self.revision = self.revision.max(response.revision);
         }
-        if !session.is_some_and(|session| session.covers(response)) {
+        match session.filter(|session| session.covers(response)) {
+            None => self.doubted_round = self.round,
+            // An only member is a majority by itself.
+            Some(session) if session.voters == 1 => {}
+            Some(_) => self.responses += 1,
+        }
+    }
+
+    /// Returns how many responses have called for a probe.
+    pub(super) fn responses(&self) -> u64 {
+        self.responses
+    }
+
+    /// Whether a probe has followed the first `responses` responses.
+    pub(super) fn has_probed(&self, responses: u64) -> bool {
+        self.probed_responses >= responses
+    }
+
+    /// Whether a probe asks on this connection. It does if that took part in the last confirmation.
+    pub(super) fn probes(&self, connection: u64) -> bool {
+        self.session.as_ref().is_some_and(|session| {
+            let mut present = session.present.iter();
+            present.any(|member| session.kept.get(member) == Some(&connection))
+        })
+    }
+
+    /// Whether a majority has neither restarted nor seen an election since the last confirmation,
+    /// given at most one answer on each connection. No other leader can then have committed anything.
+    pub(super) fn is_probe_successful(&self, answers: &[ProbeAnswer]) -> bool {
+        self.session.as_ref().is_some_and(|session| {
+            let is_unchanged = |answer: &&ProbeAnswer| {
+                answer.connection.is_some_and(|number| self.probes(number))
+                    && (answer.term, answer.leader) == (session.term, session.leader)
+            };
+            answers.iter().filter(is_unchanged).count() > session.voters / 2
+        })
+    }
+
+    /// Ends a probe that began after `responses` responses. If it has failed, a round must decide.
+    pub(super) fn end_probe(&mut self, responses: u64, answers: &[ProbeAnswer]) {
+        self.probed_responses = responses;
+        if !self.is_probe_successful(answers) {
             self.doubted_round = self.round;
         }
     }
 
-    /// Returns the round that must confirm the run before it covers every response so far.
+    /// Returns the round that must confirm the run before it covers every response so far. The
+    /// caller must first have had its responses probed.
     pub(super) fn round_needed(&self) -> u64 {
         self.doubted_round + 1
     }
@@ -232,6 +293,7 @@ impl Session {
         Self {
             kept: BTreeMap::new(),
             present: Vec::new(),
+            voters: answer.voters,
             term: answer.response.term,
             leader: answer.leader,
             run: answer.response.run.clone(),
@@ -245,7 +307,7 @@ impl Session {
         kept.is_some_and(|kept| Some(*kept) == response.connection)
     }
 
-    /// Whether the last confirmation also holds for this response. Comparing terms is not enough
+    /// Whether this response agrees with the last confirmation. Comparing terms is not enough
     /// for a member that was absent, because a member that forgets its vote lets a term recur.
     fn covers(&self, response: &Response) -> bool {
         self.has_kept(response)
@@ -286,6 +348,7 @@ impl Session {
             }
         }
         (self.term, self.leader) = (oldest.response.term, oldest.leader);
+        self.voters = oldest.voters;
         self.unconfirmed_for = Duration::ZERO;
         // If the name has changed, the new run began within this session, which saw all of it.
         let is_renamed = self.run != oldest.response.run;

@@ -12,13 +12,14 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
     task::AbortHandle,
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use self::machine::{Action, Answer, Response, RunMachine};
+use self::machine::{Action, Answer, ProbeAnswer, Response, RunMachine};
 use super::{
     connection::Connector,
     keys::{QUESTION, RUN},
@@ -36,6 +37,8 @@ const DEGRADED_POLL_INTERVAL: Duration = Duration::from_millis(30);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a round waits for the other members once it has a majority.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a probe waits for a majority, before it leaves the decision to a round.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The time allowed for naming the run, and for a write. It is the same as for any other request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const UNCONFIRMED: &str = "it cannot be confirmed with a majority of etcd's members that no commit \
@@ -48,18 +51,23 @@ const UNCONFIRMED: &str = "it cannot be confirmed with a majority of etcd's memb
 pub(super) struct RunMonitor {
     poller: Poller,
     task: OnceLock<AbortHandle>,
+    /// Held during a probe. All the callers that wait meanwhile share the next one.
+    probing: tokio::sync::Mutex<()>,
 }
 
 impl RunMonitor {
     pub(super) fn new(members: Vec<Arc<Member>>, connector: Arc<Connector>) -> Self {
         let poller = Poller {
-            members,
+            members: Arc::new(Mutex::new(members)),
             connector,
             machine: watch::Sender::default(),
             round_wanted: Arc::default(),
         };
-        let task = OnceLock::new();
-        Self { poller, task }
+        Self {
+            poller,
+            task: OnceLock::new(),
+            probing: tokio::sync::Mutex::default(),
+        }
     }
 
     /// Notes a response, which later calls of [`name`](Self::name) must cover.
@@ -75,6 +83,7 @@ impl RunMonitor {
     pub(super) async fn name(&self) -> Result<String, Error> {
         self.task
             .get_or_init(|| tokio::spawn(self.poller.clone().run()).abort_handle());
+        self.probe_if_needed().await;
         let mut machine = self.poller.machine.subscribe();
         let round = machine.borrow().round_needed();
         if machine.borrow().name_as_of(round).is_none() {
@@ -87,6 +96,26 @@ impl RunMonitor {
         };
         name.ok_or_else(|| Error::Unavailable(UNCONFIRMED.into()))
     }
+
+    /// Returns once a probe has followed every response so far.
+    async fn probe_if_needed(&self) {
+        let machine = &self.poller.machine;
+        let needed = machine.borrow().responses();
+        if machine.borrow().has_probed(needed) {
+            return;
+        }
+        let _probing = self.probing.lock().await;
+        if machine.borrow().has_probed(needed) {
+            return;
+        }
+        let responses = machine.borrow().responses();
+        let answers = self.poller.probe_members().await;
+        machine.send_if_modified(|machine| {
+            machine.end_probe(responses, &answers);
+            // Only rounds are waited for, and a probe ends none.
+            false
+        });
+    }
 }
 
 impl Drop for RunMonitor {
@@ -97,10 +126,10 @@ impl Drop for RunMonitor {
     }
 }
 
-/// The task that runs the rounds.
+/// Runs the rounds, as a task, and the probes.
 #[derive(Clone, Debug)]
 struct Poller {
-    members: Vec<Arc<Member>>,
+    members: Arc<Mutex<Vec<Arc<Member>>>>,
     connector: Arc<Connector>,
     machine: watch::Sender<RunMachine>,
     round_wanted: Arc<Notify>,
@@ -117,7 +146,7 @@ struct Round {
 }
 
 impl Poller {
-    async fn run(mut self) {
+    async fn run(self) {
         let mut last_round_end = Instant::now();
         loop {
             self.machine.send_modify(RunMachine::begin_round);
@@ -151,7 +180,7 @@ impl Poller {
     async fn poll_members(&self) -> Round {
         let started_at = Instant::now();
         let mut deadline = started_at + ROUND_TIMEOUT;
-        let mut polls: FuturesUnordered<_> = (self.members.iter().cloned())
+        let mut polls: FuturesUnordered<_> = (self.members().into_iter())
             .map(|member| async move { (poll(&member).await, member) })
             .collect();
         let mut round = Round::default();
@@ -177,15 +206,41 @@ impl Poller {
         round
     }
 
+    /// Collects answers until the probe has succeeded, has failed or is late.
+    async fn probe_members(&self) -> Vec<ProbeAnswer> {
+        let deadline = Instant::now() + PROBE_TIMEOUT;
+        // The slowest call finishes in its own task. Cancelling it would reset an HTTP/2 stream in
+        // every probe, and HTTP/2 libraries close a connection that has too many resets.
+        let mut calls: FuturesUnordered<_> = (self.members().into_iter())
+            .filter(|member| self.machine.borrow().probes(member.connection()))
+            .map(|member| tokio::spawn(timeout(ROUND_TIMEOUT, probe(member))))
+            .collect();
+        let mut answers = Vec::new();
+        while !self.machine.borrow().is_probe_successful(&answers)
+            && let Ok(Some(result)) = timeout_at(deadline, calls.next()).await
+        {
+            match result {
+                Ok(Ok(Ok(answer))) => answers.push(answer),
+                failure => tracing::trace!(?failure, "a member of etcd is absent from a probe"),
+            }
+        }
+        answers
+    }
+
+    fn members(&self) -> Vec<Arc<Member>> {
+        self.members.lock().clone()
+    }
+
     /// Connects to the advertised addresses too, if the client was given too few of its own.
-    fn add_missing_members(&mut self, round: &Round) {
-        if self.members.len() >= round.advertised.len() {
+    fn add_missing_members(&self, round: &Round) {
+        let mut members = self.members.lock();
+        if members.len() >= round.advertised.len() {
             return;
         }
         for &address in &round.advertised {
-            if self.members.iter().all(|member| member.address != address) {
+            if members.iter().all(|member| member.address != address) {
                 let member = Member::new(address, &self.connector);
-                self.members.push(Arc::new(member));
+                members.push(Arc::new(member));
             }
         }
     }
@@ -245,6 +300,17 @@ async fn poll(member: &Member) -> Result<(Answer, Vec<SocketAddr>), Failure> {
         .iter()
         .filter_map(|listed| listed.client_urls.iter().find_map(address_in));
     Ok((answer, advertised.collect()))
+}
+
+/// Asks a member for its term and leader, which it knows without asking any other member.
+async fn probe(member: Arc<Member>) -> Result<ProbeAnswer, Failure> {
+    let call = member.call(MemberStatus {});
+    let (connection, status) = member.on_one_connection(call).await?;
+    Ok(ProbeAnswer {
+        connection,
+        term: status.header.term,
+        leader: status.leader,
+    })
 }
 
 fn describe(connection: Option<u64>, response: &TxnResponse) -> Response {

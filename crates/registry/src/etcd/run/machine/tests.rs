@@ -78,6 +78,25 @@ impl Story {
         }
     }
 
+    fn probe_answers(&self, connections: &[u64]) -> Vec<ProbeAnswer> {
+        let answer = |&connection| ProbeAnswer {
+            connection: Some(connection),
+            term: self.term,
+            leader: self.leader,
+        };
+        connections.iter().map(answer).collect()
+    }
+
+    /// Runs a probe in which these connections answer.
+    fn probe(&mut self, connections: &[u64]) {
+        let answers = self.probe_answers(connections);
+        self.machine.end_probe(self.machine.responses(), &answers);
+    }
+
+    fn is_probed(&self) -> bool {
+        self.machine.has_probed(self.machine.responses())
+    }
+
     fn elect(&mut self, leader: u64) {
         self.term += 1;
         self.leader = leader;
@@ -158,11 +177,46 @@ fn a_client_vouches_only_with_a_majority_of_kept_connections() {
 }
 
 #[test]
-fn an_ordinary_response_needs_no_round() {
+fn an_ordinary_response_needs_a_probe_and_no_round() {
     let mut story = Story::vouched();
     story.revision += 5;
     story.machine.observe(&story.response(2));
+    assert!(!story.is_probed());
+    story.probe(&[2, 3]);
+    assert!(story.is_probed());
     assert_eq!(story.name(), Some("old"));
+}
+
+#[test]
+fn a_probe_does_not_cover_a_response_that_arrives_during_it() {
+    let mut story = Story::vouched();
+    story.machine.observe(&story.response(1));
+    let (responses, answers) = (story.machine.responses(), story.probe_answers(&[1, 2]));
+    story.machine.observe(&story.response(1));
+    story.machine.end_probe(responses, &answers);
+    assert!(!story.is_probed());
+}
+
+#[test]
+fn a_probe_without_an_unchanged_majority_needs_a_round() {
+    let probes: [fn(&mut Story); 4] = [
+        |story| story.probe(&[1]),
+        |story| story.probe(&[1, 12, 13]),
+        |story| {
+            story.term += 1;
+            story.probe(&[1, 2, 3]);
+        },
+        |story| {
+            story.leader = 2;
+            story.probe(&[1, 2, 3]);
+        },
+    ];
+    for probe in probes {
+        let mut story = Story::vouched();
+        story.machine.observe(&story.response(1));
+        probe(&mut story);
+        assert_eq!(story.name(), None);
+    }
 }
 
 #[test]
