@@ -358,6 +358,16 @@ impl Client {
         self.steer_evacuation(id, "start").await
     }
 
+    /// Uncordons an evacuation's hosts, and orders a new evacuation that brings back what left them.
+    pub async fn return_evacuation(
+        &self,
+        id: &str,
+        request: &ReturnEvacuation,
+    ) -> ClientResult<Evacuation> {
+        let path = format!("/v1/evacuations/{}/return", segment(id)?);
+        self.send(Method::POST, &path, request).await
+    }
+
     /// Stops an evacuation from admitting moves. Moves that were admitted carry on.
     pub async fn pause_evacuation(&self, id: &str) -> ClientResult<Evacuation> {
         self.steer_evacuation(id, "pause").await

@@ -17,7 +17,10 @@ pub struct Evacuation {
     /// Whether the evacuation only copies ahead, and has yet to be started. It may be paused as well.
     #[serde(default)]
     pub is_preparing: bool,
-    /// The hosts that are to be emptied.
+    /// For a return, the id of the evacuation whose disks and standbys it brings back.
+    #[serde(default)]
+    pub returns: Option<String>,
+    /// The hosts that are to be emptied or, by a return, filled again.
     #[schema(value_type = Vec<String>)]
     pub hosts: Vec<HostName>,
     /// The latest move of each disk. It is empty in a list of evacuations.
@@ -124,4 +127,12 @@ pub struct StartEvacuation {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub prepare: bool,
+}
+
+/// A request to bring back what an evacuation took away.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReturnEvacuation {
+    /// Each move stays `ready` until it is completed or aborted, for orchestrators.
+    pub hold: bool,
 }

@@ -7,6 +7,7 @@ use tidewater_api::MoveState;
 use tidewater_ownership::{DiskId, DiskRecord};
 
 use super::moves::is_copied;
+use super::returns::remaining_to_return;
 use super::standbys::is_seeded;
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, Versioned};
@@ -31,11 +32,14 @@ impl RemainingWork<'_> {
     }
 }
 
-/// What is still on the hosts of `evacuation`.
+/// What is still on the hosts of `evacuation` or, if that is a return, has yet to come back.
 pub(crate) fn remaining_work<'a>(
     cluster: &'a Cluster,
     evacuation: &EvacuationEntry,
 ) -> RemainingWork<'a> {
+    if evacuation.is_return() {
+        return remaining_to_return(cluster, evacuation);
+    }
     let mut remaining = RemainingWork::default();
     for host in &evacuation.hosts {
         for record in cluster

@@ -8,6 +8,7 @@ mod drives;
 mod evacuations;
 mod moves;
 mod power_off;
+mod returns;
 mod space;
 mod standbys;
 
@@ -18,6 +19,7 @@ pub(crate) use moves::{
     move_stats, silent_seconds, source_problem,
 };
 pub(crate) use power_off::{Obstacle, power_off_obstacles};
+pub(crate) use returns::{destinations, has_retiring_copies, homes, homes_to_restore};
 pub(crate) use space::{is_short_of_space, shortage};
 pub(crate) use standbys::{
     awaits_successor, has_lost_point, has_unrecorded_point, is_caught_up, is_lag_reported,

@@ -2,6 +2,7 @@
 
 use tidewater_ownership::{DiskName, HostName, Role};
 
+use super::returns::has_retiring_copies;
 use crate::cluster::Cluster;
 
 /// One reason why a host must stay on.
@@ -17,6 +18,8 @@ pub(crate) enum Obstacle {
     Guest,
     /// The agent has just started, and does not know yet whether a disk's guest will reconnect.
     UnknownGuest,
+    /// A copy that has just been retired is storing what a return needs. This only saves time later.
+    Retiring,
 }
 
 /// Each obstacle to powering `host` off, with the disk that it concerns, if it concerns one.
@@ -43,6 +46,7 @@ pub(crate) fn power_off_obstacles<'a>(
     let general = [
         (!cluster.is_up(host)).then_some(Obstacle::Silent),
         (cluster.has_unsettled_disks(host)).then_some(Obstacle::Unsettled),
+        has_retiring_copies(cluster, host).then_some(Obstacle::Retiring),
     ];
     (general.into_iter().flatten().map(|it| (it, None)))
         .chain(copies)

@@ -13,6 +13,7 @@ mod planner_input;
 mod preparation;
 mod promotion;
 mod removal;
+mod returns;
 mod revise;
 mod upgrades;
 
@@ -32,5 +33,6 @@ pub(crate) use planner_input::{bare_sites, placements, planner_disk, planner_inp
 pub(crate) use preparation::{drop_needless_replacement, order_evacuation, take_over};
 pub(crate) use promotion::{PromotionObstacle, check_failover, check_promotion};
 pub(crate) use removal::{removal_steps, removed_hosts};
+pub(crate) use returns::{existing_return, order_return, returning_disks, uncordons};
 pub(crate) use revise::{revise, revise_within};
 pub(crate) use upgrades::{admit_agent, expect_version, finish_upgrade};

@@ -8,6 +8,7 @@ use tidewater_api::{EvacuationState, MoveState};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName, Role};
 
 use super::preparation::take_over;
+use super::returns::add_returns;
 use crate::assess;
 use crate::cluster::Cluster;
 use crate::planner::{Disk, Drives, Holding, Job, MoveStage, Order, Site, Sites};
@@ -231,7 +232,9 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
             .collect(),
         siblings: siblings_host(cluster, record),
         order: None,
+        home: None,
         standby_must_leave: false,
+        standby_home: None,
         job,
     }
 }
@@ -268,6 +271,7 @@ pub(crate) fn planner_input(
     for evacuation in cluster
         .catalog
         .active_evacuations()
+        .filter(|evacuation| !evacuation.is_return())
         .map(|evacuation| &evacuation.value)
         .chain(proposed)
     {
@@ -297,6 +301,7 @@ pub(crate) fn planner_input(
                 .standby_must_leave = true;
         }
     }
+    add_returns(cluster, &mut disks);
     (sites, disks.into_values().collect())
 }
 

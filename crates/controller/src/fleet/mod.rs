@@ -290,6 +290,11 @@ impl Fleet {
             let before = previous.and_then(|previous| previous.moves.get(&report.id));
             before.is_none_or(|before| before.phase != report.phase)
         });
+        let has_retired_copy = report.copies.iter().any(|copy| {
+            let before = previous.and_then(|previous| previous.copies.get(&copy.copy));
+            let has_retired = |it: &CopyReport| it.state == CopyState::Stale && !it.is_retiring;
+            has_retired(copy) && before.is_some_and(|before| !has_retired(before))
+        });
         self.apply_copy_reports(catalog, host, &report.copies);
         let lag_bounds = std::mem::take(&mut report.lag_bounds);
         let status = HostStatus::new(report, now, measured, self.hosts.remove(host));
@@ -303,7 +308,7 @@ impl Fleet {
         self.apply_lag_bounds(catalog, host, &status, lag_bounds);
         self.apply_move_reports(catalog, host, &status);
         self.hosts.insert(host.clone(), status);
-        changed_phase || has_failed_creation
+        changed_phase || has_failed_creation || has_retired_copy
     }
 
     /// Raises the high-water marks of the host's live copies, and notes which standbys are seeded.

@@ -1,12 +1,12 @@
 //! The calls that order, show and steer evacuations. They only store the order, which the leader's
 //! planning task carries out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use jiff::Timestamp;
-use tidewater_api::{Blocked, Evacuation, EvacuationState, StartEvacuation};
+use tidewater_api::{Blocked, Evacuation, EvacuationState, ReturnEvacuation, StartEvacuation};
 use tidewater_ownership::{Change, Standby};
 use tidewater_version::Version;
 use utoipa_axum::routes;
@@ -27,6 +27,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(list_evacuations, evacuate))
         .routes(routes!(show_evacuation))
         .routes(routes!(start_evacuation))
+        .routes(routes!(return_evacuation))
         .routes(routes!(pause_evacuation))
         .routes(routes!(resume_evacuation))
         .routes(routes!(cancel_evacuation))
@@ -150,11 +151,8 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
     if hosts.is_empty() {
         return Err(ApiError::invalid("name the hosts or racks to evacuate"));
     }
-    Ok(EvacuationEntry {
-        id: format!(
-            "{:012x}",
-            uuid::Uuid::new_v4().as_u64_pair().1 & 0xffff_ffff_ffff
-        ),
+    let mut entry = EvacuationEntry {
+        id: new_id(),
         hosts: hosts.into_iter().cloned().collect(),
         state: EvacuationState::Running,
         hold: request.hold,
@@ -164,7 +162,59 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
         ended_at: None,
         error: None,
         is_preparing: request.prepare,
-    })
+        homes: BTreeMap::new(),
+        returns: None,
+        returned_by: None,
+    };
+    if !entry.is_preparing {
+        entry.homes = assess::homes(cluster, &entry);
+    }
+    Ok(entry)
+}
+
+fn new_id() -> String {
+    let random = uuid::Uuid::new_v4().as_u64_pair().1;
+    format!("{:012x}", random & 0xffff_ffff_ffff)
+}
+
+/// Uncordons the hosts of an evacuation that has ended, and brings back the disks and standbys that left
+/// them. The answer is a new evacuation, which is shown, paused and cancelled like any other. If such a
+/// return is under way or has completed, that one is the answer.
+#[utoipa::path(post, path = "/v1/evacuations/{id}/return", tag = "evacuations", params(("id" = String, Path)),
+    responses((status = OK, body = Evacuation)))]
+async fn return_evacuation(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+    Json(request): Json<ReturnEvacuation>,
+) -> Reply<Evacuation> {
+    controller.await_hosts().await;
+    // The hosts are opened first, so that a request which is cut short is completed by its retry.
+    let uncordons = controller.read_current(|cluster| {
+        let entry = cluster.evacuation_entry(&id)?;
+        Ok(match decide::existing_return(cluster, entry)? {
+            Some(_) => Vec::new(),
+            None => decide::uncordons(cluster, entry),
+        })
+    });
+    controller
+        .commit_all(uncordons.await?, &caller.name)
+        .await?;
+    let decision = controller.decide(&caller, |cluster| {
+        let entry = cluster.evacuation_entry(&id)?;
+        if let Some(existing) = decide::existing_return(cluster, entry)? {
+            return Ok((cluster.new_update(), existing));
+        }
+        if !decide::uncordons(cluster, entry).is_empty() {
+            return Err(ApiError::conflict("a host has just changed. Try again"));
+        }
+        let new = new_id();
+        Ok((
+            decide::order_return(cluster, entry, &new, request.hold),
+            new,
+        ))
+    });
+    plan_and_show(&controller, &decision.await?).await
 }
 
 /// Lets a prepared evacuation cordon its hosts, send what is left and hand its disks over. It need not
@@ -190,6 +240,7 @@ async fn start_evacuation(
         let started = EvacuationEntry {
             state: EvacuationState::Running,
             is_preparing: false,
+            homes: assess::homes(cluster, entry),
             ..entry.value.clone()
         };
         let edit = cluster.new_update().replace(&*id, Some(entry), &started);

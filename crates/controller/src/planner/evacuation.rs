@@ -97,7 +97,7 @@ impl Round {
         for (index, disk) in self.disks.iter().enumerate() {
             if disk.order.is_some() && disk.job.as_ref().is_none_or(|job| job.planned) {
                 groups
-                    .entry(disk.vm.as_deref().ok_or(disk.id))
+                    .entry((disk.vm.as_deref().ok_or(disk.id), &disk.home))
                     .or_default()
                     .push(index);
             }

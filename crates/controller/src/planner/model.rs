@@ -92,6 +92,10 @@ pub struct Disk {
     pub order: Option<Order>,
     /// Whether an evacuation wants its standby elsewhere, or is preparing for that.
     pub standby_must_leave: bool,
+    /// The only host that the disk may go to, if its evacuation is a return.
+    pub home: Option<HostName>,
+    /// The only host that the standby may go to, if a return wants it elsewhere.
+    pub standby_home: Option<HostName>,
     /// The disk's move, queued or under way.
     pub job: Option<Job>,
 }

@@ -4,6 +4,7 @@
 //! other candidate gets a [`Cost`], and the lowest cost wins.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use tidewater_ownership::HostName;
 
@@ -23,11 +24,7 @@ pub enum Purpose {
 }
 
 /// No host can take the copy. Each host is counted under the first reason that ruled it out.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "of the other hosts, {down} are down, {cordoned} cordoned, {full} without room, and \
-     {occupied} hold a copy already. Add a host, free some space, or `tidewater host uncordon` one"
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct NoPlace {
     /// The hosts that are down.
     pub down: usize,
@@ -37,6 +34,34 @@ pub struct NoPlace {
     pub full: usize,
     /// The hosts that already have a copy which rules out another.
     pub occupied: usize,
+    /// Whether only one host was considered, because the copy is returning to it.
+    pub is_home: bool,
+}
+
+impl fmt::Display for NoPlace {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self {
+            down,
+            cordoned,
+            full,
+            occupied,
+            is_home,
+        } = *self;
+        if !is_home {
+            return write!(
+                formatter,
+                "of the other hosts, {down} are down, {cordoned} cordoned, {full} without room, and \
+                 {occupied} hold a copy already. Add a host, free some space, or `tidewater host uncordon` one"
+            );
+        }
+        let problem = match (down, cordoned, full) {
+            (1, ..) => "is down",
+            (_, 1, _) => "is cordoned",
+            (.., 1) => "has no room",
+            _ => "has another copy of the disk",
+        };
+        write!(formatter, "the host that it left {problem}")
+    }
 }
 
 /// The drawbacks of one host. Costs are compared field by field, so an earlier field outweighs all
@@ -112,7 +137,16 @@ pub(super) fn place_together(
         .map(|disk| Constraints::new(sites, disk, purpose))
         .collect();
     let mut faultless = 0;
-    for (number, (host, site)) in (0..).zip(candidates(sites, disks)) {
+    let home = disks.first().and_then(|disk| match purpose {
+        Purpose::Move => disk.home.as_ref(),
+        Purpose::Standby => disk.standby_home.as_ref(),
+    });
+    no_place.is_home = home.is_some();
+    let at_home = home.and_then(|host| sites.hosts.get_key_value(host));
+    let anywhere = home.is_none().then(|| candidates(sites, disks));
+    for (number, (host, site)) in
+        (0..).zip(at_home.into_iter().chain(anywhere.into_iter().flatten()))
+    {
         if faultless == CANDIDATES_MAX {
             break;
         }

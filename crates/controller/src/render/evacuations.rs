@@ -58,7 +58,11 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         id: entry.id.clone(),
         state,
         is_preparing: entry.is_preparing && is_active,
-        hosts: entry.hosts.clone(),
+        returns: entry.returns.clone(),
+        hosts: (entry.returns.as_ref())
+            .and_then(|original| cluster.catalog.evacuations.get(original))
+            .map_or(&entry.hosts, |original| &original.hosts)
+            .clone(),
         disks_left: remaining.disks.len() as u64,
         standbys_left: remaining.standbys.len() as u64,
         bytes_sent: moves

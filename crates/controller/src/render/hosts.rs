@@ -77,6 +77,7 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
             Obstacle::Unsettled => {
                 "the registry has restarted, and its disks are not all accounted for".to_owned()
             }
+            Obstacle::Retiring => "it is syncing the copies that stay behind".to_owned(),
             Obstacle::Owner => format!("it owns {disks}"),
             Obstacle::Standby => format!("it keeps the standby of {disks}"),
             Obstacle::Incoming => format!("it is receiving {disks}"),

@@ -175,9 +175,33 @@ pub(crate) struct EvacuationEntry {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_preparing: bool,
+    /// Where the disks and their standbys were when the evacuation was started. For a return, these are
+    /// the destinations.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub homes: BTreeMap<DiskId, Home>,
+    /// For a return, the evacuation that it undoes. A return has no `hosts`, because it empties none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returns: Option<String>,
+    /// The latest return of this evacuation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returned_by: Option<String>,
+}
+
+/// The hosts on which one disk belongs. A part that no evacuation has moved may be left out.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Home {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<HostName>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<HostName>,
 }
 
 impl EvacuationEntry {
+    /// Whether the entry brings back what an earlier evacuation took away.
+    pub(crate) fn is_return(&self) -> bool {
+        self.returns.is_some()
+    }
+
     /// The state to announce, which does not tell whether a preparation has copied everything.
     pub(crate) fn announced_state(&self) -> EvacuationState {
         match self.state {

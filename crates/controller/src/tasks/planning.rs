@@ -71,12 +71,17 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
                 .iter()
                 .map(|(disk, wait)| (*disk, wait.to_string())),
         );
+        let returns: HashMap<_, _> = controller.read(|cluster| {
+            let returning = decide::returning_disks(cluster).into_iter();
+            (returning.map(|(disk, (entry, _))| (disk, entry.id.clone()))).collect()
+        });
         for together in &plan.decisions {
             let update = controller.read(|cluster| {
                 together
                     .iter()
                     .try_fold(cluster.new_update(), |update, decision| {
-                        carry_out(cluster, as_of, update, decision)
+                        let return_id = returns.get(&decision.disk);
+                        carry_out(cluster, as_of, update, decision, return_id)
                     })
             });
             match update {
@@ -109,12 +114,14 @@ fn planner_input_if_due(cluster: &Cluster) -> Option<(Revision, (Sites, Vec<Disk
 }
 
 /// Adds one of the planner's decisions to `update`. It fails if the disk or its evacuation has
-/// changed since the revision `as_of`, which the plan was made from.
+/// changed since the revision `as_of`, which the plan was made from. That evacuation is the return
+/// `return_id`, if there is one, and otherwise the one that covers the owner's host.
 fn carry_out(
     cluster: &Cluster,
     as_of: Revision,
     update: RegistryUpdate,
     decision: &Decision,
+    return_id: Option<&String>,
 ) -> ApiResult<RegistryUpdate> {
     let outdated = || ApiError::conflict("it has just changed, and is being planned again");
     let record = cluster.catalog.disks.get(&decision.disk);
@@ -129,10 +136,11 @@ fn carry_out(
             waiting.reason
         )));
     }
-    let evacuation = cluster
-        .catalog
-        .evacuation_of(&record.owner.host)
-        .filter(|evacuation| evacuation.version <= as_of);
+    let evacuation = match return_id {
+        Some(id) => cluster.catalog.evacuations.get(id),
+        None => cluster.catalog.evacuation_of(&record.owner.host),
+    };
+    let evacuation = evacuation.filter(|evacuation| evacuation.version <= as_of);
     let mut changes = Vec::new();
     let mut job_id = record.moving.as_ref().map(|job| job.id);
     for step in &decision.steps {
@@ -144,6 +152,7 @@ fn carry_out(
                     admitted: false,
                     held: *held,
                     background: evacuation.is_preparing,
+                    is_return: evacuation.is_return(),
                     rank: *rank,
                     give_up_seconds: evacuation.give_up_seconds,
                     evacuation: Some(evacuation.id.clone()),

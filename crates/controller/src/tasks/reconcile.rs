@@ -126,6 +126,12 @@ fn why_abort(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<Strin
     {
         return Some("its evacuation was cancelled".to_owned());
     }
+    let to = &job.to.host;
+    let is_unwanted =
+        cluster.catalog.emptying(to).is_some() || !cluster.catalog.hosts.contains_key(to);
+    if job.is_return && is_unwanted && cluster.catalog.emptying(&record.owner.host).is_none() {
+        return Some(format!("{to} is no longer to be filled"));
+    }
     let mut siblings = cluster.catalog.of_vm(record.vm.as_ref()?);
     let spared = siblings
         .find(|sibling| sibling.moving.is_none() && assess::is_spared(cluster, id, sibling.id))?;
@@ -226,11 +232,14 @@ fn conclusion(
     let stays = |record: &&Versioned<DiskRecord>| {
         record.moving.is_none() && assess::is_spared(cluster, id, record.id)
     };
-    // A record that was rolled back may not show that its disk is on one of these hosts.
-    let is_certain = evacuation
-        .hosts
-        .iter()
-        .all(|host| !cluster.has_unsettled_disks(host));
+    // A record that was rolled back may not show that its disk is on one of these hosts. And a host
+    // that is powered off before its retired copies are synced makes a return slow.
+    let is_certain = evacuation.hosts.iter().all(|host| {
+        !cluster.has_unsettled_disks(host) && !assess::has_retiring_copies(cluster, host)
+    });
+    let mut homes = cluster.catalog.records(evacuation.homes.keys());
+    let is_certain = is_certain
+        && (!evacuation.is_return() || homes.all(|record| cluster.catalog.is_settled(record)));
     if !is_certain || !remaining.standbys.is_empty() || !remaining.disks.values().all(stays) {
         return None;
     }

@@ -2,7 +2,9 @@
 
 use anyhow::{bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
-use tidewater_api::{Blocked, Client, Evacuation, EvacuationState, StartEvacuation, UnsafeHost};
+use tidewater_api::{
+    Blocked, Client, Evacuation, EvacuationState, ReturnEvacuation, StartEvacuation, UnsafeHost,
+};
 use tidewater_ownership::HostName;
 
 use super::hook::Hook;
@@ -94,6 +96,23 @@ pub(crate) enum EvacuationCommand {
         #[command(flatten)]
         waiting: Waiting,
     },
+    /// Uncordon an ended evacuation's hosts, and bring back the disks and standbys that left them
+    ///
+    /// Only what has changed is sent. The return is a new evacuation with an id of its own, which can be
+    /// shown, paused and cancelled. A disk that was imported goes back into its file, unless that file
+    /// has been changed since.
+    Return {
+        /// The evacuation's id, as `evacuation list` shows it
+        id: String,
+        /// Keep each move `ready` until `move complete` or `move abort`
+        #[arg(long)]
+        hold: bool,
+        /// Run this when a VM's disks are ready, as `evacuate --exec` does. Implies --hold and --wait
+        #[arg(long, value_name = "CMD")]
+        exec: Option<String>,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
     /// Start no more of the evacuation's moves. Those under way continue
     Pause {
         /// The evacuation's id, as `evacuation list` shows it
@@ -121,6 +140,18 @@ impl EvacuationCommand {
             Self::Start { id, waiting } => {
                 let started = client.start_evacuation(&id).await?;
                 follow(client, started, waiting, None, output).await
+            }
+            Self::Return {
+                id,
+                hold,
+                exec,
+                waiting,
+            } => {
+                let hold = hold || exec.is_some();
+                let ordered = client
+                    .return_evacuation(&id, &ReturnEvacuation { hold })
+                    .await?;
+                follow(client, ordered, waiting, exec, output).await
             }
             Self::Pause { id } => output.show(&client.pause_evacuation(&id).await?),
             Self::Resume { id } => output.show(&client.resume_evacuation(&id).await?),
@@ -166,11 +197,15 @@ async fn follow(
             evacuation.state,
             EvacuationState::Completed | EvacuationState::Prepared
         ),
-        "the evacuation {}, so its hosts are not empty{}",
+        "the evacuation {}, so {}{}",
         if evacuation.state == EvacuationState::Cancelled {
             "was cancelled"
         } else {
             "failed"
+        },
+        match evacuation.returns {
+            Some(_) => "not everything has returned",
+            None => "its hosts are not empty",
         },
         evacuation
             .error

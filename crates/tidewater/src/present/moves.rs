@@ -90,7 +90,10 @@ impl Row for Evacuation {
             self.state,
             moment(self.started_at),
             left,
-            joined(&self.hosts)
+            match self.returns {
+                Some(_) => format!("back to {}", joined(&self.hosts)),
+                None => joined(&self.hosts),
+            }
         ]
     }
 }
@@ -110,6 +113,7 @@ impl ForPeople for Evacuation {
                     .into(),
                 ),
             ),
+            ("Returns", self.returns.clone()),
             ("Hosts", Some(joined(&self.hosts))),
             ("State", real.then(|| self.state.to_string())),
             ("Sent", real.then(|| show_size(self.bytes_sent))),

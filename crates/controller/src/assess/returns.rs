@@ -1,0 +1,134 @@
+//! Where an evacuation's disks and standbys came from, and what its return has yet to bring back.
+//!
+//! A *return* is an evacuation entry that empties no host. Its moves are queued, admitted, paused and
+//! cancelled as any evacuation's are, but each has a fixed destination.
+
+use std::collections::{BTreeMap, HashSet};
+
+use tidewater_api::MoveState;
+use tidewater_api::agent::CopyState;
+use tidewater_ownership::{DiskId, DiskRecord, HostName, Retired};
+
+use super::evacuations::{RemainingWork, is_spared, remaining_work};
+use crate::clock;
+use crate::cluster::Cluster;
+use crate::store::{EvacuationEntry, Home, MoveEntry, Versioned};
+
+/// How long after a copy's retirement its host is given to store the final checkpoint. That takes a few
+/// syncs, and the value is a judgement.
+const RETIRING_SECONDS_MAX: u64 = 10;
+
+/// Where each disk is now that has its owner or its standby on the hosts of `evacuation`.
+pub(crate) fn homes(cluster: &Cluster, evacuation: &EvacuationEntry) -> BTreeMap<DiskId, Home> {
+    let remaining = remaining_work(cluster, evacuation);
+    let home = |record: &Versioned<DiskRecord>| Home {
+        owner: Some(record.owner.host.clone()).filter(|host| evacuation.hosts.contains(host)),
+        standby: (record.standby.as_ref()).map(|standby| standby.location.host.clone()),
+    };
+    (remaining.records().map(|record| (record.id, home(record)))).collect()
+}
+
+/// What a return of `evacuation` that is ordered now has to bring back, and to where.
+pub(crate) fn homes_to_restore(
+    cluster: &Cluster,
+    evacuation: &EvacuationEntry,
+) -> BTreeMap<DiskId, Home> {
+    let mut homes = evacuation.homes.clone();
+    // A disk that was on its way to one of the hosts has left it again.
+    for (disk, moved) in completed_moves(cluster, &evacuation.id) {
+        let home = homes.entry(disk).or_default();
+        home.owner.get_or_insert_with(|| moved.from.clone());
+    }
+    homes.retain(|disk, home| {
+        let Some(record) = cluster.catalog.disks.get(disk) else {
+            return false;
+        };
+        // A standby on any other host has left only if the disk was handed over to it.
+        let is_open = |host| (cluster.catalog.hosts.get(host)).is_some_and(|it| !it.cordoned);
+        home.standby = home.standby.take().filter(|host| {
+            evacuation.hosts.contains(host)
+                || (*host == record.owner.host && is_open(&record.owner.host))
+        });
+        home.owner.is_some() || home.standby.is_some()
+    });
+    homes
+}
+
+fn completed_moves<'a>(
+    cluster: &'a Cluster,
+    evacuation: &str,
+) -> impl Iterator<Item = (DiskId, &'a MoveEntry)> {
+    let latest = cluster.catalog.index.evacuated.get(evacuation);
+    latest.into_iter().flatten().filter_map(|(disk, (_, id))| {
+        let moved = cluster.catalog.moves.get(id)?;
+        (moved.ending.as_ref()?.state == MoveState::Completed).then_some((*disk, &moved.value))
+    })
+}
+
+/// The hosts to which a return still has to bring each disk and each standby. No entry is empty.
+pub(crate) fn destinations(cluster: &Cluster, entry: &EvacuationEntry) -> BTreeMap<DiskId, Home> {
+    // A host that has been evacuated again is not to be filled, even once that has ended.
+    let later = cluster.catalog.evacuations.values().filter(|other| {
+        let has_overlapped = other.ended_at.is_none_or(|at| at > entry.started_at);
+        has_overlapped && !other.is_preparing && entry.returns.as_ref() != Some(&other.id)
+    });
+    let emptied: HashSet<_> = later.flat_map(|other| &other.hosts).collect();
+    let is_wanted =
+        |host: &HostName| cluster.catalog.hosts.contains_key(host) && !emptied.contains(host);
+    // A disk that has come back once is its operator's to move again.
+    let arrived: BTreeMap<_, _> = completed_moves(cluster, &entry.id).collect();
+    let destinations = entry.homes.iter().filter_map(|(disk, home)| {
+        let record = cluster.catalog.disks.get(disk).filter(|it| !it.deleted)?;
+        let has_arrived = |host: &HostName| {
+            record.owner.host == *host
+                || arrived.get(disk).is_some_and(|it| it.job.to.host == *host)
+        };
+        let owner = (home.owner.clone()).filter(|host| is_wanted(host) && !has_arrived(host));
+        let owner_leaves = owner.is_some() && !is_spared(cluster, &entry.id, *disk);
+        let standby = home.standby.clone().filter(|host| {
+            let is_away = (record.standby.as_ref()).is_some_and(|it| it.location.host != *host);
+            is_away && is_wanted(host) && (record.owner.host != *host || owner_leaves)
+        });
+        (owner.is_some() || standby.is_some()).then_some((*disk, Home { owner, standby }))
+    });
+    destinations.collect()
+}
+
+/// The disks and standbys that a return has yet to bring back.
+pub(super) fn remaining_to_return<'a>(
+    cluster: &'a Cluster,
+    entry: &EvacuationEntry,
+) -> RemainingWork<'a> {
+    let mut remaining = RemainingWork::default();
+    for (disk, to) in destinations(cluster, entry) {
+        let record = &cluster.catalog.disks[&disk];
+        remaining.disks.extend(to.owner.map(|_| (disk, record)));
+        remaining
+            .standbys
+            .extend(to.standby.map(|_| (disk, record)));
+    }
+    remaining
+}
+
+/// Whether `retired` is a copy whose host is about to store its final checkpoint. If that host were
+/// powered off now, a return to it would have to compare hashes.
+fn is_retiring(cluster: &Cluster, retired: &Retired) -> bool {
+    let is_recent = clock::unix_seconds().abs_diff(retired.since) <= RETIRING_SECONDS_MAX;
+    retired.is_tracked
+        && retired.is_expendable()
+        && is_recent
+        && cluster.is_up(&retired.location.host)
+        && cluster.copy_report(&retired.location).is_some_and(|copy| {
+            let has_yet_to_hear = matches!(
+                copy.state,
+                CopyState::Serving | CopyState::Closed | CopyState::Replica
+            );
+            has_yet_to_hear || copy.is_retiring
+        })
+}
+
+/// Whether any copy on `host` [`is_retiring`].
+pub(crate) fn has_retiring_copies(cluster: &Cluster, host: &HostName) -> bool {
+    let mut retired = cluster.catalog.on_host(host).flat_map(|it| &it.retired);
+    retired.any(|retired| retired.location.host == *host && is_retiring(cluster, retired))
+}
