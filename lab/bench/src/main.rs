@@ -17,6 +17,7 @@ mod qemu;
 mod recovery;
 mod report;
 mod restart;
+mod returning;
 mod serving;
 mod setup;
 mod standby;
@@ -59,6 +60,8 @@ enum Benchmark {
     Handoff(handoff::Options),
     /// What it takes to return a disk to a host that still has its stale copy
     TripBack(trip::Options),
+    /// Return an evacuation after 2% of its data has changed, and check every byte
+    Return(returning::Options),
     /// What a crash at 90% of a move costs
     Recovery(recovery::Options),
     /// An agent's memory, with changes all over the huge disks that it moves
@@ -102,6 +105,7 @@ fn main() -> Result<()> {
         Benchmark::Mirroring(options) => serving::while_mirrored(&setup, options, &mut report),
         Benchmark::Handoff(options) => handoff::round(&setup, options, &mut report),
         Benchmark::TripBack(options) => trip::round(&setup, options, &mut report),
+        Benchmark::Return(options) => returning::round(&setup, options, &mut report),
         Benchmark::Recovery(options) => recovery::round(&setup, options, &mut report),
         Benchmark::Memory(options) => memory::round(&setup, options, &mut report),
         Benchmark::Footprint(options) => footprint::round(&setup, options, &mut report),

@@ -58,6 +58,8 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         order: Some(Order::default()),
         standby_differs: false,
         standby_must_leave: false,
+        home: None,
+        standby_home: None,
         job: None,
     };
     ids.map(disk).collect()

@@ -52,6 +52,7 @@ mod replacements;
 mod resizing;
 mod restarts;
 mod restored_owners;
+mod returns;
 mod reverted_devices;
 mod reverted_images;
 mod reverted_machines;

@@ -1,0 +1,450 @@
+//! Evacuations that are returned, and what their hosts may go through in between.
+//!
+//! A return that can trust its change record sends a few blocks. Any other compares hashes, which
+//! are a 256th of the data. The agents' logs say which it was.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
+use tidewater_device::Request;
+use tidewater_rig::{
+    Builder, Cluster, Evacuation, FileSystem, MoveState, PowerLoss, Role, StandbyState, TIMEOUT,
+    have_root, wait_for, wait_until,
+};
+
+use crate::harness::{ClusterExt, MIB, finish, run_scenario, three_hosts, with_cluster};
+
+const SIZE_BYTES: u64 = 64 * MIB;
+
+fn layout() -> Layout {
+    Layout::scattered(SIZE_BYTES, 16 * MIB)
+}
+
+/// Runs `scenario` on hosts that can lose power and be reverted, with their devices' caches.
+fn with_devices(scenario: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    run_scenario(on_devices()?, scenario)
+}
+
+fn on_devices() -> Result<Builder> {
+    let hosts = three_hosts()?.namespaces();
+    Ok(hosts
+        .file_systems(FileSystem::Ext4, 512 * MIB)
+        .faulty_devices())
+}
+
+/// Imports an image on ash as the disk `db`, and returns its path and its guest.
+fn import(cluster: &Cluster) -> Result<(PathBuf, Guest)> {
+    let path = cluster.node("ash").import_dir().join("db.raw");
+    File::create(&path)?.set_len(SIZE_BYTES)?;
+    File::open(cluster.node("ash").import_dir())?.sync_all()?;
+    let disk = cluster.cli().disk_import("db", &path, "ash")?;
+    Ok((path, Guest::install(layout(), &disk.attach_uri)?))
+}
+
+/// Empties ash while `guest` writes without flushing, and returns the evacuation's id.
+fn evacuate(cluster: &Cluster, guest: &Guest) -> Result<String> {
+    let writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::Random)?;
+    let evacuation = cluster.cli().evacuate(&["--host", "ash", "--wait"])?;
+    writing.stop()?;
+    Ok(evacuation.id)
+}
+
+fn owner(cluster: &Cluster) -> Result<String> {
+    Ok(cluster.cli().disk("db")?.owner)
+}
+
+/// Has `guest` write and trim for a moment, and flushes that.
+fn change(cluster: &Cluster, guest: &Guest) -> Result<()> {
+    let uri = cluster.node(&owner(cluster)?).copy_uri("db");
+    let connection = wait_for("the owner", TIMEOUT, || Connection::open(&uri))?;
+    guest.start(&uri, Pattern::Overlapping)?.stop()?;
+    connection.execute(Request::Flush).map(drop)
+}
+
+fn return_and_wait(cluster: &Cluster, id: &str) -> Result<Evacuation> {
+    cluster.wait_until_up()?;
+    Ok(cluster
+        .cli()
+        .json(&["evacuation", "return", id, "--wait"])?)
+}
+
+/// Counts the streams that have resumed from a change record.
+fn resumptions(cluster: &Cluster) -> Result<usize> {
+    let logs = cluster.with_role(Role::Agent).map(|agent| agent.log());
+    let count = |log: String| log.matches("resuming from the changes").count();
+    logs.map(|log| log.map(count)).sum()
+}
+
+/// Checks that ash owns the disk and has every byte right, and how many change records were used.
+fn ensure_returned(cluster: &Cluster, guest: &Guest, records_used: usize) -> Result<()> {
+    cluster.ensure_owner("db", "ash", guest)?;
+    guest.verify_whole_disk(&cluster.node("ash").copy_uri("db"))?;
+    assert_eq!(resumptions(cluster)?, records_used, "change records used");
+    Ok(())
+}
+
+fn is_cordoned(cluster: &Cluster, name: &str) -> Result<bool> {
+    let hosts = cluster.cli().hosts()?;
+    let host = hosts.iter().find(|host| host.name == name);
+    Ok(host.context("no such host")?.other["cordoned"] == true)
+}
+
+fn is_tracked(cluster: &Cluster) -> Result<bool> {
+    let files = cluster.node(&owner(cluster)?).data_files()?;
+    Ok(files.iter().any(|path| path.ends_with("stage.0")))
+}
+
+fn standby_host(cluster: &Cluster) -> Result<String> {
+    let standby = cluster.cli().disk("db")?.standby;
+    Ok(standby.context("the disk has no standby")?.host)
+}
+
+on_both_registries!(a_vm_returns_under_its_guests_with_only_its_changes);
+
+fn a_vm_returns_under_its_guests_with_only_its_changes(cluster: &Cluster) -> Result<()> {
+    let mut guests = Vec::new();
+    for disk in ["db", "log", "deleted"] {
+        guests.push((disk, cluster.disk_with(disk, "ash", layout())?));
+        cluster.operate(&format!("disk set {disk} --vm shop"))?;
+    }
+    let id = cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id;
+    cluster.node("ash").restart()?;
+    guests.pop();
+    cluster.operate("disk delete deleted --force")?;
+    let uri = cluster.node("cedar").follow_uri("db");
+    let writing = guests[0].1.start(&uri, Pattern::Overlapping)?;
+
+    let returned = return_and_wait(cluster, &id)?;
+    writing.stop()?;
+    assert!(!is_cordoned(cluster, "ash")?);
+    assert_eq!(returned.moves.len(), 2);
+    let idle = returned.moves.iter().find(|job| job.disk == "log");
+    let hashes_bytes = layout().filled_bytes() / 256;
+    assert!(idle.context("log has no move")?.bytes_sent < hashes_bytes / 4);
+    for (disk, guest) in &guests {
+        cluster.ensure_owner(disk, "ash", guest)?;
+    }
+    ensure_returned(cluster, &guests[0].1, 2)?;
+    wait_until("tracking to end", TIMEOUT, || Ok(!is_tracked(cluster)?))
+}
+
+#[test]
+fn a_return_is_refused_until_its_evacuation_ends_and_happens_only_once() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let held = cluster.cli().evacuate(&["--host", "ash", "--hold"])?;
+        let line = format!("evacuation return {}", held.id);
+        assert!(cluster.refusal(&line)?.contains("has not ended"));
+        assert!(is_cordoned(cluster, "ash")?);
+        cluster
+            .cli()
+            .move_complete(&held.moves[0].id, &["--wait"])?;
+        cluster.operate(&format!("evacuation show {} --wait", held.id))?;
+
+        let rivals = [cluster.begin(&line)?, cluster.begin(&line)?];
+        let returned = return_and_wait(cluster, &held.id)?;
+        for rival in rivals {
+            let (code, answer) = finish(rival)?;
+            assert_eq!(
+                (code, answer["id"].as_str()),
+                (Some(0), Some(&*returned.id))
+            );
+        }
+        ensure_returned(cluster, &guest, 1)?;
+        cluster.refusal(&format!("evacuation return {}", returned.id))?;
+
+        cluster.move_to("db", "cedar")?;
+        assert_eq!(return_and_wait(cluster, &held.id)?.id, returned.id);
+        cluster.ensure_owner("db", "cedar", &guest)
+    })
+}
+
+#[test]
+fn a_return_waits_for_its_host_and_gives_way_to_another_evacuation_of_it() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let id = evacuate(cluster, &guest)?;
+        let away = owner(cluster)?;
+        let held: Evacuation = (cluster.cli()).json(&["evacuation", "return", &id, "--hold"])?;
+        cluster
+            .cli()
+            .wait_for_move(&held.moves[0].id, MoveState::Ready)?;
+        let again = cluster.cli().evacuate(&["--host", "ash", "--wait"])?;
+        cluster.operate(&format!("evacuation show {} --wait", held.id))?;
+        cluster.ensure_owner("db", &away, &guest)?;
+
+        cluster.operate("host uncordon ash")?;
+        cluster.move_to("db", "ash")?;
+        ensure!(again.moves.is_empty(), "{again:?}");
+        let id = evacuate(cluster, &guest)?;
+        cluster.node("ash").kill();
+        wait_until("ash to be down", TIMEOUT, || {
+            Ok(cluster.cli().hosts()?.iter().any(|host| !host.up))
+        })?;
+        let waiting = cluster.operate(&format!("evacuation return {id}"))?;
+        let reason = waiting["blocked"][0]["reason"].as_str();
+        ensure!(
+            reason.is_some_and(|it| it.ends_with("is down")),
+            "{waiting}"
+        );
+        cluster.node("ash").start()?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest, 2)
+    })
+}
+
+#[test]
+fn both_hosts_may_lose_power_and_the_return_still_sends_only_changes() -> Result<()> {
+    with_devices(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let id = evacuate(cluster, &guest)?;
+        cluster.node("ash").cut_power(PowerLoss::Total)?;
+        change(cluster, &guest)?;
+        let away = cluster.node(&owner(cluster)?);
+        // These writes are outside the guest's data, and may or may not survive.
+        let unflushed = Connection::open(&away.copy_uri("db"))?;
+        (0..64).try_for_each(|block| unflushed.write(MIB / 2 + block * 4096, &[7; 4096]))?;
+        let seed = fastrand::u64(..);
+        println!("the power cut has seed {seed}");
+        away.cut_power(PowerLoss::PartOfDeviceCache { seed })?;
+        away.start()?;
+        cluster.node("ash").start()?;
+
+        let stale = cluster.image("db", away.name())?;
+        return_and_wait(cluster, &id)?;
+        cluster.ensure_owner("db", "ash", &guest)?;
+        ensure!(fs::read(stale)? == fs::read(cluster.image("db", "ash")?)?);
+        assert_eq!(resumptions(cluster)?, 1);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_host_that_loses_power_before_its_image_is_final_is_compared_by_hash() -> Result<()> {
+    with_devices(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let ash = cluster.node("ash");
+        ash.stall_at("source-before-retire", TIMEOUT)?;
+        let writing = guest.start(&cluster.node("cedar").follow_uri("db"), Pattern::Random)?;
+        let id = cluster.cli().evacuate(&["--host", "ash"])?.id;
+        wait_until("the handoff", TIMEOUT, || Ok(owner(cluster)? != "ash"))?;
+        ash.cut_power(PowerLoss::Total)?;
+        writing.stop()?;
+        cluster.operate(&format!("evacuation show {id} --wait"))?;
+        ash.start()?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest, 0)
+    })
+}
+
+#[test]
+fn a_host_that_is_reverted_to_before_the_handoff_or_emptied_gets_every_byte() -> Result<()> {
+    with_devices(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let ash = cluster.node("ash");
+        let as_owner = ash.snapshot_device()?;
+        let id = evacuate(cluster, &guest)?;
+        ash.roll_back_device(&as_owner)?;
+        ash.start()?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest, 0)?;
+
+        let id = evacuate(cluster, &guest)?;
+        ash.erase_device()?;
+        ash.start()?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest, 0)
+    })
+}
+
+#[test]
+fn a_host_that_is_reverted_to_an_earlier_absence_is_not_given_the_later_record() -> Result<()> {
+    with_devices(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let ash = cluster.node("ash");
+        let id = evacuate(cluster, &guest)?;
+        let first_absence = ash.snapshot_device()?;
+        change(cluster, &guest)?;
+        return_and_wait(cluster, &id)?;
+
+        let id = evacuate(cluster, &guest)?;
+        ash.roll_back_device(&first_absence)?;
+        ash.start()?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest, 1)
+    })
+}
+
+#[test]
+fn a_new_owner_whose_directory_was_copied_while_in_use_forgets_its_record() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let id = evacuate(cluster, &guest)?;
+        change(cluster, &guest)?;
+        let away = cluster.node(&owner(cluster)?);
+        away.pause()?;
+        let copied = away.snapshot()?;
+        away.roll_back(&copied)?;
+        away.start()?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest, 0)
+    })
+}
+
+#[test]
+fn a_disk_that_has_grown_moved_on_and_been_recovered_from_returns_by_a_plain_move() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        evacuate(cluster, &guest)?;
+        change(cluster, &guest)?;
+        cluster.operate("disk resize db --size 128M")?;
+        let third = if owner(cluster)? == "birch" {
+            "cedar"
+        } else {
+            "birch"
+        };
+        cluster.move_to("db", third)?;
+        Connection::open(&cluster.node(third).copy_uri("db"))?.write(100 * MIB, &[9; 512])?;
+        change(cluster, &guest)?;
+        cluster.operate("host uncordon ash")?;
+        cluster.operate("disk recover db --as rescued --from ash")?;
+
+        cluster.move_to("db", "ash")?;
+        let grown = Connection::open(&cluster.node("ash").copy_uri("db"))?;
+        assert_eq!(grown.read(100 * MIB, 512)?[..], [9; 512]);
+        ensure_returned(cluster, &guest, 1)
+    })
+}
+
+#[test]
+fn an_expired_stale_copy_costs_the_guest_nothing_more() -> Result<()> {
+    let hosts = three_hosts()?.args(Role::Controller, &["--keep-stale", "1s"]);
+    run_scenario(hosts, |cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let id = evacuate(cluster, &guest)?;
+        wait_until("tracking to end", TIMEOUT, || Ok(!is_tracked(cluster)?))?;
+        change(cluster, &guest)?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest, 0)
+    })
+}
+
+#[test]
+fn an_imported_disk_returns_into_its_file_unless_that_was_changed() -> Result<()> {
+    with_cluster(|cluster| {
+        let (path, guest) = import(cluster)?;
+        let id = evacuate(cluster, &guest)?;
+        cluster.node("ash").restart()?;
+        change(cluster, &guest)?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest, 1)?;
+        assert_eq!(cluster.image("db", "ash")?, path);
+
+        let id = evacuate(cluster, &guest)?;
+        let file = File::options().write(true).open(&path)?;
+        let modified = file.metadata()?.modified()?;
+        file.write_all_at(b"an operator's own", MIB / 2)?;
+        file.set_modified(modified)?;
+        let edited = fs::read(&path)?;
+        change(cluster, &guest)?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest, 1)?;
+        assert_ne!(cluster.image("db", "ash")?, path);
+        ensure!(fs::read(&path)? == edited, "the changed file was written");
+        Ok(())
+    })
+}
+
+#[test]
+fn an_imported_image_whose_volume_was_reverted_is_compared_by_hash() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    run_scenario(on_devices()?.import_volumes(), |cluster| {
+        let (_, guest) = import(cluster)?;
+        let ash = cluster.node("ash");
+        let id = evacuate(cluster, &guest)?;
+        cluster.reboot_machine("ash")?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest, 1)?;
+
+        let snapshot = ash.snapshot_import_volume()?;
+        let id = evacuate(cluster, &guest)?;
+        ash.stop()?;
+        ash.roll_back_import_volume(&snapshot)?;
+        ash.start()?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest, 1)
+    })
+}
+
+#[test]
+fn a_standby_returns_with_only_its_changes() -> Result<()> {
+    for flags in [&["--to", "ash"][..], &["--to", "ash", "--sync"]] {
+        with_cluster(|cluster| {
+            let guest = cluster.disk_with("db", "cedar", layout())?;
+            cluster.cli().standby_add("db", flags)?;
+            cluster
+                .cli()
+                .wait_for_standby("db", StandbyState::Current)?;
+            let id = evacuate(cluster, &guest)?;
+            cluster.node("ash").restart()?;
+            change(cluster, &guest)?;
+
+            assert!(return_and_wait(cluster, &id)?.moves.is_empty());
+            assert_eq!(standby_host(cluster)?, "ash");
+            cluster.operate("standby promote db")?;
+            ensure_returned(cluster, &guest, 1)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_protected_disk_and_its_standby_end_where_they_began() -> Result<()> {
+    with_cluster(|cluster| {
+        let (_, guest) = import(cluster)?;
+        cluster.cli().standby_add("db", &["--to", "cedar"])?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        let id = evacuate(cluster, &guest)?;
+        cluster.node("ash").restart()?;
+        change(cluster, &guest)?;
+
+        return_and_wait(cluster, &id)?;
+        assert_eq!(standby_host(cluster)?, "cedar");
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        cluster.operate("disk verify db")?;
+        ensure_returned(cluster, &guest, 1)
+    })
+}
+
+#[test]
+fn a_standby_that_takes_over_from_a_dead_owner_has_no_record() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let id = evacuate(cluster, &guest)?;
+        let away = cluster.node(&owner(cluster)?);
+        cluster.cli().standby_add("db", &["--sync"])?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        change(cluster, &guest)?;
+        away.kill();
+        cluster.operate("standby promote db")?;
+        change(cluster, &guest)?;
+        cluster
+            .cli()
+            .json::<Evacuation>(&["evacuation", "return", &id, "--wait"])?;
+        ensure_returned(cluster, &guest, 0)
+    })
+}
