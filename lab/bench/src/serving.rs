@@ -54,11 +54,14 @@ struct Pattern {
 enum Mirrored {
     Not,
     HeldMove,
+    /// The disk has been evacuated to its host, which keeps a change record for the return.
+    Evacuated,
     Standby(&'static [&'static str]),
 }
 
 const ALONE: (&str, Mirrored) = ("alone", Mirrored::Not);
 const HELD_MOVE: (&str, Mirrored) = ("held move", Mirrored::HeldMove);
+const EVACUATED: (&str, Mirrored) = ("evacuated", Mirrored::Evacuated);
 const ASYNC_STANDBY: (&str, Mirrored) = ("async standby", Mirrored::Standby(&[]));
 const SYNC_STANDBY: (&str, Mirrored) = ("sync standby", Mirrored::Standby(&["--sync"]));
 
@@ -141,7 +144,7 @@ pub(crate) fn against_qemu(setup: &Setup, options: &Options, report: &mut Report
     };
     add("bare".into(), &|| comparison.bare(&patterns))?;
     add("qemu".into(), &|| comparison.qemu(&patterns))?;
-    for (name, state) in [ALONE, ASYNC_STANDBY, SYNC_STANDBY] {
+    for (name, state) in [ALONE, EVACUATED, ASYNC_STANDBY, SYNC_STANDBY] {
         for product in setup.products()? {
             let label = format!("{} {name}", product.label);
             add(label, &|| comparison.tidewater(&product, state, &patterns))?;
@@ -245,8 +248,10 @@ impl Comparison<'_> {
         let drives = self.empty_drives()?;
         let builder = product.on_drives(self.options.link_mbit, &HOSTS, drives);
         with_cluster(builder, |cluster| {
-            let disk = Imported::new(cluster, DISK, HOSTS[0], &self.content)?;
+            let first_host = HOSTS[usize::from(matches!(state, Mirrored::Evacuated))];
+            let mut disk = Imported::new(cluster, DISK, first_host, &self.content)?;
             mirror(cluster, state)?;
+            disk.host = cluster.node(HOSTS[0]);
             // Seeding may have warmed the cache.
             fadvise(File::open(&disk.path)?, 0, None, Advice::DontNeed)?;
             let at = disk.following(product.guests)?;
@@ -290,6 +295,10 @@ fn mirror(cluster: &Cluster, state: Mirrored) -> Result<()> {
     let cli = cluster.cli();
     match state {
         Mirrored::Not => Ok(()),
+        Mirrored::Evacuated => {
+            cluster.cli().evacuate(&["--host", HOSTS[1], "--wait"])?;
+            Ok(())
+        }
         Mirrored::HeldMove => {
             let job = cli.move_start(DISK, &["--to", HOSTS[1], "--hold"])?;
             cli.wait_for_move(&job.id, MoveState::Ready).map(drop)

@@ -119,6 +119,28 @@ impl CopyStore {
         Ok(volume)
     }
 
+    /// Makes a replica that uses the imported file of `old` in place, and resumes from its final
+    /// checkpoint. That copy must be closed and discarded. Returns `None` if it has no such checkpoint.
+    pub(crate) fn create_in_import(
+        &self,
+        record: &DiskRecord,
+        copy: CopyId,
+        old: &Volume,
+    ) -> io::Result<Option<Volume>> {
+        let Some(held) = old.final_checkpoint() else {
+            return Ok(None);
+        };
+        let directory = self.clear(copy)?;
+        Volume::erase_identity(&LocalDirectory(self.path(old.identity().copy)))?;
+        let identity = Identity {
+            copy,
+            ..old.identity().clone()
+        };
+        let volume = self.create_as(directory, &identity, record.size_bytes)?;
+        volume.resume_from(&held, record.role(copy) == Some(Role::Standby))?;
+        Ok(Some(volume))
+    }
+
     /// Makes a replica, with any image that is already in its directory as its seed. Such an image
     /// belonged to a damaged replica, or was taken over just before a crash.
     pub(crate) fn create_replica(&self, record: &DiskRecord, copy: CopyId) -> io::Result<Volume> {

@@ -343,8 +343,12 @@ impl Disk {
             .filter(|(_, role)| *role == Role::Discarded);
         let seed = seeds.filter_map(|(seed, _)| self.copy(seed)).next_back();
         let drives = &self.context.drives;
-        if let Some(seed) = (seed.as_ref()).filter(|seed| record.imported_path(seed.id()).is_some())
+        if let Some(seed) =
+            (seed.as_ref()).filter(|seed| seed.volume.identity().image.is_absolute())
         {
+            if let Some(stored) = self.return_to_import(&record, id, seed).await? {
+                return Ok(stored);
+            }
             // That image is its operator's, and is only read.
             let image = seed.volume.identity().image.clone();
             let make = move |store: CopyStore| Ok(store.create_from_import(&record, id, &image)?);
@@ -367,6 +371,25 @@ impl Disk {
             Ok(store.create_from_seed(&record, id, seed.id(), standby_seed, checkpoint)?)
         };
         self.make(drive, make).await
+    }
+
+    /// Makes the replica `id` in the imported file of the discarded copy `seed`, if a return has asked
+    /// for that. A file that may have been changed since the disk left it is never written.
+    async fn return_to_import(
+        &self,
+        record: &Arc<DiskRecord>,
+        id: CopyId,
+        seed: &Arc<LocalCopy>,
+    ) -> Result<Option<Stored>, StoreError> {
+        let is_asked = record.imported_path(id) == Some(&seed.volume.identity().image);
+        if !is_asked || !self.close(seed.id()).await {
+            return Ok(None);
+        }
+        let (record, old) = (Arc::clone(record), Arc::clone(&seed.volume));
+        let drive = Arc::clone(&seed.drive);
+        let store = CopyStore::new(&self.context, &drive);
+        let volume = unblock(move || store.create_in_import(&record, id, &old)).await?;
+        Ok(volume.map(|volume| Stored { volume, drive }))
     }
 
     /// Makes the first copy of a disk.

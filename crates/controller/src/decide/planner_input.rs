@@ -103,7 +103,10 @@ fn holdings(cluster: &Cluster, record: &DiskRecord) -> BTreeMap<HostName, Holdin
         let is_fixed = matches!(role, Role::Incoming | Role::Standby);
         let is_reusable = matches!(role, Role::Retired | Role::Discarded)
             && record.keep_reason(location.copy).is_none()
-            && copy.imported_path.is_none();
+            && (copy.imported_path.is_none()
+                || record
+                    .tracked_retired_copies()
+                    .any(|id| id == location.copy));
         let holding = Holding {
             drive: copy.drive.filter(|_| is_fixed || is_reusable)?,
             bytes: copy.allocated_bytes,

@@ -91,7 +91,14 @@ fn copy(
         Role::Retired => (CopyRole::Stale, record.retired_copy(location.copy)?.owned?),
         Role::Discarded => return None,
     };
-    let path = record.imported_path(location.copy).cloned().or_else(|| {
+    // A copy that was offered an imported file may have made an image of its own instead.
+    let imported = match cluster.copy_report(location) {
+        Some(copy) if !matches!(copy.state, CopyState::Missing | CopyState::Closed) => {
+            (record.imported_path(location.copy)).filter(|_| copy.imported_path.is_some())
+        }
+        _ => record.imported_path(location.copy),
+    };
+    let path = imported.cloned().or_else(|| {
         let entry = cluster.catalog.hosts.get(&location.host)?;
         let drive = match cluster
             .copy_report(location)

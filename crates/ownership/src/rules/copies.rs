@@ -7,7 +7,7 @@
 //! operator's [`crate::Change::DiscardKept`] discards it, not even the deletion of its disk.
 
 use crate::ids::{CopyId, Epoch};
-use crate::record::{CopyLocation, DiskRecord, KeepReason, Retired, UnixSeconds};
+use crate::record::{CopyLocation, DiskRecord, KeepReason, Origin, Retired, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
 impl DiskRecord {
@@ -41,6 +41,25 @@ impl DiskRecord {
             stopped_first: false,
             is_tracked: false,
         })
+    }
+
+    /// Lets the new replica `to` use the disk's imported file in place, if that file was left on its host
+    /// by a copy that `may_pass_it_on`. The host makes an image of its own if the file has changed since.
+    pub(super) fn offer_imported_file(
+        &mut self,
+        to: &CopyLocation,
+        may_pass_it_on: fn(&Retired) -> bool,
+    ) {
+        let Origin::Import { copy, .. } = &mut self.origin else {
+            return;
+        };
+        let is_left_there = |retired: &Retired| {
+            let is_there = retired.location.copy == *copy && retired.location.host == to.host;
+            is_there && retired.is_tracked && retired.is_expendable() && may_pass_it_on(retired)
+        };
+        if self.retired.iter().any(is_left_there) {
+            *copy = to.copy;
+        }
     }
 
     pub(crate) fn retired_mut(&mut self, copy: CopyId) -> Result<&mut Retired, Refusal> {

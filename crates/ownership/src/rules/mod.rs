@@ -96,7 +96,7 @@ impl DiskRecord {
             Change::PromoteRebuilt { copy, from } => self.promote_rebuilt(*copy, *from, now)?,
 
             Change::StartMove(job) => ended = self.start_move(job, now)?,
-            Change::Admit(id) => self.move_mut(*id)?.admitted = true,
+            Change::Admit(id) => self.admit(*id)?,
             Change::Redirect { id, to } => self.redirect(*id, to, now)?,
             Change::ReleaseHold(id) => self.release_hold(*id)?,
             Change::Activate(id) => self.move_mut(*id)?.background = false,

@@ -44,6 +44,16 @@ impl DiskRecord {
         self.end_move(id, Outcome::Withdrawn(reason.to_owned()), now)
     }
 
+    pub(super) fn admit(&mut self, id: MoveId) -> Result<(), Refusal> {
+        let job = self.move_mut(id)?;
+        job.admitted = true;
+        if job.is_return {
+            let to = job.to.clone();
+            self.offer_imported_file(&to, |_| true);
+        }
+        Ok(())
+    }
+
     pub(super) fn release_hold(&mut self, id: MoveId) -> Result<(), Refusal> {
         let job = self.move_mut(id)?;
         job.held = false;

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use tidewater_device::Buffer;
-use tidewater_ownership::CopyId;
+use tidewater_ownership::DiskId;
 
 use crate::error::VolumeError;
 use crate::units::{BLOCK_BYTES, ByteRange};
@@ -135,9 +135,9 @@ pub trait File: Debug + Send + Sync {
         None
     }
 
-    /// Keeps QEMU, and every copy but `copy`, from writing to an imported image for as long as this
+    /// Keeps QEMU, and the copies of every other disk, from writing to an imported image for as long as this
     /// file is open. Fails with `ResourceBusy` if one of them is using the image already.
-    fn lock_for(&self, _copy: CopyId) -> io::Result<()> {
+    fn lock_for(&self, _disk: DiskId) -> io::Result<()> {
         Ok(())
     }
 

@@ -96,7 +96,7 @@ pub(super) fn open_and_lock(
         return Ok(None);
     };
     if identity.image.is_absolute() {
-        file.lock_for(identity.copy)
+        file.lock_for(identity.disk)
             .map_err(|cause| VolumeError::CannotLock {
                 image: identity.image.clone(),
                 cause,

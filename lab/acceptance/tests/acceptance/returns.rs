@@ -110,8 +110,11 @@ on_both_registries!(a_vm_returns_under_its_guests_with_only_its_changes);
 fn a_vm_returns_under_its_guests_with_only_its_changes(cluster: &Cluster) -> Result<()> {
     let mut guests = Vec::new();
     for disk in ["db", "log", "deleted"] {
-        guests.push((disk, cluster.disk_with(disk, "ash", layout())?));
-        cluster.operate(&format!("disk set {disk} --vm shop"))?;
+        cluster.operate(&format!(
+            "disk create {disk} --size 64M --host ash --vm shop"
+        ))?;
+        let uri = cluster.node("ash").copy_uri(disk);
+        guests.push((disk, Guest::install(layout(), &uri)?));
     }
     let id = cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id;
     cluster.node("ash").restart()?;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rustix::fs::{Advice, FallocateFlags, SeekFrom, XattrFlags};
 use rustix::io::Errno;
 use tidewater_device::Buffer;
-use tidewater_ownership::CopyId;
+use tidewater_ownership::DiskId;
 
 use super::direct::Direct;
 use super::{extent_map, imported};
@@ -262,8 +262,8 @@ impl File for LocalFile {
         }
     }
 
-    fn lock_for(&self, copy: CopyId) -> io::Result<()> {
-        imported::lock(&self.plain, copy)
+    fn lock_for(&self, disk: DiskId) -> io::Result<()> {
+        imported::lock(&self.plain, disk)
     }
 
     fn sync_counter(&self) -> io::Result<u64> {

@@ -13,7 +13,7 @@ use std::os::fd::AsRawFd;
 use std::path::{Component, Path};
 
 use rustix::fs::{CWD, Mode, OFlags, openat};
-use tidewater_ownership::CopyId;
+use tidewater_ownership::DiskId;
 
 use crate::error::VolumeError;
 
@@ -24,9 +24,10 @@ const READ: i64 = 0;
 const WRITE: i64 = 1;
 const RESIZE: i64 = 3;
 
-/// Each copy locks one byte of this range, which its id selects. A copy that is opened again
-/// therefore does not conflict with itself, while a different copy of the same file does.
-const COPY_BYTES: Range<i64> = 1 << 60..1 << 61;
+/// Each copy locks one byte of this range, which its disk's id selects. Guests' connections may keep
+/// a closed copy's descriptor open, and that does not keep the copy from being opened again or its
+/// successor from taking over the file. A copy of any other disk is kept out.
+const DISK_BYTES: Range<i64> = 1 << 60..1 << 61;
 
 /// The `fcntl` command that selects the signal for a lease. The `libc` crate lacks it.
 const F_SETSIG: libc::c_int = 10;
@@ -118,13 +119,14 @@ impl ImportedFile {
     }
 }
 
-/// Keeps QEMU and other copies from writing to `file` until it is closed, and fails if one of them
+/// Keeps QEMU and other disks from writing to `file` until it is closed, and fails if one of them
 /// is writing already.
 ///
 /// The locks do not announce that Tidewater itself writes. If they did, `qemu-img compare` and
 /// other read-only tools would refuse to open the image.
-pub(super) fn lock(file: &fs::File, copy: CopyId) -> io::Result<()> {
-    let own_byte = COPY_BYTES.start + copy.0.cast_signed().rem_euclid(COPY_BYTES.start);
+pub(super) fn lock(file: &fs::File, disk: DiskId) -> io::Result<()> {
+    let (_, random) = disk.as_u64_pair();
+    let own_byte = DISK_BYTES.start + random.cast_signed().rem_euclid(DISK_BYTES.start);
     for byte in [USES + READ, FORBIDS + WRITE, FORBIDS + RESIZE, own_byte] {
         match byte_lock(file, libc::F_OFD_SETLK, libc::F_RDLCK, byte..byte + 1) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
@@ -138,7 +140,7 @@ pub(super) fn lock(file: &fs::File, copy: CopyId) -> io::Result<()> {
             return Err(VolumeError::OpenInQemu.into());
         }
     }
-    for bytes in [COPY_BYTES.start..own_byte, own_byte + 1..COPY_BYTES.end] {
+    for bytes in [DISK_BYTES.start..own_byte, own_byte + 1..DISK_BYTES.end] {
         if !bytes.is_empty() && is_locked_by_another(file, bytes)? {
             return Err(VolumeError::ImageOfAnotherDisk.into());
         }
@@ -207,13 +209,13 @@ mod tests {
     }
 
     #[test]
-    fn a_copy_may_lock_its_image_again_but_another_copy_may_not() -> io::Result<()> {
+    fn a_disk_may_lock_its_image_again_but_another_disk_may_not() -> io::Result<()> {
         let image = tempfile::NamedTempFile::new()?;
         let first = image.reopen()?;
-        lock(&first, CopyId(u64::MAX))?;
-        lock(&image.reopen()?, CopyId(u64::MAX))?;
+        lock(&first, DiskId::max())?;
+        lock(&image.reopen()?, DiskId::max())?;
 
-        let refusal = lock(&image.reopen()?, CopyId(0)).unwrap_err();
+        let refusal = lock(&image.reopen()?, DiskId::nil()).unwrap_err();
         assert_eq!(refusal.kind(), io::ErrorKind::ResourceBusy);
         Ok(())
     }
