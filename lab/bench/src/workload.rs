@@ -25,6 +25,8 @@ pub(crate) struct Workload {
     warm_up_s: Option<f64>,
     /// How long they are then measured before the order.
     baseline_s: Option<f64>,
+    /// If set, the evacuation is prepared first, and is started this long after it has copied everything.
+    pub(crate) prepared_s: Option<f64>,
     pub(crate) sources: usize,
     pub(crate) destinations: usize,
     disks: Vec<Group>,

@@ -25,6 +25,7 @@ pub(super) fn report_guests(
     let bare_rates = &trial.bare_guest_rates;
     let mut bare_shares = Vec::new();
     let mut shares_afterwards = Vec::new();
+    let mut shares_from_start = Vec::new();
     let guests: Vec<_> = records
         .iter()
         .zip(&course.handed_over)
@@ -36,13 +37,18 @@ pub(super) fn report_guests(
             let felt = Felt::new(
                 timeline,
                 asked_rate,
-                course.baseline_began..course.ordered,
+                course.baseline_began..course.baseline_ended,
                 left,
             );
             bare_shares.push(
                 [1.0, felt.share, felt.worst_share]
                     .map(|share| share * felt.bytes_per_second_before / bare_rates[disk]),
             );
+            if course.preparation.is_some() {
+                let from_start = course.ordered..left.min(timeline.life.end);
+                shares_from_start
+                    .push(timeline.bytes_per_second(&from_start) / felt.bytes_per_second_before);
+            }
             let afterwards = left..course.ended.min(timeline.life.end);
             if afterwards.end - afterwards.start >= NEWS_SECONDS {
                 let share = timeline.bytes_per_second(&afterwards) / felt.bytes_per_second_before;
@@ -77,6 +83,7 @@ pub(super) fn report_guests(
         "guest_share_worst_2s",
         lowest(each(|felt| felt.worst_share)),
     );
+    figures.merit("guest_share_from_start", lowest(shares_from_start));
     figures.merit("guest_share_after_leaving", lowest(shares_afterwards));
     let bare_sum = bare_rates
         .iter()

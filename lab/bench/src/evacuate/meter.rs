@@ -37,6 +37,20 @@ impl Reading {
         Ok(next)
     }
 
+    /// Reports what the hosts used in each of the `seconds` since `start`, under names with `prefix`.
+    pub(super) fn report_rates_since(
+        &self,
+        start: &Self,
+        prefix: &str,
+        seconds: f64,
+        figures: &mut Figures,
+    ) {
+        let wire_mb = (self.wire_bytes - start.wire_bytes) as f64 / 1e6;
+        figures.cost(format!("{prefix}_wire_mb_s"), wire_mb / seconds);
+        let cpu_seconds = self.cpu_seconds - start.cpu_seconds;
+        figures.cost(format!("{prefix}_cores"), cpu_seconds / seconds);
+    }
+
     pub(super) fn report_since(&self, start: &Self, data_bytes: u64, figures: &mut Figures) {
         let wire_bytes = self.wire_bytes - start.wire_bytes;
         figures.cost("wire_mib", mib(wire_bytes));

@@ -5,6 +5,7 @@ mod felt;
 mod meter;
 mod mirror;
 mod mover;
+mod preparation;
 mod product;
 mod trial;
 
@@ -46,6 +47,10 @@ pub(crate) struct Options {
     /// the workload's, or 5]
     #[arg(long)]
     warm_up_seconds: Option<f64>,
+    /// Prepare Tidewater's evacuation, and start it this long after it has copied everything
+    /// [default: as the workload says]
+    #[arg(long)]
+    prepared_seconds: Option<f64>,
     /// Give each host a drive of this size in memory, even if the workload asks for none
     #[arg(long)]
     device_gib: Option<f64>,
@@ -219,6 +224,7 @@ fn measure_limits<'a>(
             .filter(|_| setup.scale >= 1.0 && !options.no_ballast),
         warm_up_seconds,
         baseline_seconds,
+        prepared_seconds: options.prepared_seconds.or(workload.prepared_s),
         timeout_seconds: options.timeout_seconds.unwrap_or(ample_seconds),
         wire_limit_seconds,
         machine_limit_seconds,

@@ -18,6 +18,16 @@ pub(super) trait Mover {
     /// stays as it was at switchover.
     fn guests_follow(&self) -> bool;
 
+    /// Copies every disk once ahead of the order, and returns whether this contender can do that.
+    fn copy_ahead(&mut self, _timeout_seconds: f64) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// How long the contender says that the evacuation would take if it were ordered now.
+    fn estimated_seconds(&self) -> Result<f64> {
+        Ok(f64::NAN)
+    }
+
     fn order(&mut self) -> Result<()>;
 
     /// Waits a moment, and names the disks that are handed over and durable. It may name those

@@ -36,7 +36,9 @@ pub(super) struct Evacuation<'a> {
     conditions: Conditions,
     guests: Protocol,
     sources: Vec<String>,
-    /// `evacuate --wait`
+    /// The id of the evacuation, if it was prepared.
+    prepared: Option<String>,
+    /// `evacuate --wait`, or `evacuation start --wait`
     command: Option<Process>,
     moves: Vec<Move>,
     /// The worst standby's, at each poll. `None` if the workload has none.
@@ -118,6 +120,7 @@ impl<'a> Evacuation<'a> {
             conditions,
             guests,
             sources,
+            prepared: None,
             command,
             moves,
             lags_seconds,
@@ -183,9 +186,26 @@ impl Mover for Evacuation<'_> {
         self.conditions.follow || self.guests != Protocol::Nbd
     }
 
+    fn copy_ahead(&mut self, timeout_seconds: f64) -> Result<bool> {
+        let mut flags = vec!["--prepare", "--wait"];
+        flags.extend(self.sources.iter().flat_map(|host| ["--host", host]));
+        let patient = (self.cluster.cli()).with_timeout(Duration::from_secs_f64(timeout_seconds));
+        self.prepared = Some(patient.evacuate(&flags)?.id);
+        Ok(true)
+    }
+
+    fn estimated_seconds(&self) -> Result<f64> {
+        let id = self.prepared.as_ref().context("nothing was prepared")?;
+        let shown: serde_json::Value = self.cluster.cli().json(&["evacuation", "show", id])?;
+        Ok(shown["seconds_left"].as_f64().unwrap_or(f64::NAN))
+    }
+
     fn order(&mut self) -> Result<()> {
         let mut args = vec!["evacuate", "--wait", "--json"];
         args.extend(self.sources.iter().flat_map(|host| ["--host", host]));
+        if let Some(id) = &self.prepared {
+            args = vec!["evacuation", "start", id, "--wait", "--json"];
+        }
         let patient = self.cluster.cli().with_timeout(Duration::from_hours(24));
         self.command = Some(
             self.sandbox()

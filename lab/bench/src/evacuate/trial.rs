@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use tidewater_rig::image;
 
-use super::{felt::report_guests, meter::Reading, mover::Mover};
+use super::{felt::report_guests, meter::Reading, mover::Mover, preparation::Preparation};
 use crate::{
     drives::{Activity, Ballast, Drive, available_memory_bytes},
     guest::{Guest, Record},
@@ -27,6 +27,8 @@ pub(super) struct Trial<'a> {
     pub(super) cache_mib: Option<u64>,
     pub(super) warm_up_seconds: f64,
     pub(super) baseline_seconds: f64,
+    /// How long a prepared evacuation waits for the order, if it is to be prepared.
+    pub(super) prepared_seconds: Option<f64>,
     pub(super) timeout_seconds: f64,
     pub(super) wire_limit_seconds: f64,
     /// NaN if it was not measured.
@@ -41,6 +43,9 @@ pub(super) struct Trial<'a> {
 #[derive(Debug)]
 pub(super) struct Course {
     pub(super) baseline_began: f64,
+    /// The order follows at once, unless there is a preparation.
+    pub(super) baseline_ended: f64,
+    pub(super) preparation: Option<Preparation>,
     pub(super) ordered: f64,
     /// `None` for a disk that stays, or that was given up on.
     pub(super) handed_over: Vec<Option<f64>>,
@@ -79,6 +84,9 @@ impl Trial<'_> {
 
         let mut figures = Figures::default();
         self.report_time(&course, &mut figures);
+        if let Some(preparation) = &course.preparation {
+            preparation.report(self, &mut figures);
+        }
         report_guests(self, &course, &records, &mut figures);
         course.readings[1].report_since(&course.readings[0], self.data_bytes(), &mut figures);
         if self.cache_mib.is_some() {
@@ -112,6 +120,9 @@ impl Trial<'_> {
         let baseline_began = now();
         let sources_at_baseline = Activity::of(self.source_drives)?;
         let_guests_run(self.baseline_seconds);
+        let sources_before = Activity::of(self.source_drives)?.since(sources_at_baseline);
+        let preparing_from = now();
+        let preparation = Preparation::run(self, mover)?;
         let first = Reading::default().next(&mover.hosts()?)?;
         let sources_at_order = Activity::of(self.source_drives)?;
         let destinations_at_order = Activity::of(self.destination_drives)?;
@@ -137,11 +148,13 @@ impl Trial<'_> {
             if over {
                 return Ok(Course {
                     baseline_began,
+                    baseline_ended: preparation.as_ref().map_or(ordered, |_| preparing_from),
+                    preparation,
                     ordered,
                     handed_over,
                     ended,
                     readings: [first, reading],
-                    sources_before: sources_at_order.since(sources_at_baseline),
+                    sources_before,
                     sources: Activity::of(self.source_drives)?.since(sources_at_order),
                     destinations: Activity::of(self.destination_drives)?
                         .since(destinations_at_order),
@@ -191,7 +204,7 @@ impl Trial<'_> {
         per_write(
             "_before",
             course.sources_before,
-            course.baseline_began..course.ordered,
+            course.baseline_began..course.baseline_ended,
         );
         per_write("", course.sources, course.ordered..course.ended);
         let over_data = |bytes: u64| bytes as f64 / self.data_bytes() as f64;
