@@ -5,6 +5,9 @@
 //! mirrors for as long as that costs nothing, then makes passes for as long as they shrink, and
 //! only then mirrors with backpressure.
 //!
+//! A background move may run for hours. It mirrors whenever it can, because passes would read each of
+//! the guest's writes back from the drive (`journal/preparation.md`).
+//!
 //! `journal/convergence.md` compares this policy with the others. Its thresholds are judgements.
 
 use std::time::{Duration, Instant};
@@ -65,9 +68,16 @@ impl Convergence {
         self.mode
     }
 
-    /// Returns the mode that a background move is to use from now on. It only makes passes.
-    pub(crate) fn observe_in_background(&mut self) -> Mode {
-        self.mode = Mode::Passes;
+    /// Returns the mode that a background move is to use from now on. It makes passes until little is
+    /// left, and then mirrors for as long as the link has room. It never applies backpressure.
+    pub(crate) fn observe_in_background(&mut self, observation: Observation) -> Mode {
+        let is_near = observation.bytes_remaining <= observation.negligible_bytes;
+        let may_mirror = observation.is_scanned && is_near && !observation.is_window_full;
+        self.mode = if may_mirror {
+            Mode::Eager
+        } else {
+            Mode::Passes
+        };
         self.mode
     }
 

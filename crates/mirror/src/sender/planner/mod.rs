@@ -18,7 +18,6 @@ mod idle;
 mod in_flight;
 mod memory_share;
 pub(crate) mod pre_sync;
-mod rest;
 mod round;
 mod sync_wait;
 mod verify;
@@ -116,7 +115,6 @@ pub struct Outbound {
     items: VecDeque<Item>,
     in_flight: InFlight,
     convergence: Convergence,
-    rest: rest::Rest,
     /// `None` for a move's destination, which keeps no recovery points.
     standby: Option<StandbyState>,
     first_pass: FirstPass,
@@ -259,7 +257,6 @@ impl Outbound {
             items: VecDeque::new(),
             in_flight: InFlight::new(now),
             convergence: Convergence::default(),
-            rest: rest::Rest::default(),
             standby: is_standby.then(StandbyState::default),
             checkpoints: Checkpoints::after(number, now),
             planned_cost_bytes: cost_bytes,
@@ -372,7 +369,7 @@ impl Outbound {
     /// Returns whether a planning round would copy blocks, if the rate limits allowed it.
     pub fn wants_to_copy(&self) -> bool {
         let has_room = self.in_flight.has_room() && self.checkpoints.may_copy();
-        has_room && !self.rest.is_resting() && self.has_blocks_to_copy()
+        has_room && self.has_blocks_to_copy()
     }
 
     /// Returns whether the peer lacks only the guest's latest writes, and those are on their way.

@@ -122,14 +122,8 @@ impl Outbound {
             rewrites,
             is_window_full,
         };
-        if allowance.is_background {
-            let data_bytes = self.volume.image().allocated_bytes();
-            self.rest.observe(pass, bytes_remaining, data_bytes, now);
-        } else {
-            self.rest = super::rest::Rest::default();
-        }
         let mode = match allowance.is_background {
-            true => self.convergence.observe_in_background(),
+            true => self.convergence.observe_in_background(observation),
             false => self.convergence.observe(observation, now),
         };
         // A guest that is far ahead of a stalled peer would have to wait for all of that lag once
