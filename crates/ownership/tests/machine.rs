@@ -308,6 +308,11 @@ fn only_a_live_stream_to_a_moves_destination_may_slow_the_guest() {
     };
     let mut rig = Rig::owner(&add_standby(CEDAR, Mode::Async));
     assert_eq!(holder(&rig, StreamState::Behind), None);
+    rig.order(&Change::StartMove(tidewater_ownership::Move {
+        background: true,
+        ..common::job(common::SECOND, BIRCH)
+    }));
+    assert_eq!(holder(&rig, StreamState::Behind), None);
     rig.order(&start_move(FIRST, BIRCH));
     assert_eq!(holder(&rig, StreamState::Behind), Some(BIRCH));
     assert_eq!(holder(&rig, StreamState::Lost), None);

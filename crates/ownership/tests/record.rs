@@ -508,3 +508,58 @@ fn a_finding_that_a_handoff_has_overtaken_passes_to_the_former_owner() {
     let promoted = after(&[&[add_standby(BIRCH, Mode::Async)], &late[..]].concat());
     assert!(promoted.differs(ASH_AGAIN) && !promoted.differs(BIRCH));
 }
+
+/// Starts a background move to birch. It does not ask to be held.
+fn prepare_move() -> Change {
+    Change::StartMove(Move {
+        background: true,
+        ..job(FIRST, BIRCH)
+    })
+}
+
+#[test]
+fn a_background_move_hands_over_only_once_it_is_released() {
+    for changes in [
+        &[prepare_move()][..],
+        &[prepare_move(), Change::Activate(FIRST)],
+    ] {
+        assert_eq!(
+            refusal(&after(changes), &commit(BIRCH, 1)),
+            Refusal::Held(FIRST)
+        );
+    }
+    let released = after(&[prepare_move(), Change::ReleaseHold(FIRST)]);
+    assert!(released.foreground_move().is_some());
+    assert!(released.apply(&commit(BIRCH, 1), 0).is_ok());
+}
+
+#[test]
+fn a_background_move_gives_way_to_another_which_may_take_over_its_copy() {
+    for (to, role_of_birch) in [(BIRCH, Role::Incoming), (CEDAR, Role::Retired)] {
+        let applied = after(&[prepare_move()])
+            .apply(&start_move(SECOND, to), 0)
+            .unwrap();
+        assert!(matches!(applied.ended, Some((_, Outcome::Withdrawn(_)))));
+        assert_eq!(applied.record.role(BIRCH), Some(role_of_birch));
+        assert_eq!(
+            refusal(&applied.record, &commit(BIRCH, 1)),
+            Refusal::MoveEnded(FIRST)
+        );
+    }
+}
+
+#[test]
+fn a_move_is_no_obstacle_only_until_it_is_activated() {
+    let withdraw = Change::Withdraw {
+        id: FIRST,
+        reason: String::new(),
+    };
+    let grow = Change::Grow {
+        size_bytes: 2 * SIZE_BYTES,
+    };
+    for change in [withdraw, grow, start_move(SECOND, CEDAR)] {
+        assert!(after(&[prepare_move()]).apply(&change, 0).is_ok());
+        let activated = after(&[prepare_move(), Change::Activate(FIRST)]);
+        assert_eq!(refusal(&activated, &change), Refusal::Moving(FIRST));
+    }
+}

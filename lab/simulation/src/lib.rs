@@ -47,6 +47,6 @@ pub use failover::explore_failover;
 pub use host::new_identity;
 pub use random::{
     explore, explore_early_writes, explore_growth, explore_owner_rollback, explore_pipelining,
-    explore_returns, seeds,
+    explore_preparation, explore_returns, seeds,
 };
 pub use world::{Peer, Snapshot, World};

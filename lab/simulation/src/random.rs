@@ -64,6 +64,7 @@ enum Action {
     Grow,
     ReturnStandby,
     ReturnAgain,
+    SwitchBackground,
 }
 
 /// How likely each action is. These are judgements, checked by the mutants that they must catch.
@@ -171,6 +172,16 @@ pub fn explore_returns() {
     world.borrow_mut().guest.instants = Some(Vec::new());
     take_steps(&world, &actions, STEPS);
     world.borrow_mut().finish();
+}
+
+/// Like [`explore_growth`], with streams that are often background streams, as in a prepared evacuation.
+pub fn explore_preparation() {
+    let (world, actions) =
+        random_world(&[&[Action::SwitchBackground; 8][..], &[Action::Grow]].concat());
+    take_steps(&world, &actions, STEPS);
+    let world = &mut *world.borrow_mut();
+    world.allowance.is_background = false;
+    world.finish();
 }
 
 /// Runs one random history, and then reverts the owner's device to an earlier moment of it.
@@ -337,6 +348,7 @@ impl World {
                 self.plan_round(Peer::Standby);
             }
             Action::Read => self.read(),
+            Action::SwitchBackground => self.allowance.is_background = fastrand::u8(..4) > 0,
             Action::Grow => self.grow(any(&[1, 3, 8, 45])),
             Action::SyncImage => {
                 if let Some(tracker) = owner.tracker() {

@@ -164,3 +164,32 @@ fn time_spent_waiting_for_the_link_is_not_taken_for_a_slow_sync() {
     // The last planning round begins a routine checkpoint, after the one round of syncing.
     assert!(job.checkpoints <= 2, "{} syncs", job.checkpoints);
 }
+
+#[test]
+fn a_background_move_copies_even_the_hottest_data_in_its_first_pass() {
+    let mut job = Move::of(1024 * MIB, 0..2 * MIB);
+    job.allowance.is_background = true;
+    while !(job.outbound.peer_tracker().backlog().unscanned()).is_empty() {
+        job.exchange();
+    }
+    assert_eq!(job.outbound.bytes_remaining(), 0);
+}
+
+#[test]
+fn a_background_move_never_slows_a_guest_that_outruns_it_and_mirrors_again_afterwards() {
+    let mut job = Move::of(16 * MIB, 0..0);
+    job.allowance.is_background = true;
+    for round in 0..40 {
+        write(&job.source, round % 4 * MIB..(round % 4 + 1) * MIB);
+        job.exchange();
+        assert!(!job.applies_backpressure());
+    }
+    assert!(job.outbound.bytes_remaining() > MIB);
+    (0..4 * MIB / FRAME_BYTES + 2).for_each(|_| job.exchange());
+    assert!(job.outbound.peer_tracker().backlog().is_mirroring());
+    assert!(!job.applies_backpressure());
+
+    job.allowance.is_background = false;
+    job.exchange();
+    assert!(job.applies_backpressure());
+}

@@ -2,7 +2,7 @@
 
 use tidewater_simulation::{
     explore, explore_early_writes, explore_failover, explore_growth, explore_owner_rollback,
-    explore_pipelining, explore_returns, seeds,
+    explore_pipelining, explore_preparation, explore_returns, seeds,
 };
 
 #[test]
@@ -28,6 +28,11 @@ fn a_disk_that_grows_amid_faults_keeps_every_promise() {
 #[test]
 fn replicas_that_resume_from_retired_images_keep_every_promise() {
     seeds(0..1500, explore_returns);
+}
+
+#[test]
+fn a_copy_that_was_made_in_the_background_keeps_every_promise() {
+    seeds(0..1000, explore_preparation);
 }
 
 #[test]

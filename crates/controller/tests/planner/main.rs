@@ -3,6 +3,7 @@
 mod drives;
 mod evacuations;
 mod fluid;
+mod preparations;
 mod rounds;
 
 use tidewater_controller::planner::{Disk, Order, Site, Sites};

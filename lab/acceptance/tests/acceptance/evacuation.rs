@@ -10,7 +10,7 @@ use tidewater_rig::{Cluster, Evacuation, MoveState, StandbyState, TIMEOUT, wait_
 use crate::harness::{ClusterExt, GIB, MIB, finish, with_cluster};
 use crate::kept_copies::await_alert;
 
-fn host(cluster: &Cluster, name: &str) -> Result<Value> {
+pub(crate) fn host(cluster: &Cluster, name: &str) -> Result<Value> {
     let host = cluster
         .cli()
         .hosts()?

@@ -45,6 +45,7 @@ mod monitoring;
 mod moves;
 mod old_disks;
 mod package;
+mod preparation;
 mod progress;
 mod registries;
 mod relay;
