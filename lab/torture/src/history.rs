@@ -353,6 +353,10 @@ pub enum Order {
     Waive,
     /// `disk force-start`, as an alert about this disk gave it.
     ForceStart,
+    /// `evacuate --prepare`. It is recorded only if it showed this evacuation as not yet started.
+    Prepare(String),
+    /// `evacuation cancel`.
+    Cancel(String),
     /// Any other command, described by its words.
     Other(String),
 }

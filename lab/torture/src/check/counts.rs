@@ -145,6 +145,7 @@ impl Counts {
                 }
                 Order::Verify => self.add("verifies", 1),
                 Order::Other(what) if what.starts_with("evacuate") => self.add("evacuations", 1),
+                Order::Prepare(_) => self.add("preparations", 1),
                 Order::ForceStart => self.add("forced-starts", 1),
                 Order::Waive => self.add("waivers", 1),
                 _ => {}

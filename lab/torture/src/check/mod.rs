@@ -12,6 +12,7 @@ mod handoffs;
 mod ledger;
 mod moves;
 mod ownership;
+mod preparations;
 mod reads;
 mod restores;
 mod stalls;

@@ -8,6 +8,7 @@ use tidewater_rig::{CopyRole, Move, MoveState, StandbyMode, StandbyState};
 use super::{
     handoffs::{Handoffs, decision},
     ownership::Owners,
+    preparations::{has_given_way, is_only_prepared},
     restores::Restores,
     verdict::{Breach, Findings},
 };
@@ -26,7 +27,7 @@ pub(super) fn check(
     check_endings(disk, faults, handoffs.restores, findings);
     for sightings in &handoffs.move_sightings {
         if let Some((seen, contradiction)) =
-            find_contradiction(sightings, disk, faults, owners, handoffs.restores)
+            find_contradiction(sightings, disk, history, owners, handoffs)
         {
             let evidence = || {
                 format!(
@@ -206,10 +207,11 @@ fn has_come_back(
 fn find_contradiction<'a>(
     sightings: &[&'a Seen<Move>],
     disk: &DiskHistory,
-    faults: &[Fault],
+    history: &History,
     owners: &Owners,
-    restores: &Restores,
+    handoffs: &Handoffs,
 ) -> Option<(&'a Seen<Move>, &'static str)> {
+    let (faults, restores) = (&history.faults, handoffs.restores);
     let end = *sightings.iter().find(|seen| seen.value.state.is_final())?;
     let Move { id, state, to, .. } = &end.value;
     let orders = |order: Order| {
@@ -237,8 +239,9 @@ fn find_contradiction<'a>(
             let released = orders(Order::Complete(id.clone()))
                 .map(|command| command.span.start)
                 .min();
-            let is_held = orders(Order::Hold(id.clone())).next().is_some()
-                && released.unwrap_or(NEVER) > end.span.end;
+            let was_held = orders(Order::Hold(id.clone())).next().is_some()
+                || is_only_prepared(end, history, handoffs);
+            let is_held = was_held && released.unwrap_or(NEVER) > end.span.end;
             let was_promoted = disk.promotions().any(|promotion| promotion.overlaps(life));
             (is_held && !was_promoted).then_some("it was held")?
         }
@@ -257,6 +260,7 @@ fn find_contradiction<'a>(
                 || blames_deletion
                     && deletions.any(|deletion| is_done(deletion) && deletion.span.overlaps(life))
                 || is_of_a_refused_promotion(sightings, &end.value, disk, owners)
+                || has_given_way(end, life, disk, history, handoffs)
                 || destroyed
                     .chain(disk.promotions())
                     .any(|cause| cause.overlaps(life));

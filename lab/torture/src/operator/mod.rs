@@ -1,5 +1,6 @@
 //! An operator who keeps one disk busy with random commands, and proves that it recovers.
 
+mod evacuations;
 mod recovery;
 
 use std::{
@@ -192,13 +193,8 @@ impl Operator<'_> {
             }
             (40..48, _) => self.order(Order::Verify, |cli| cli.disk_verify(name)),
             (48..54, _) => self.recover(&view),
-            (54, _) => {
-                let order = Order::Other(format!("evacuate {}", view.owner));
-                may_fail(self.order(order, |cli| cli.evacuate(&["--host", &view.owner])));
-                sleep_ms(self.random.u64(..2000));
-                uncordon(self.harness, &view.owner);
-                self.list_moves()
-            }
+            (54, _) => self.evacuate(&view.owner),
+            (55..58, _) => self.prepare_evacuation(&view.owner),
             _ => self.start_move(Some(host).filter(|host| *host != view.owner)),
         }
     }

@@ -4,6 +4,7 @@ mod destroyed_replicas;
 mod excuses;
 mod fences;
 mod forced_starts;
+mod preparations;
 mod scenario;
 mod unreadable;
 
