@@ -4,6 +4,7 @@ mod backoff;
 mod cas_queue;
 mod forwarding;
 mod guests;
+mod handoff_turns;
 mod links;
 mod record_cache;
 mod registry;
@@ -18,6 +19,7 @@ use forwarding::Forwarding;
 pub(crate) use forwarding::{Traffic, Waiting};
 use guests::Guests;
 pub(crate) use guests::{GuestActivity, GuestEntry, RETURN_TIMEOUT};
+use handoff_turns::HandoffTurns;
 use links::Links;
 use parking_lot::Mutex;
 pub(crate) use record_cache::{CachedRecord, RecordCache};
@@ -63,6 +65,7 @@ pub(crate) struct Context {
     pub links: Links,
     /// Keeps each move from costing anything until the moves ahead of it leave it room.
     pub moves: Arc<MoveQueue>,
+    pub handoff_turns: HandoffTurns,
     pub forwarding: Forwarding,
     pub guests: Guests,
     /// The space that is set aside under `--data`.
@@ -90,6 +93,7 @@ impl Context {
             links: Links::new(PriorityTokenBucket::new(config.uplink)),
             cpu: Arc::new(CpuShare::new(config.compression_cpus)),
             moves: Arc::default(),
+            handoff_turns: HandoffTurns::default(),
             forwarding: Forwarding::default(),
             guests: Guests::default(),
             config,

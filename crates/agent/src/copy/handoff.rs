@@ -15,6 +15,7 @@ use tidewater_ownership::{
 };
 use tidewater_volume::{MoveBaseline, crash, unblock};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::handle::{LocalCopy, OutgoingMove};
 use super::task::CopyTask;
@@ -30,16 +31,43 @@ impl CopyTask {
     /// Cancels the handoff's operation, and starts `operation` if there is one.
     pub(super) fn run_handoff(&mut self, operation: Option<HandoffOperation>) {
         let throttle = self.throttle.take();
+        let turn = self.renew_handoff_turn(operation);
         let Some(operation) = operation else {
             return self.handoff.cancel();
         };
         let throttle = throttle.filter(|_| matches!(operation, HandoffOperation::Drain { .. }));
         let copy = Arc::clone(&self.copy);
         self.handoff.start(async move {
+            if let Some(ended) = turn {
+                copy.context.handoff_turns.take(ended).await;
+            }
             let result = run(&copy, operation).await;
             drop(throttle);
             result.unwrap_or_else(|reason| (HandoffEvent::Failed(reason), None))
         });
+    }
+
+    /// Ends this copy's turn among the host's handoffs, unless `operation` continues its attempt. If the
+    /// operation must wait for a new turn, returns the token that will end that one. A promotion does not
+    /// wait, because its standby would take the disk alone if it were late.
+    fn renew_handoff_turn(
+        &mut self,
+        operation: Option<HandoffOperation>,
+    ) -> Option<CancellationToken> {
+        use HandoffOperation::{BackOff, CutOver, Drain, Prepare, Throttle};
+        match operation {
+            Some(Throttle(_) | Drain { .. } | CutOver { .. }) => None,
+            None | Some(BackOff(_)) => {
+                self.handoff_turn = None;
+                None
+            }
+            Some(Prepare(attempt)) => {
+                let job = attempt.move_in(self.record.as_ref()?)?;
+                let ended = (!job.may_fail_over).then(CancellationToken::new);
+                self.handoff_turn = ended.clone().map(CancellationToken::drop_guard);
+                ended
+            }
+        }
     }
 
     /// Starts to report on the record's move, if that is new, and forgets a move that has ended.

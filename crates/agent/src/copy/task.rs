@@ -13,6 +13,7 @@ use tidewater_volume::{GuestQueue, Volume, unblock};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
+use tokio_util::sync::DropGuard;
 use tracing::Instrument;
 
 use super::error::CopyError;
@@ -84,6 +85,8 @@ pub(super) struct CopyTask {
     pub handoff: Operation<HandoffResult>,
     /// Keeps the final throttle in force from the end of that step until the drain takes it over.
     pub throttle: Option<ThrottleGuard>,
+    /// Dropping this ends the copy's turn among the host's handoffs.
+    pub handoff_turn: Option<DropGuard>,
     pub enrollment: Operation<EnrollmentEvent>,
     pub failover: Operation<FailoverEvent>,
     /// The pause before the copy tries again to grow.
@@ -138,6 +141,7 @@ pub(crate) fn start(
         cutover_reply: None,
         handoff: Operation::default(),
         throttle: None,
+        handoff_turn: None,
         enrollment: Operation::default(),
         failover: Operation::default(),
         growth_retry: Operation::default(),
