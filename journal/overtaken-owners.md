@@ -44,10 +44,25 @@ standby. Its image is still there to import. A quarantined owner is not refused,
 serving when it was rolled back.
 
 A kept copy is exempt, because it may hold flushed writes that exist nowhere else. An overtaken owner
-that is also kept can therefore still yield an inconsistent image. Reusing the image as a seed is safe
+that is also kept can therefore still yield an inconsistent image, and the command [says so](#a-kept-copy-must-come-with-a-warning). Reusing the image as a seed is safe
 by reading: without a cutover there is no inherited checkpoint, so its blocks are compared.
 
 The first guess was that the checker asked too much of a stale copy. It does not, and it is unchanged.
+
+## A kept copy must come with a warning
+
+On 2027-01-05 a torture run in the rollbacks mix (seed 1726250620) met that exemption, and reported `RefusedWriteLanded` and
+`InconsistentPoint`. A sync standby took the disk at 9 s, and etcd lost that commit. The former owner put unacknowledged writes in its image
+at 13.6 s, and a roll call kept it at 19 s. At 109 s `disk recover --from` made a disk of it, and gave no hint that it might be no point of
+the disk. Nor did the copy's alert. The live disk lost nothing.
+
+The missing rule is that **`disk recover` yields a point of the disk, or refuses, or says that the image may not be one.** Refusing a kept
+copy would break the command that its alert recommends, for what may be the only copy of some flushed writes. So one function now decides
+whether a copy may have been overtaken. Such a copy is refused unless it is kept, and otherwise the answer has `may_be_overtaken`.
+
+The torture rig does not check such an image, just as it does not check one with `is_unfinished`. The excuse needs that flag, a stale copy
+that was asked for by name, and a promotion or forced start in the disk's history. It is wider than the fault, because the controller cannot
+tell whether the copy really took a late write. Without the flag, the rig demands a point as before.
 
 ## The `NoRecovery` in the same run was the rig's
 

@@ -221,6 +221,10 @@ pub struct RecoveredFrom {
     pub age_seconds: Option<f64>,
     /// Whether the copy was still being filled, so that its image may be incomplete.
     pub is_unfinished: bool,
+    /// Whether the copy may have taken writes after its sync standby had been promoted. Its image
+    /// may then have those writes, and lack earlier ones that were flushed.
+    #[serde(default)]
+    pub may_be_overtaken: bool,
 }
 
 /// The query of a request to attach a disk.

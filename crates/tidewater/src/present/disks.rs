@@ -52,6 +52,11 @@ impl ForPeople for Disk {
                 _ if from.is_unfinished => {
                     "which may be incomplete. Check the file system".to_owned()
                 }
+                _ if from.may_be_overtaken => {
+                    "which may have taken writes after its standby was promoted, and so may match \
+                     no point of the disk. Check the file system"
+                        .to_owned()
+                }
                 (Some(age), _) => format!("as the disk was at most {} ago", show_seconds(age)),
                 (None, Some(at)) => format!("dated {}", moment(at)),
                 (None, None) => "of unknown age".to_owned(),

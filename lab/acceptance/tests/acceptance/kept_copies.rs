@@ -201,6 +201,7 @@ fn a_whole_stale_copy_is_recovered_from_before_an_unfinished_one_on_its_host() -
         let made = cluster.operate("disk recover db --as whole --from ash")?;
         assert_eq!(read_mark(cluster, "whole", "ash")?, 1);
         assert_eq!(made["recovered_from"]["is_unfinished"], false);
+        assert_eq!(made["recovered_from"]["may_be_overtaken"], false);
         // The other image can be imported, so the operator must be able to tell which it is.
         let shown = cluster.operate("disk show db")?["copies"].to_string();
         assert_eq!(shown.matches("may be incomplete").count(), 1, "{shown}");

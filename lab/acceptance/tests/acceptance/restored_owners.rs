@@ -415,6 +415,11 @@ fn an_owner_that_outlived_a_forgotten_promotion_is_displaced_and_kept() -> Resul
         Wait::for_hosts(&["birch"], &["ash"]).await_shown(cluster)?;
         cluster.node("birch").resume()?;
         ensure_served(cluster, "birch", AFTER_FAILOVER)?;
+        await_alert(cluster, "copy_kept", "--from ash")?;
+        let made = cluster
+            .cli()
+            .disk_recover("db", "warned", &["--from", "ash"])?;
+        assert_eq!(made.other["recovered_from"]["may_be_overtaken"], true);
         ensure_kept(cluster, "ash", BEFORE_FAILOVER)?;
         assert_serves_nothing(cluster, "ash");
         Ok(())
@@ -472,7 +477,7 @@ fn an_owner_that_outlived_a_forgotten_promotion_seeds_no_standby() -> Result<()>
 }
 
 /// The former owner's image has a write that was never acknowledged, and lacks one that was flushed
-/// before it. Only a kept copy may be in that state, because its alert warns the operator.
+/// before it. Only a kept copy may be in that state, and `disk recover` then warns the operator.
 #[test]
 fn an_overtaken_owner_that_is_not_kept_is_not_recovered_from() -> Result<()> {
     const UNACKNOWLEDGED: u8 = 4;

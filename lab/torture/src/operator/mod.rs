@@ -310,13 +310,17 @@ impl Operator<'_> {
         let order = Order::Other(format!("recover --as {name} {}", flags.join(" ")));
         let made = self.order(order, |cli| cli.disk_recover(&view.name, &name, &flags))?;
         let new = subject(self.harness, name, self.subject.layout)?;
-        // A kept destination of a move is no point of the disk, and the command says so. Only a
-        // stale copy that was asked for by name has that excuse.
+        // Two kinds of kept copy are no point of the disk, and the command must say so: a move's
+        // destination, and an owner that a promotion has overtaken. Only a stale copy that was
+        // asked for by name has those excuses.
+        let was_promoted = self
+            .harness
+            .record(&view.name, |history| history.promotions().next().is_some());
         let is_excused = stale.is_some()
-            && made
-                .other
-                .get("recovered_from")
-                .is_some_and(|source| source["is_unfinished"] == true && source["role"] == "stale");
+            && made.other.get("recovered_from").is_some_and(|source| {
+                let is_overtaken = was_promoted && source["may_be_overtaken"] == true;
+                source["role"] == "stale" && (source["is_unfinished"] == true || is_overtaken)
+            });
         if !is_excused
             && let Ok(mut session) =
                 Session::open(self.harness, &new, &made.owner, Export::Recovered, TIMEOUT)

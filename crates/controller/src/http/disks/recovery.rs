@@ -54,6 +54,7 @@ async fn recover_disk(
         if from.role != CopyRole::Standby {
             expect_not_overtaken(cluster, old, source)?;
             from.is_unfinished = decide::is_unfinished(cluster, source);
+            from.may_be_overtaken = may_be_overtaken(cluster, old, source);
         }
         // A kept copy may have grown without the registry's knowledge.
         let copy_bytes = cluster
@@ -162,15 +163,9 @@ fn choose_copy<'a>(
     Ok((record, whole.unwrap_or(kept)))
 }
 
-/// Refuses a former owner that may have put writes in its image after its sync standby had taken
-/// the disk. A kept copy is exempt, because it may hold flushed writes that no other copy has.
-fn expect_not_overtaken(
-    cluster: &Cluster,
-    record: &DiskRecord,
-    source: &CopyLocation,
-) -> ApiResult<()> {
+/// Whether a former owner may have put writes in its image after its sync standby had taken the disk.
+fn may_be_overtaken(cluster: &Cluster, record: &DiskRecord, source: &CopyLocation) -> bool {
     let retired = record.retired_copy(source.copy);
-    let is_exempt = retired.is_some_and(|old| old.stopped_first || old.kept.is_some());
     let is_sound = cluster.copy_report(source).is_some_and(|copy| {
         let could_fail_over = copy
             .notes
@@ -178,7 +173,18 @@ fn expect_not_overtaken(
             .is_some_and(|(_, epoch)| epoch == copy.epochs.won);
         !could_fail_over || copy.state == CopyState::Quarantined
     });
-    if is_exempt || is_sound {
+    !is_sound && !retired.is_some_and(|old| old.stopped_first)
+}
+
+/// Refuses a former owner that may have been overtaken. A kept copy is exempt, because it may hold
+/// flushed writes that no other copy has. The answer then warns the operator.
+fn expect_not_overtaken(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    source: &CopyLocation,
+) -> ApiResult<()> {
+    let retired = record.retired_copy(source.copy);
+    if retired.is_some_and(|old| old.kept.is_some()) || !may_be_overtaken(cluster, record, source) {
         return Ok(());
     }
     let (disk, host) = (&record.name, &source.host);
@@ -273,6 +279,7 @@ fn described(
             point_taken_at,
             age_seconds: None,
             is_unfinished: false,
+            may_be_overtaken: false,
         },
     )
 }
