@@ -184,6 +184,10 @@ pub struct CopyReport {
     pub size_bytes: u64,
     /// The path of the image, if it was imported and so lies outside the copy's directory.
     pub imported_path: Option<PathBuf>,
+    /// Whether that image is on another file system than the directory. It cannot then become a
+    /// standby in place.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_image_apart: bool,
     /// The drive that holds the copy's directory, if the copy is open and the host has several.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub drive: Option<DriveId>,

@@ -47,21 +47,25 @@ pub(crate) fn new_copy_on(host: &HostName) -> CopyLocation {
     }
 }
 
+/// The destination of a move to `host`. It is the disk's standby if that is there, and otherwise a new
+/// copy.
+pub(crate) fn destination_on(record: &DiskRecord, host: &HostName) -> CopyLocation {
+    let standby = record.standby.as_ref().map(|standby| &standby.location);
+    (standby.filter(|location| location.host == *host).cloned())
+        .unwrap_or_else(|| new_copy_on(host))
+}
+
 /// A new move that is already admitted, and is ranked by the time of its creation. A move to the
 /// standby's host uses the standby as its destination, and so is a promotion.
 pub(crate) fn new_move(record: &DiskRecord, to: &HostName) -> Move {
-    let standby = record
-        .standby
-        .as_ref()
-        .map(|standby| &standby.location)
-        .filter(|location| location.host == *to);
     Move {
         id: MoveId(random_id()),
-        to: standby.cloned().unwrap_or_else(|| new_copy_on(to)),
+        to: destination_on(record, to),
         successor: new_copy_id(),
         admitted: true,
         held: false,
         may_fail_over: false,
+        has_left_standby: false,
         limit_bytes_per_second: None,
         give_up_seconds: GIVE_UP_SECONDS,
         evacuation: None,

@@ -93,7 +93,7 @@ pub enum Change {
     Redirect {
         /// The move to redirect.
         id: MoveId,
-        /// The new destination.
+        /// The new destination. If it is the standby, the move becomes a promotion.
         to: CopyLocation,
     },
     /// Lets a held move go on to its handoff. This activates a background move.

@@ -95,7 +95,8 @@ pub enum Origin {
     Zeroes,
     /// The first copy uses an existing file in place. Tidewater never deletes that file.
     Import {
-        /// The copy that uses the file. Later copies have images of their own.
+        /// The copy that uses the file. Later copies have images of their own, except the standby
+        /// that succeeds this copy when an evacuation hands the disk over to its standby.
         copy: CopyId,
         /// The file's path on that copy's host.
         path: PathBuf,
@@ -136,6 +137,10 @@ pub struct Move {
     pub held: bool,
     /// Whether an in-sync standby may take the disk from an owner that is silent.
     pub may_fail_over: bool,
+    /// Whether the move was admitted as a promotion, and then redirected. It cannot go back to the
+    /// standby, because a delayed commit from its first try would then match the record again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_left_standby: bool,
     /// The operator's rate limit for this move, if there is one.
     pub limit_bytes_per_second: Option<u64>,
     /// How long the move may be without its peer before it fails. `--give-up` sets this.
@@ -272,6 +277,10 @@ pub struct Retired {
     /// replica on its host needs only those. It is a wish: the owner may have no such record.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_tracked: bool,
+    /// Set if the copy handed the disk over to its standby. The value is the new standby on the same
+    /// host, which takes over the image and so has a recovery point from the start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<CopyId>,
 }
 
 impl Retired {
@@ -511,6 +520,14 @@ impl DiskRecord {
         self.standby
             .as_ref()
             .is_some_and(|standby| standby.location == job.to)
+    }
+
+    /// Returns whether the standby `copy` is to take over a former owner's image, and so needs no
+    /// seeding. The record says so only until that former owner has been released.
+    pub fn inherits_point(&self, copy: CopyId) -> bool {
+        self.retired.iter().any(|retired| {
+            retired.successor == Some(copy) && self.imported_path(retired.location.copy).is_none()
+        })
     }
 
     /// Returns the path of the imported file, if `copy` is the copy that uses it.

@@ -441,7 +441,7 @@ impl Image {
     }
 
     /// Whether the image can be rolled back without the state file.
-    pub(crate) fn has_sync_counter(&self) -> bool {
+    pub fn has_sync_counter(&self) -> bool {
         self.sync_counter.is_some()
     }
 

@@ -90,6 +90,7 @@ impl Registry {
             admitted: true,
             held: false,
             may_fail_over,
+            has_left_standby: false,
             limit_bytes_per_second: None,
             give_up_seconds: u64::MAX,
             evacuation: self.is_evacuating.then(String::new),

@@ -278,6 +278,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             copy,
             size_bytes: record.as_ref().map_or(0, |record| record.size_bytes),
             imported_path: None,
+            is_image_apart: false,
             drive: None,
             state: error.map_or(CopyState::Closed, |_| CopyState::Missing),
             epochs: DurableEpochs::default(),

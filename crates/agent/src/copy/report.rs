@@ -59,6 +59,7 @@ impl LocalCopy {
             copy: identity.copy,
             size_bytes: volume.size_bytes(),
             imported_path: Some(identity.image.clone()).filter(|path| path.is_absolute()),
+            is_image_apart: volume.image().has_sync_counter(),
             drive: self.drive.id(),
             state,
             epochs,

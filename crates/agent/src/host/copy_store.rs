@@ -7,10 +7,9 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
-use tidewater_mirror::StandbySeed;
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName, Role};
 use tidewater_volume::storage::{Directory, LocalDirectory};
-use tidewater_volume::{FinalCheckpoint, Identity, Volume, WriteOp, pieces};
+use tidewater_volume::{FinalCheckpoint, Identity, Succession, Volume, WriteOp, crash, pieces};
 
 use crate::context::Context;
 use crate::drives::drive::{copies_root, sync_directory};
@@ -96,24 +95,22 @@ impl CopyStore {
     }
 
     /// Makes a replica that takes over the image of `seed`, a copy that is closed and discarded.
-    /// The sender compares the image by hash, unless `standby_seed` says which recovery point it
-    /// equals, or it has a `final_checkpoint` from which the sender can resume.
+    /// The sender compares the image by hash, unless it has a `final_checkpoint` from which the sender
+    /// can resume.
     pub(crate) fn create_from_seed(
         &self,
         record: &DiskRecord,
         copy: CopyId,
         seed: CopyId,
-        standby_seed: Option<StandbySeed>,
         final_checkpoint: Option<FinalCheckpoint>,
     ) -> io::Result<Volume> {
         let directory = self.clear_all_but_image(copy)?;
         let old = LocalDirectory(self.path(seed));
         Volume::erase_identity(&old)?;
+        // Without the old image the replica starts empty, which only costs time.
         let is_seeded = fs::rename(old.0.join(IMAGE_FILE), directory.0.join(IMAGE_FILE)).is_ok();
         let volume = self.create(directory, record, copy)?;
-        if let Some(known) = standby_seed.filter(|_| is_seeded) {
-            (volume.replica()).become_standby(known.checkpoint, known.point)?;
-        } else if let Some(checkpoint) = final_checkpoint.filter(|_| is_seeded) {
+        if let Some(checkpoint) = final_checkpoint.filter(|_| is_seeded) {
             volume.resume_from(&checkpoint, record.role(copy) == Some(Role::Standby))?;
         }
         Ok(volume)
@@ -139,6 +136,47 @@ impl CopyStore {
         let volume = self.create_as(directory, &identity, record.size_bytes)?;
         volume.resume_from(&held, record.role(copy) == Some(Role::Standby))?;
         Ok(Some(volume))
+    }
+
+    /// Stores what the standby `copy` is to be made from. [`CopyStore::create_successor`] follows.
+    pub(crate) fn begin_succession(&self, copy: CopyId, succession: &Succession) -> io::Result<()> {
+        succession.store(&self.clear(copy)?)
+    }
+
+    /// Makes the standby `copy` from a former owner's image, if that succession was begun and the
+    /// image still exists. Each step may be repeated after a crash.
+    pub(crate) fn create_successor(
+        &self,
+        record: &DiskRecord,
+        copy: CopyId,
+    ) -> io::Result<Option<Volume>> {
+        let directory = LocalDirectory(self.path(copy));
+        let Some(succession) = Succession::load(&directory)? else {
+            return Ok(None);
+        };
+        let old = LocalDirectory(self.path(succession.predecessor));
+        let image = directory.0.join(&succession.image);
+        if old.0.try_exists()? {
+            Volume::erase_identity(&old)?;
+            crash::point("successor-before-image");
+            let old_image = old.0.join(&succession.image);
+            if !image.try_exists()? && old_image.try_exists()? {
+                fs::rename(old_image, &image)?;
+            }
+        }
+        if !image.try_exists()? {
+            // An empty image must never be taken for the one that the succession describes.
+            return self.delete(copy).map(|()| None);
+        }
+        let identity = Identity {
+            disk: record.id,
+            name: record.name.clone(),
+            copy,
+            image: succession.image.clone(),
+        };
+        self.context.index().add(&self.drive, &identity)?;
+        let directory = self.drive.with_reserve(directory.0);
+        Volume::create_successor(directory, &identity, record.size_bytes, &succession).map(Some)
     }
 
     /// Makes a replica, with any image that is already in its directory as its seed. Such an image

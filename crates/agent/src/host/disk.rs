@@ -25,9 +25,9 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) type Finder = Arc<dyn Fn(CopyId) -> Option<Arc<LocalCopy>> + Send + Sync>;
 
 /// A copy that has just been opened or made, and the drive that it is on.
-struct Stored {
-    volume: Volume,
-    drive: Arc<Drive>,
+pub(super) struct Stored {
+    pub volume: Volume,
+    pub drive: Arc<Drive>,
 }
 
 /// One disk's copies on this host. There can be several, such as a stale copy and an incoming one.
@@ -37,7 +37,7 @@ struct Stored {
 /// task.
 #[derive(Debug)]
 pub(crate) struct Disk {
-    context: Arc<Context>,
+    pub(super) context: Arc<Context>,
     pub record_cache: RecordCache,
     pub copies: watch::Sender<BTreeMap<CopyId, Arc<LocalCopy>>>,
     /// The copies that should be here and could not be opened, made or deleted, with the reason.
@@ -317,7 +317,10 @@ impl Disk {
             self.context.drives.expect_none_missing()?;
         }
         if may_make_replica {
-            self.make_replica(record, id).await
+            match self.make_successor(&record, id).await? {
+                Some(stored) => Ok(stored),
+                None => self.make_replica(record, id).await,
+            }
         } else if is_new_disk {
             self.make_owner(record, id, find).await
         } else {
@@ -361,14 +364,10 @@ impl Disk {
             let make = move |store: CopyStore| Ok(store.create_replica(&record, id)?);
             return self.make(drive, make).await;
         };
-        let is_sound = self.close(seed.id()).await;
-        let standby_seed = seed
-            .standby_seed()
-            .filter(|known| is_sound && known.successor == id);
-        let may_resume = is_sound && !record.is_rebuilding(id);
+        let may_resume = self.close(seed.id()).await && !record.is_rebuilding(id);
         let make = move |store: CopyStore| {
             let checkpoint = seed.volume.final_checkpoint().filter(|_| may_resume);
-            Ok(store.create_from_seed(&record, id, seed.id(), standby_seed, checkpoint)?)
+            Ok(store.create_from_seed(&record, id, seed.id(), checkpoint)?)
         };
         self.make(drive, make).await
     }
@@ -505,7 +504,7 @@ impl Disk {
     }
 
     /// Stops a copy for good. Returns whether its image was left durable.
-    async fn close(&self, id: CopyId) -> bool {
+    pub(super) async fn close(&self, id: CopyId) -> bool {
         let Some(copy) = self.copy(id) else {
             return false;
         };

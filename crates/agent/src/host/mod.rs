@@ -9,6 +9,7 @@ pub(crate) mod disk;
 pub(crate) mod drive_watch;
 mod import;
 pub(crate) mod reserve;
+mod succession;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;

@@ -31,7 +31,7 @@ pub struct Evacuation {
     pub standbys_left: u64,
     /// How much its moves have sent.
     pub bytes_sent: u64,
-    /// How much is left to send.
+    /// How much is left to send, for its moves and for the standbys that replace those on its hosts.
     pub bytes_remaining: u64,
     /// An estimate of the time left. Before the evacuation is started, this is how long it would take
     /// if it were started now. There is none until the links' rates are known.

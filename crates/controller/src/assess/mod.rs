@@ -22,6 +22,7 @@ pub(crate) use power_off::{Obstacle, power_off_obstacles};
 pub(crate) use returns::{destinations, has_retiring_copies, homes, homes_to_restore};
 pub(crate) use space::{is_short_of_space, shortage};
 pub(crate) use standbys::{
-    awaits_successor, has_lost_point, has_unrecorded_point, is_caught_up, is_lag_reported,
-    is_seeded, is_seeding, measured_lag, point_taken_at, standby_error, standby_report,
+    awaits_successor, bytes_lacking, has_lost_point, has_unrecorded_point, is_caught_up,
+    is_lag_reported, is_seeded, is_seeding, measured_lag, point_taken_at, promotable_standby_lacks,
+    standby_error, standby_report,
 };

@@ -125,7 +125,7 @@ pub(crate) fn is_unheard(cluster: &Cluster, entry: &MoveEntry) -> bool {
 }
 
 /// What the move has left to send. Until its source has counted that, it is the disk's allocated
-/// size.
+/// size, or for a promotion what the standby lacks.
 pub(crate) fn bytes_remaining(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -135,10 +135,9 @@ pub(crate) fn bytes_remaining(
     let has_begun =
         |report: &&MoveReport| report.bytes_remaining > 0 || report.move_stats.bytes_sent > 0;
     let report = cluster.move_report(record, job).filter(has_begun);
-    report.map_or_else(
-        || cluster.allocated_bytes(&record.owner),
-        |report| report.bytes_remaining,
-    )
+    (report.map(|report| report.bytes_remaining))
+        .or_else(|| super::bytes_lacking(cluster, record, &job.to))
+        .unwrap_or_else(|| cluster.allocated_bytes(&record.owner))
 }
 
 /// What keeps the disk from moving to any destination, if its owner is lost or is waiting.

@@ -15,6 +15,10 @@ const RECOVERED_PERCENT: u64 = 12;
 /// system refuses writes before its last block is gone, and XFS does so with about a megabyte left.
 const FULL_BYTES: u64 = 16 << 20;
 
+/// A drive that is low on space and has less than this is not relied on for a standby's journal or an
+/// owner's logs. The value is a judgement.
+const NEARLY_FULL_BYTES: u64 = 1 << 30;
+
 /// The alert that a file system's figures call for. `was_short` says whether one is firing already.
 pub(crate) fn shortage(free_bytes: u64, capacity_bytes: u64, was_short: bool) -> Option<AlertKind> {
     let percent = if was_short {
@@ -33,16 +37,25 @@ pub(crate) fn shortage(free_bytes: u64, capacity_bytes: u64, was_short: bool) ->
 /// Whether the copy's drive was low on space, or full, when its host last reported. If that drive is not
 /// known, this is whether any of the host's drives was.
 pub(crate) fn is_short_of_space(cluster: &Cluster, location: &CopyLocation) -> bool {
-    let Some(status) = cluster.host_status(&location.host) else {
-        return false;
-    };
+    free_bytes_if_short(cluster, location).is_some()
+}
+
+/// Like [`is_short_of_space`], but only if there may not even be room for the copy's logs.
+pub(super) fn is_nearly_full(cluster: &Cluster, location: &CopyLocation) -> bool {
+    free_bytes_if_short(cluster, location).is_some_and(|free_bytes| free_bytes < NEARLY_FULL_BYTES)
+}
+
+fn free_bytes_if_short(cluster: &Cluster, location: &CopyLocation) -> Option<u64> {
+    let status = cluster.host_status(&location.host)?;
     let own = cluster.copy_report(location).and_then(|copy| copy.drive);
     let drives = status.drives.iter();
     drives
         .filter(|drive| own.is_none() || drive.id == own)
         .map(|drive| (drive.free_bytes, drive.capacity_bytes))
         .chain((status.drives.is_empty()).then_some((status.free_bytes, status.capacity_bytes)))
-        .any(|(free_bytes, capacity_bytes)| shortage(free_bytes, capacity_bytes, false).is_some())
+        .filter(|(free_bytes, capacity)| shortage(*free_bytes, *capacity, false).is_some())
+        .map(|(free_bytes, _)| free_bytes)
+        .min()
 }
 
 #[cfg(test)]

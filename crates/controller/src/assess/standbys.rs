@@ -8,6 +8,7 @@ use jiff::Timestamp;
 use tidewater_api::agent::StandbyReport;
 use tidewater_ownership::{CopyLocation, DiskRecord, Position};
 
+use super::space::is_nearly_full;
 use crate::clock;
 use crate::cluster::Cluster;
 use crate::fleet::{LAG_SECONDS_MAX, ReportedPosition, UP_SECONDS, has_point};
@@ -15,6 +16,11 @@ use crate::fleet::{LAG_SECONDS_MAX, ReportedPosition, UP_SECONDS, has_point};
 /// How long a former owner gets to report that it has become the standby. Agents report at least
 /// once a second, and the rest is a margin.
 const SUCCESSOR_SECONDS: f64 = 1.5;
+
+/// A standby that lacks more than this fraction of its disk is not promoted by an evacuation. Its
+/// catch-up would come before the seeding of its replacement, and a plain copy is then nearly as fast.
+/// The value is a judgement.
+const PROMOTABLE_LACK_DIVISOR: u64 = 4;
 
 /// What the present owner reports about the standby, at the present epoch.
 pub(crate) fn standby_report<'a>(
@@ -63,7 +69,11 @@ pub(crate) fn is_seeded(cluster: &Cluster, record: &DiskRecord, standby: &CopyLo
             says_owner != Some(false) && caught_up_at >= Some(own.received)
         }
         // A standby gets a high-water mark only once it has a recovery point.
-        None => says_owner.unwrap_or_else(|| cluster.high_water_mark(standby).is_some()),
+        None => says_owner.unwrap_or_else(|| {
+            cluster.high_water_mark(standby).is_some()
+                || had_point(cluster, standby) == Some(true)
+                || record.inherits_point(standby.copy)
+        }),
     }
 }
 
@@ -131,6 +141,35 @@ pub(crate) fn is_caught_up(cluster: &Cluster, record: &DiskRecord, standby: &Cop
         && standby_report(cluster, record, standby).is_some_and(|report| report.caught_up)
         && cluster.is_up(&standby.host)
         && measured_lag(cluster, record, standby).is_some_and(|lag| lag < LAG_SECONDS_MAX)
+}
+
+/// How much the standby lacks, if its owner has counted that.
+pub(crate) fn bytes_lacking(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+) -> Option<u64> {
+    let report = standby_report(cluster, record, standby)?;
+    (report.seeded == Some(true) || report.bytes_remaining > 0).then_some(report.bytes_remaining)
+}
+
+/// How much the record's standby lacks, if an evacuation may hand the disk over to it. The owner's
+/// image must be able to take the standby's place, so that the disk stays protected.
+pub(crate) fn promotable_standby_lacks(cluster: &Cluster, record: &DiskRecord) -> Option<u64> {
+    let standby = &record.standby.as_ref()?.location;
+    let report = standby_report(cluster, record, standby)?;
+    let owner = cluster.copy_report(&record.owner)?;
+    let is_near = report.caught_up
+        || report.bytes_remaining <= owner.allocated_bytes / PROMOTABLE_LACK_DIVISOR;
+    let is_sound = report.seeded == Some(true)
+        && is_seeded(cluster, record, standby)
+        && standby_error(cluster, record, standby).is_none()
+        && !record.differs(standby.copy)
+        && !is_nearly_full(cluster, standby);
+    let can_succeed =
+        owner.error.is_none() && !owner.is_image_apart && !is_nearly_full(cluster, &record.owner);
+    let has_left = (record.moving.as_ref()).is_some_and(|job| job.has_left_standby);
+    (is_near && is_sound && can_succeed && !has_left).then_some(report.bytes_remaining)
 }
 
 /// An upper bound on the standby's lag in seconds, if it has a recovery point and some measurement

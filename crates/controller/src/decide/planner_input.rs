@@ -225,6 +225,10 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
                 .expect_equal_after_handoff(&standby.location)
                 .is_err()
         }),
+        standby_lacks: assess::promotable_standby_lacks(cluster, record),
+        replacement_lacks: standby.and_then(|standby| {
+            assess::bytes_lacking(cluster, record, standby.replacement.as_ref()?)
+        }),
         replacement: standby.and_then(|standby| Some(standby.replacement.as_ref()?.host.clone())),
         background_replacement: record.background_replacement().is_some(),
         seeds: seeds
@@ -284,6 +288,7 @@ pub(crate) fn planner_input(
             hold: evacuation.hold,
             all_at_once: evacuation.all_at_once,
             is_preparing: evacuation.is_preparing,
+            use_standbys: !evacuation.is_preparing,
         };
         let remaining = assess::remaining_work(cluster, evacuation);
         for (id, record) in remaining.disks {

@@ -492,14 +492,16 @@ impl Fleet {
         }
         for location in after.into_iter().flat_map(DiskRecord::standby_locations) {
             if before.is_none_or(|before| before.role(location.copy).is_none()) {
-                self.seeding
-                    .extend(after.map(|record| (location.copy, record.id)));
                 let promoted = old_job.filter(|job| job.successor == location.copy);
                 let old = promoted.and_then(|job| self.lags.get(&job.to.copy));
-                self.lags.insert(
-                    location.copy,
-                    old.map_or(Lag::new(now), |old| old.inherited(now)),
-                );
+                let mut lag = old.map_or(Lag::new(now), |old| old.inherited(now));
+                if after.is_some_and(|record| record.inherits_point(location.copy)) {
+                    lag.had_point = Some(true);
+                } else {
+                    self.seeding
+                        .extend(after.map(|record| (location.copy, record.id)));
+                }
+                self.lags.insert(location.copy, lag);
             }
         }
         for (location, _) in before.into_iter().flat_map(DiskRecord::copies) {

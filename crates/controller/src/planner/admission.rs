@@ -83,6 +83,8 @@ pub(super) struct Links {
     racks: BTreeMap<String, Load>,
     /// For each destination, the hosts that send to it.
     senders: BTreeMap<HostName, BTreeSet<HostName>>,
+    /// For each host, the owners that seed replacements for their standbys there.
+    seeders: BTreeMap<HostName, BTreeSet<HostName>>,
     /// The destinations that a source which is up cannot reach.
     silent: BTreeSet<HostName>,
     /// The destinations at which a move is waiting for space.
@@ -157,6 +159,17 @@ pub(super) fn is_nearly_done(sites: &Sites, source: &HostName, job: &Job) -> boo
 }
 
 impl AllLinks {
+    /// Notes that the owner of `disk` seeds a standby on `to`, so that other copies go to other hosts
+    /// if they can.
+    pub(super) fn count_seeding(&mut self, disk: &Disk, to: &HostName) {
+        let links = match disk.background_replacement {
+            true => &mut self.background,
+            false => &mut self.ordinary,
+        };
+        let seeders = links.seeders.entry(to.clone()).or_default();
+        seeders.insert(disk.owner.clone());
+    }
+
     /// Adds a disk's move to the links that it uses, if it has been admitted.
     pub(super) fn count(&mut self, sites: &Sites, disk: &Disk) {
         match disk.job.as_ref().is_some_and(|job| job.background) {
@@ -199,6 +212,15 @@ impl Links {
             self.full.insert(job.to.clone());
             return;
         }
+        let is_silent = job.silent_seconds >= SILENT_SECONDS;
+        // A source that is down says nothing about its destination.
+        if is_silent && sites.hosts.get(&disk.owner).is_some_and(|source| source.up) {
+            self.silent.insert(job.to.clone());
+        }
+        if disk.is_promoted() {
+            // The standby's stream is part of the source's other traffic.
+            return;
+        }
         let link = link(sites, &disk.owner);
         self.sources
             .entry(disk.owner.clone())
@@ -214,12 +236,7 @@ impl Links {
                 .or_default()
                 .add(disk, job, link);
         }
-        if job.silent_seconds >= SILENT_SECONDS {
-            // A source that is down says nothing about its destination.
-            if sites.hosts.get(&disk.owner).is_some_and(|source| source.up) {
-                self.silent.insert(job.to.clone());
-            }
-        } else if job.is_copying() {
+        if !is_silent && job.is_copying() {
             self.senders
                 .entry(job.to.clone())
                 .or_default()
@@ -316,8 +333,10 @@ impl Traffic for Links {
     }
 
     fn other_senders(&self, source: &HostName, destination: &HostName) -> usize {
-        self.senders
-            .get(destination)
-            .map_or(0, |all| all.len() - usize::from(all.contains(source)))
+        [&self.senders, &self.seeders]
+            .into_iter()
+            .filter_map(|senders| senders.get(destination))
+            .map(|all| all.len() - usize::from(all.contains(source)))
+            .sum()
     }
 }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use super::model::{Disk, Sites};
+use super::transfers::{Transfer, transfers};
 
 /// A guest that writes more than this share of the link is assumed to be slowed to this share. The
 /// value is a judgement, which keeps the estimate finite.
 const WRITE_SHARE_MAX: f64 = 0.9;
 
-/// The seconds that the busiest source or rack uplink needs to send `disks`. Returns `None` if a
-/// source's rate is neither configured nor measured.
+/// The seconds that the busiest host or rack uplink needs to move `disks` and to replace their
+/// standbys. Returns `None` if a sender's rate is neither configured nor measured.
 ///
 /// Suppose that a guest writes uniformly at the rate `w`, and that the link's rate is `b`. Once the
 /// share `x` of the disk is copied, the writes take `w x` of the link. Integrating over `x`, the
@@ -22,24 +23,21 @@ pub fn seconds_left(sites: &Sites, disks: &[Disk]) -> Option<f64> {
     }
     let mut by_source = BTreeMap::new();
     let mut by_rack = BTreeMap::new();
-    for disk in disks.iter().filter(|disk| disk.bytes_remaining() > 0) {
-        let uplink = sites
-            .hosts
-            .get(&disk.owner)?
-            .uplink
-            .map(|uplink| uplink as f64);
-        let link = uplink
-            .or(measured.get(&disk.owner).copied())
-            .filter(|link| *link > 0.0)?;
-        let share = (disk.write_bytes_per_second as f64 / link).clamp(1e-9, WRITE_SHARE_MAX);
-        let bytes = disk.bytes_remaining() as f64 * -(-share).ln_1p() / share;
-        *by_source.entry(&disk.owner).or_insert(0.0) += bytes / link;
-        let cap = disk
-            .job
-            .as_ref()
-            .and_then(|job| sites.cap_between(&disk.owner, &job.to));
-        if let Some((rack, cap)) = cap {
-            *by_rack.entry(rack).or_insert(0.0) += bytes / cap.max(1) as f64;
+    for disk in disks {
+        for Transfer { from, cap, bytes } in transfers(sites, disk) {
+            let site = sites.hosts.get(from)?;
+            let moves = measured.get(from).copied().filter(|rate| *rate > 0.0);
+            let seeding = (disk.replacement.as_ref()).map(|_| site.other_traffic as f64);
+            let link = (site.uplink.map(|uplink| uplink as f64))
+                .or(moves)
+                .or(seeding)
+                .filter(|link| *link > 0.0)?;
+            let share = (disk.write_bytes_per_second as f64 / link).clamp(1e-9, WRITE_SHARE_MAX);
+            let bytes = bytes as f64 * -(-share).ln_1p() / share;
+            *by_source.entry(from).or_insert(0.0) += bytes / link;
+            if let Some((rack, cap)) = cap {
+                *by_rack.entry(rack).or_insert(0.0) += bytes / cap.max(1) as f64;
+            }
         }
     }
     Some(

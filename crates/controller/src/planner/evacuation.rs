@@ -1,9 +1,10 @@
 //! One round of planning for all evacuations.
 //!
 //! A round queues a move for each disk that must leave, redirects moves whose destinations are
-//! lost, releases the holds of VMs whose disks are all ready, admits queued moves while the links
-//! have room, and finds new hosts for standbys. It keeps no state: the next round starts again from
-//! the records. The `preparation` module has the steps that only prepared evacuations need.
+//! lost, releases the holds of VMs whose disks are all ready, and admits queued moves while the links
+//! have room. It keeps no state: the next round starts again from the records. The `standbys` module
+//! hands disks over to their standbys and finds new hosts for standbys, and the `preparation` module
+//! has the steps that only prepared evacuations need.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -31,17 +32,22 @@ pub(super) type Group = Vec<usize>;
 pub(super) struct Round {
     pub sites: Sites,
     pub disks: Vec<Disk>,
-    links: AllLinks,
+    pub links: AllLinks,
     /// The steps decided so far, for each of `disks`.
     steps: Vec<Vec<Step>>,
-    waiting: BTreeMap<DiskId, Wait>,
+    pub waiting: BTreeMap<DiskId, Wait>,
 }
 
 /// Plans one round. `disks` must include every disk that is moving, and every disk with a copy on a
 /// host under evacuation.
 pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
     let mut links = AllLinks::default();
-    disks.iter().for_each(|disk| links.count(&sites, disk));
+    for disk in &disks {
+        links.count(&sites, disk);
+        if let Some(replacement) = &disk.replacement {
+            links.count_seeding(disk, replacement);
+        }
+    }
     let steps = vec![Vec::new(); disks.len()];
     let mut round = Round {
         sites,
@@ -59,6 +65,7 @@ pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
         round.activate_if_nearly_done(group);
         round.release_hold(group);
     }
+    round.promote_standbys(&groups);
     round.admit(&groups);
     round.settle_background_replacements();
     round.rehome_standbys();
@@ -319,40 +326,14 @@ impl Round {
         }
         self.redirect(group, &to);
         self.activate(group);
-        for &index in group {
-            if is_queued(&self.disks[index]) {
-                self.apply(index, Step::Admit);
-            }
-        }
+        self.admit_queued(group);
         Ok(())
     }
 
-    /// Finds a new host for each standby that must leave. If the disk itself must move too, that
-    /// happens first, because both would be sent over the owner's link.
-    fn rehome_standbys(&mut self) {
-        for index in 0..self.disks.len() {
-            let disk = &self.disks[index];
-            let replacement = disk
-                .replacement
-                .as_ref()
-                .and_then(|host| self.sites.hosts.get(host));
-            let is_under_way = replacement.is_some_and(|site| site.up && !site.evacuating);
-            let is_preparing =
-                (disk.standby.as_ref()).is_some_and(|host| self.sites.is_preparing(host));
-            // A move that is only prepared may not start for hours.
-            let moves_first = disk
-                .order
-                .is_some_and(|it| !it.is_preparing || is_preparing);
-            if !disk.standby_must_leave || moves_first || is_under_way {
-                continue;
-            }
-            match place_together(&self.sites, &[disk], Purpose::Standby, &self.links) {
-                Ok(to) if is_preparing => self.apply(index, Step::PrepareReplacement(to)),
-                Ok(to) => self.apply(index, Step::RehomeStandby(to)),
-                Err(why) => {
-                    self.waiting
-                        .insert(disk.id, Wait::NoStandbyHost(why.to_string()));
-                }
+    pub(super) fn admit_queued(&mut self, group: &Group) {
+        for &index in group {
+            if (self.disks[index].job.as_ref()).is_some_and(|job| job.stage == MoveStage::Queued) {
+                self.apply(index, Step::Admit);
             }
         }
     }
@@ -432,7 +413,7 @@ impl Round {
             drives.needs.remove(&disk.id);
         }
         let is_preparing = disk.order.is_some_and(|order| order.is_preparing);
-        let queued = |to: &HostName, rank, held, background| Job {
+        let queued = |disk: &Disk, to: &HostName, rank, held, background| Job {
             to: to.clone(),
             planned: true,
             stage: MoveStage::Queued,
@@ -441,18 +422,21 @@ impl Round {
             is_copied: false,
             rank,
             limit_bytes_per_second: None,
-            bytes_remaining: disk.allocated_bytes,
+            bytes_remaining: disk.bytes_to_reach(to),
             bytes_per_second: 0,
             seconds_admitted: 0.0,
             silent_seconds: 0.0,
             waits_for_space: false,
         };
         match (&step, &mut disk.job) {
-            (Step::Start { to, rank, held }, job) => {
-                *job = Some(queued(to, *rank, *held, is_preparing))
+            (Step::Start { to, rank, held }, _) => {
+                disk.job = Some(queued(disk, to, *rank, *held, is_preparing))
             }
             (Step::Redirect(to), Some(job)) => {
-                *job = queued(to, job.rank, job.held, job.background)
+                let (rank, held, background) = (job.rank, job.held, job.background);
+                // The record lets no move return to a standby that it has left.
+                disk.standby_lacks = disk.standby_lacks.filter(|_| !disk.is_promoted());
+                disk.job = Some(queued(disk, to, rank, held, background));
             }
             (Step::ReleaseHold, Some(job)) => job.held = false,
             (Step::Admit, Some(job)) => {
@@ -472,6 +456,8 @@ impl Round {
                     site.incoming_bytes = site.incoming_bytes.saturating_add(disk.allocated_bytes);
                     site.expect_on_drives(to, disk);
                 }
+                disk.background_replacement = matches!(step, Step::PrepareReplacement(_));
+                self.links.count_seeding(disk, to);
             }
             (Step::Redirect(_) | Step::ReleaseHold | Step::Admit | Step::Activate, None) => {
                 unreachable!("{step:?} for a disk with no move")

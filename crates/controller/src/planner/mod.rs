@@ -13,6 +13,8 @@ mod grants;
 mod model;
 mod placement;
 mod preparation;
+mod standbys;
+mod transfers;
 
 pub use drives::{Drives, Holding, Need};
 pub use estimate::seconds_left;
@@ -20,3 +22,4 @@ pub use evacuation::plan;
 pub use grants::{Demand, share_uplink};
 pub use model::{Decision, Disk, Job, MoveStage, Order, Plan, Site, Sites, Step, Wait};
 pub use placement::{NoPlace, Purpose, place};
+pub use transfers::bytes_left;

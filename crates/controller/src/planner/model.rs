@@ -77,10 +77,14 @@ pub struct Disk {
     pub standby: Option<HostName>,
     /// Whether a verification has found the standby to differ, so that it must not become the owner.
     pub standby_differs: bool,
+    /// How much the standby lacks, if it is fit to become the owner by a handoff.
+    pub standby_lacks: Option<u64>,
     /// The host on which a replacement for the standby is being seeded.
     pub replacement: Option<HostName>,
     /// Whether that replacement is only being prepared.
     pub background_replacement: bool,
+    /// How much that replacement lacks, if the owner has reported it.
+    pub replacement_lacks: Option<u64>,
     /// The hosts that have a stale copy, with that copy's size. A move to one of them sends only
     /// what has changed.
     pub seeds: Vec<(HostName, u64)>,
@@ -111,6 +115,8 @@ pub struct Order {
     pub all_at_once: bool,
     /// Whether the evacuation only copies ahead, with background moves.
     pub is_preparing: bool,
+    /// Whether a disk may be handed over to its standby, instead of being copied to a new host.
+    pub use_standbys: bool,
 }
 
 /// A disk's move, as the planner sees it.
@@ -327,6 +333,17 @@ impl Disk {
         self.job.as_ref().map_or(0, |job| {
             job.bytes_remaining.min(self.bytes_needed_on(&job.to))
         })
+    }
+
+    /// Whether the disk's move goes to its standby, which is on the owner's host afterwards.
+    pub fn is_promoted(&self) -> bool {
+        (self.job.as_ref()).is_some_and(|job| self.standby.as_ref() == Some(&job.to))
+    }
+
+    /// How much a move to `host` would have to send.
+    pub fn bytes_to_reach(&self, host: &HostName) -> u64 {
+        let is_standby = self.standby.as_ref() == Some(host);
+        (self.standby_lacks.filter(|_| is_standby)).unwrap_or(self.allocated_bytes)
     }
 
     /// How much must still be sent to move the disk.

@@ -39,15 +39,15 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         _ => assess::remaining_work(cluster, entry),
     };
     let moves = moves_of(cluster, entry, &remaining);
-    let disks: Vec<_> = remaining
-        .disks
-        .values()
-        .map(|record| decide::planner_disk(cluster, record))
-        .collect();
+    let as_ordered = |record: &Versioned<DiskRecord>| planner::Disk {
+        order: (remaining.disks.contains_key(&record.id)).then(planner::Order::default),
+        standby_must_leave: remaining.standbys.contains_key(&record.id),
+        ..decide::planner_disk(cluster, record)
+    };
+    let disks: Vec<_> = remaining.records().map(as_ordered).collect();
     let sources: HashSet<&HostName> = disks.iter().map(|disk| &disk.owner).collect();
     let destinations = disks.iter().filter_map(|disk| Some(&disk.job.as_ref()?.to));
     let sites = decide::bare_sites(cluster, sources.into_iter().chain(destinations));
-    let bytes_remaining = disks.iter().map(planner::Disk::bytes_remaining);
     let state = match entry.announced_state() {
         EvacuationState::Preparing if assess::is_prepared(cluster, entry, &remaining) => {
             EvacuationState::Prepared
@@ -69,7 +69,7 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
             .iter()
             .map(|shown| shown.bytes_sent)
             .fold(0, u64::saturating_add),
-        bytes_remaining: bytes_remaining.fold(0, u64::saturating_add),
+        bytes_remaining: planner::bytes_left(&sites, &disks),
         seconds_left: planner::seconds_left(&sites, &disks).filter(|_| is_active),
         blocked: if is_active {
             blocked(cluster, &entry.id, &remaining)
@@ -103,8 +103,9 @@ pub(crate) fn dry_run(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation 
     let (sites, disks) = decide::planner_input(cluster, Some(entry));
     let mut plan = planner::plan(sites.clone(), disks);
     let remaining = assess::remaining_work(cluster, entry);
-    plan.disks
-        .retain(|disk| remaining.disks.contains_key(&disk.id));
+    plan.disks.retain(|disk| {
+        remaining.disks.contains_key(&disk.id) || remaining.standbys.contains_key(&disk.id)
+    });
     plan.disks
         .sort_by_key(|disk| disk.job.as_ref().map(|job| job.rank));
     let mut queued = Vec::new();
@@ -115,7 +116,6 @@ pub(crate) fn dry_run(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation 
             .filter(|record| record.moving.is_none());
         queued.extend(record.and_then(|record| dry_run_move(cluster, record, disk)));
     }
-    let bytes_remaining = plan.disks.iter().map(planner::Disk::bytes_remaining);
     let unplaced = plan.waiting.iter().filter_map(|(disk, wait)| {
         let record = remaining.disks.get(disk).or(remaining.standbys.get(disk))?;
         matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_)).then(|| Blocked {
@@ -125,7 +125,7 @@ pub(crate) fn dry_run(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation 
     });
     let mut planned = Evacuation {
         state: EvacuationState::Planned,
-        bytes_remaining: bytes_remaining.fold(0, u64::saturating_add),
+        bytes_remaining: planner::bytes_left(&sites, &plan.disks),
         seconds_left: planner::seconds_left(&sites, &plan.disks),
         ..evacuation(cluster, entry)
     };
@@ -146,13 +146,19 @@ pub(crate) fn stranded(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<Blocke
     stranded.collect()
 }
 
-/// The move that the plan has for `disk`. A destination that holds a stale copy or the standby
+/// The move that the plan has for `disk`. A destination that holds a stale copy
 /// is sent only what differs. That is not known beforehand, so the move is counted as what the
 /// copy there lacks in size, and the plan's own figure is lowered to match.
 fn dry_run_move(cluster: &Cluster, record: &DiskRecord, disk: &mut planner::Disk) -> Option<Move> {
     let to = disk.job.as_ref()?.to.clone();
     let needed = disk.bytes_needed_on(&to);
     let (bytes_remaining, waiting) = match cluster.copy_report(&record.owner) {
+        Some(_) if disk.is_promoted() => (
+            disk.bytes_to_reach(&to),
+            Some(format!(
+                "its standby on {to} takes over, and then seeds a new one"
+            )),
+        ),
         Some(_) => {
             let note = || format!("plus whatever differs from the copy that {to} has");
             (needed, (needed < disk.allocated_bytes).then(note))

@@ -101,6 +101,7 @@ pub(crate) fn record_unknown_disk(cluster: &Cluster, disk: DiskId) -> Option<Reg
             was_found: true,
             stopped_first: false,
             is_tracked: false,
+            successor: None,
         });
         let update = update.delete::<Tombstone>(&disk);
         return Some(update.replace(&disk, None, &record));

@@ -11,7 +11,7 @@ use tidewater_registry::Revision;
 use tokio::time::{Instant, sleep};
 
 use super::{events, reconcile};
-use crate::changes::{new_copy_on, new_move};
+use crate::changes::{destination_on, new_copy_on, new_move};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::decide;
@@ -163,7 +163,7 @@ fn carry_out(
             }
             Step::Redirect(to) => Change::Redirect {
                 id: id?,
-                to: new_copy_on(to),
+                to: destination_on(record, to),
             },
             Step::Admit => Change::Admit(id?),
             Step::Activate => Change::Activate(id?),

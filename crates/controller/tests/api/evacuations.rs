@@ -91,7 +91,9 @@ async fn an_evacuation_outlives_its_leader_and_empties_a_rack_of_disks_and_stand
             .iter()
             .all(|first| ended.moves.iter().any(|last| last.id == first.id))
     );
-    assert_eq!(cluster.record("disk-0").await.owner.host.as_str(), "beech");
+    let promoted = cluster.record("disk-0").await;
+    assert_eq!(promoted.owner.host.as_str(), "birch");
+    assert_eq!(promoted.standby.unwrap().location.host.as_str(), "beech");
     assert_eq!(
         cluster
             .standby_until("guarded", |_| true)

@@ -5,6 +5,7 @@ mod evacuations;
 mod fluid;
 mod preparations;
 mod rounds;
+mod standbys;
 
 use tidewater_controller::planner::{Disk, Order, Site, Sites};
 use tidewater_ownership::{DiskId, HostName};
@@ -51,12 +52,17 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         writes_per_second: 0,
         flushes_per_second: 0,
         standby: None,
+        standby_lacks: None,
         replacement: None,
         background_replacement: false,
+        replacement_lacks: None,
         seeds: Vec::new(),
         abandoned: Vec::new(),
         siblings: None,
-        order: Some(Order::default()),
+        order: Some(Order {
+            use_standbys: true,
+            ..Order::default()
+        }),
         standby_differs: false,
         standby_must_leave: false,
         home: None,

@@ -40,6 +40,7 @@ impl DiskRecord {
             was_found: false,
             stopped_first: false,
             is_tracked: false,
+            successor: None,
         })
     }
 

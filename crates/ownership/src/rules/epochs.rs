@@ -4,7 +4,9 @@
 //! same epoch, the first valid one wins, and the others are refused.
 
 use crate::ids::{CopyId, Epoch, MoveId};
-use crate::record::{CopyLocation, DiskRecord, KeepReason, Move, MoveStats, Outcome, UnixSeconds};
+use crate::record::{
+    CopyLocation, DiskRecord, KeepReason, Move, MoveStats, Origin, Outcome, UnixSeconds,
+};
 use crate::refusal::{Refusal, require};
 
 impl DiskRecord {
@@ -34,7 +36,29 @@ impl DiskRecord {
             self.expect_equal_after_handoff(&job.to)?;
         }
         self.advance(from, false)?;
-        self.hand_over(id, copy, from, move_stats, now)
+        let former_owner = self.owner.copy;
+        let is_promotion = (self.moving.as_ref()).is_some_and(|job| self.is_promotion(job));
+        let (job, outcome) = self.hand_over(id, copy, from, move_stats, now)?;
+        if is_promotion {
+            self.name_successor(former_owner, &job)?;
+        }
+        Ok((job, outcome))
+    }
+
+    /// Records that the new standby may trust the image of `former_owner`, which stopped serving
+    /// before it lost the disk. After a failover that is not so.
+    ///
+    /// An evacuation's standby is about to be replaced, and must protect the disk until then. So it
+    /// takes over even an imported file, which any other promotion leaves to its operator.
+    fn name_successor(&mut self, former_owner: CopyId, job: &Move) -> Result<(), Refusal> {
+        self.retired_mut(former_owner)?.successor = Some(job.successor);
+        if let Origin::Import { copy, .. } = &mut self.origin
+            && *copy == former_owner
+            && job.evacuation.is_some()
+        {
+            *copy = job.successor;
+        }
+        Ok(())
     }
 
     pub(super) fn fail_over(

@@ -3,7 +3,7 @@
 
 use crate::ids::MoveId;
 use crate::record::{CopyLocation, DiskRecord, Move, Outcome, UnixSeconds};
-use crate::refusal::Refusal;
+use crate::refusal::{Refusal, require};
 
 impl DiskRecord {
     /// Starts `job`, and returns the background move that it replaces, if there is one.
@@ -69,12 +69,19 @@ impl DiskRecord {
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
         let (job, _) = self.end_move(id, Outcome::Aborted(None), now)?;
-        self.expect_room_for(to)?;
-        self.moving = Some(Move {
+        let job = Move {
+            has_left_standby: job.has_left_standby || (job.admitted && self.is_promotion(&job)),
             to: to.clone(),
             admitted: false,
             ..job
-        });
+        };
+        if self.is_promotion(&job) {
+            require(!job.has_left_standby, Refusal::Occupied(to.host.clone()))?;
+            self.expect_equal_after_handoff(to)?;
+        } else {
+            self.expect_room_for(to)?;
+        }
+        self.moving = Some(job);
         Ok(())
     }
 

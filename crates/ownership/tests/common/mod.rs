@@ -47,6 +47,7 @@ pub(crate) fn job(id: MoveId, to: CopyId) -> Move {
         admitted: true,
         held: false,
         may_fail_over: false,
+        has_left_standby: false,
         limit_bytes_per_second: None,
         give_up_seconds: 600,
         evacuation: None,

@@ -280,6 +280,7 @@ impl World {
             admitted: true,
             held: false,
             may_fail_over: true,
+            has_left_standby: false,
             limit_bytes_per_second: None,
             give_up_seconds: 600,
             evacuation: None,

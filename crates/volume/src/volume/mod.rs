@@ -3,6 +3,7 @@
 mod final_checkpoint;
 mod image_file;
 mod sequence;
+mod succession;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position};
 
 pub use self::final_checkpoint::FinalCheckpoint;
+pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
 use crate::doubt::DoubtFile;
 use crate::fingerprint::FileEvidence;
@@ -108,6 +110,19 @@ impl Volume {
         identity: &Identity,
         size_bytes: u64,
     ) -> io::Result<Self> {
+        let state = State {
+            size_bytes,
+            ..State::default()
+        };
+        Self::create_with(directory, identity, state)
+    }
+
+    fn create_with(
+        directory: Arc<dyn Directory>,
+        identity: &Identity,
+        state: State,
+    ) -> io::Result<Self> {
+        let size_bytes = state.size_bytes;
         let image = match image_file::open_and_lock(&*directory, identity)? {
             Some(image) => image,
             None if identity.image.is_relative() => directory.create(&identity.image)?,
@@ -117,13 +132,7 @@ impl Volume {
             image.set_length(size_bytes)?;
         }
         image.sync()?;
-        StateFile::create(
-            &*directory,
-            State {
-                size_bytes,
-                ..State::default()
-            },
-        )?;
+        StateFile::create(&*directory, state)?;
         crate::crash::point("copy-before-identity");
         Slot::create(&*directory, Path::new(IDENTITY_FILE), identity)?;
         crate::crash::point("copy-after-identity");
@@ -148,10 +157,12 @@ impl Volume {
         let Some(identity) = Self::identify(&*directory)? else {
             return Ok(None);
         };
+        Succession::forget(&*directory)?;
         // A process that died while making this copy may have left its names only in the cache.
         directory.sync()?;
         let doubt = DoubtFile::open(&directory, &identity)?;
         let state = Arc::new(StateFile::open(&directory)?);
+        succession::distrust_if_restored(&identity, &state, doubt.evidence())?;
         let (image, is_image_rolled_back) =
             image_file::open(&*directory, &identity, &state, doubt.evidence())?;
         let replica = Replica::recover(&directory, &state, &image)?;

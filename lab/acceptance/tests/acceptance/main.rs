@@ -47,6 +47,7 @@ mod old_disks;
 mod package;
 mod preparation;
 mod progress;
+mod protected_disks;
 mod registries;
 mod relay;
 mod replacements;

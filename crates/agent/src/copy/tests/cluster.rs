@@ -105,6 +105,7 @@ impl Cluster {
             admitted: true,
             held: false,
             may_fail_over: false,
+            has_left_standby: false,
             limit_bytes_per_second: None,
             give_up_seconds: 600,
             evacuation: None,

@@ -70,6 +70,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         copy,
         size_bytes: record.size_bytes,
         imported_path: None,
+        is_image_apart: false,
         state: CopyState::Serving,
         epochs: DurableEpochs {
             won: Epoch(99),

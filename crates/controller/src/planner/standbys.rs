@@ -1,0 +1,221 @@
+//! The standbys' part in a round of planning: handing disks over to them, and replacing them.
+//!
+//! A protected disk can leave its host in two ways. An ordinary move copies it over the source's link.
+//! A *promotion* hands it to its standby, which has the data already. The source's image is then the
+//! standby, and is replaced like any other that must leave. Both ways copy the disk once, but a
+//! promotion has the standby's host send it. So each disk takes the way whose links are free sooner.
+//! journal/protected-disks.md has the reasoning and the figures.
+
+use std::collections::BTreeMap;
+
+use tidewater_ownership::HostName;
+
+use super::evacuation::{Group, Round};
+use super::model::{Disk, MoveStage, Step, Wait};
+use super::placement::{Purpose, place_together};
+use super::transfers::{Backlogs, Transfer};
+
+/// A promotion is chosen even if it would end this many times later than a copy, because the disk
+/// itself leaves at once. The value is a judgement, which mainly settles ties.
+const PROMOTION_PREFERENCE: f64 = 1.1;
+
+/// A queued group that could go to the host of its standbys.
+struct Candidate<'a> {
+    group: &'a Group,
+    host: HostName,
+    /// The data of the disks whose standbys are there, which that host would then have to send.
+    promoted_bytes: u64,
+}
+
+impl Round {
+    /// Turns queued moves into promotions and admits them, wherever that ends the evacuation sooner.
+    ///
+    /// Every queued move starts out on its source's link. The groups whose standbys' hosts would finish
+    /// first are taken off that link first, so the source keeps those whose hosts are busiest.
+    pub(super) fn promote_standbys(&mut self, groups: &[Group]) {
+        let candidates = groups.iter().filter_map(|group| self.candidate(group));
+        let candidates = Vec::from_iter(candidates);
+        if candidates.is_empty() {
+            return;
+        }
+        let mut backlogs = Backlogs::default();
+        for disk in &self.disks {
+            backlogs.count(&self.sites, disk, u64::saturating_add);
+        }
+        let mut totals = BTreeMap::<_, u64>::new();
+        let mut ranked = Vec::new();
+        for candidate in &candidates {
+            let total = totals.entry(&candidate.host).or_default();
+            *total = total.saturating_add(candidate.promoted_bytes);
+            let seeding = Transfer::seeding(&self.sites, &candidate.host, *total);
+            let source = &self.disks[candidate.group[0]].owner;
+            ranked.push((
+                backlogs.seconds_until(&self.sites, seeding, source),
+                candidate,
+            ));
+        }
+        ranked.sort_by(|(one, _), (other, _)| one.total_cmp(other));
+        for (_, candidate) in ranked {
+            let Candidate { group, host, .. } = candidate;
+            self.count(&mut backlogs, group, u64::saturating_sub);
+            if self.ends_sooner(candidate, &backlogs) && self.may_admit(candidate) {
+                self.redirect(group, host);
+                self.activate(group);
+                self.admit_queued(group);
+            }
+            self.count(&mut backlogs, group, u64::saturating_add);
+        }
+    }
+
+    fn count(&self, backlogs: &mut Backlogs, group: &Group, adjust: fn(u64, u64) -> u64) {
+        self.members(group)
+            .for_each(|disk| backlogs.count(&self.sites, disk, adjust));
+    }
+
+    fn members(&self, group: &Group) -> impl Iterator<Item = &Disk> {
+        group.iter().map(|index| &self.disks[*index])
+    }
+
+    /// Returns the open host whose standbys hold most of a queued group's data, if the whole group can
+    /// go there.
+    fn candidate<'a>(&self, group: &'a Group) -> Option<Candidate<'a>> {
+        let order = self.order(group);
+        // A prepared move may have barely begun when its evacuation is started.
+        let may_change = |disk: &Disk| {
+            let job = disk.job.as_ref().filter(|_| disk.is_served);
+            job.is_some_and(|job| job.stage == MoveStage::Queued || job.background)
+        };
+        if !order.use_standbys || order.paused || !self.members(group).all(may_change) {
+            return None;
+        }
+        let mut hosts = BTreeMap::<_, u64>::new();
+        for disk in self.members(group).filter(|it| it.standby_lacks.is_some()) {
+            let bytes = hosts.entry(disk.standby.as_ref()?).or_default();
+            *bytes = bytes.saturating_add(disk.allocated_bytes);
+        }
+        let (host, promoted_bytes) = hosts
+            .into_iter()
+            .filter(|(host, _)| self.members(group).all(|disk| self.may_go_to(disk, host)))
+            .max_by_key(|(_, bytes)| *bytes)?;
+        Some(Candidate {
+            group,
+            host: host.clone(),
+            promoted_bytes,
+        })
+    }
+
+    /// Whether `disk` may go to `host`, either by a promotion or beside a disk of the same VM. In the
+    /// second case its standby stays where it is, which must not be in that host's rack.
+    fn may_go_to(&self, disk: &Disk, host: &HostName) -> bool {
+        let site = |host| self.sites.hosts.get(host);
+        let Some(there) = site(host).filter(|site| site.is_open()) else {
+            return false;
+        };
+        let is_suitable = match &disk.standby {
+            Some(standby) if standby == host => disk.standby_lacks.is_some(),
+            Some(standby) => site(standby).is_none_or(|site| site.rack != there.rack),
+            None => true,
+        };
+        is_suitable
+            && disk.replacement.is_none()
+            && !self.sites.is_preparing(host)
+            && disk.siblings.as_ref().is_none_or(|other| other == host)
+    }
+
+    /// Compares the two ways for a group whose own transfers are not in `backlogs`.
+    fn ends_sooner(&self, candidate: &Candidate, backlogs: &Backlogs) -> bool {
+        let Candidate { group, host, .. } = candidate;
+        let first = &self.disks[group[0]];
+        let planned = first.job.as_ref().map_or(host, |job| &job.to);
+        let sizes = self.members(group).map(Disk::bytes_remaining);
+        let copy = Transfer {
+            from: &first.owner,
+            cap: self.sites.cap_between(&first.owner, planned),
+            bytes: sizes.fold(0, u64::saturating_add),
+        };
+        let seeding = Transfer::seeding(&self.sites, host, candidate.promoted_bytes);
+        backlogs.seconds_until(&self.sites, seeding, &first.owner)
+            <= backlogs.seconds_until(&self.sites, copy, host) * PROMOTION_PREFERENCE
+    }
+
+    /// Whether some other host could take the standbys that the promotions will leave behind, and
+    /// there is room for the disks of the group that must be copied all the same.
+    fn may_admit(&mut self, Candidate { group, host, .. }: &Candidate) -> bool {
+        if !self.choose(group).is_ok_and(|other| other != *host) {
+            return false;
+        }
+        let copied = (self.members(group)).filter(|disk| disk.standby.as_ref() != Some(host));
+        let copied = Vec::from_iter(copied);
+        let Some(first) = copied.first() else {
+            return true;
+        };
+        let (sites, source) = (&self.sites, &first.owner);
+        let links = self.links.of(self.order(group));
+        let have_links_room = || {
+            links.check_source(sites, source, first.drive).is_ok()
+                && links.check_rack(sites, source, host).is_ok()
+                && links.check_destination(sites, source, host).is_ok()
+        };
+        sites.hosts[host].can_take(host, &copied)
+            && (self.order(group).all_at_once || have_links_room())
+    }
+
+    /// Finds a new host for each standby that must leave. If the disk itself must move too, that
+    /// happens first, because both would be sent over the owner's link.
+    pub(super) fn rehome_standbys(&mut self) {
+        let mut hosts_of_vms = BTreeMap::new();
+        for disk in &self.disks {
+            hosts_of_vms.extend(disk.vm.clone().zip(disk.replacement.clone()));
+        }
+        for index in 0..self.disks.len() {
+            let disk = &self.disks[index];
+            let replacement = disk
+                .replacement
+                .as_ref()
+                .and_then(|host| self.sites.hosts.get(host));
+            let is_under_way = replacement.is_some_and(|site| site.up && !site.evacuating);
+            let is_preparing =
+                (disk.standby.as_ref()).is_some_and(|host| self.sites.is_preparing(host));
+            // A move that is only prepared may not start for hours.
+            let moves_first = disk
+                .order
+                .is_some_and(|it| !it.is_preparing || is_preparing);
+            if !disk.standby_must_leave || moves_first || is_under_way {
+                continue;
+            }
+            let beside_siblings = (disk.vm.as_ref())
+                .and_then(|vm| hosts_of_vms.get(vm))
+                .filter(|host| self.suits_standby(disk, host));
+            let choice = match beside_siblings {
+                Some(host) => Ok(host.clone()),
+                None => place_together(&self.sites, &[disk], Purpose::Standby, &self.links),
+            };
+            match choice {
+                Ok(to) => {
+                    hosts_of_vms.extend(disk.vm.clone().map(|vm| (vm, to.clone())));
+                    let step = match is_preparing {
+                        true => Step::PrepareReplacement(to),
+                        false => Step::RehomeStandby(to),
+                    };
+                    self.apply(index, step);
+                }
+                Err(why) => {
+                    self.waiting
+                        .insert(disk.id, Wait::NoStandbyHost(why.to_string()));
+                }
+            }
+        }
+    }
+
+    /// Whether `host` has no drawback for the next standby of `disk`. A VM's standbys stay together if
+    /// they can, because only then can its next evacuation promote them all.
+    fn suits_standby(&self, disk: &Disk, host: &HostName) -> bool {
+        let site = |host| self.sites.hosts.get(host);
+        let owners_rack = site(&disk.owner).map(|site| &site.rack);
+        disk.job.is_none()
+            && site(host).is_some_and(|site| {
+                site.is_open() && Some(&site.rack) != owners_rack && site.can_take(host, &[disk])
+            })
+            && !self.sites.is_preparing(host)
+    }
+}
