@@ -178,11 +178,25 @@ impl Product {
         hosts: &[impl AsRef<str>],
         drives: &[Drive],
     ) -> Builder {
-        let hosts = hosts.iter().map(AsRef::as_ref);
-        let builder = self.cluster(link_mbit).hosts(hosts.clone());
-        hosts.zip(drives).fold(builder, |builder, (host, drive)| {
-            builder.drive(host, drive.directory())
-        })
+        self.in_racks(link_mbit, hosts, drives, |_| 0)
+    }
+
+    /// Like `on_drives`. `rack` gives the number of a host's rack from its position in `hosts`.
+    pub(crate) fn in_racks(
+        &self,
+        link_mbit: u64,
+        hosts: &[impl AsRef<str>],
+        drives: &[Drive],
+        rack: impl Fn(usize) -> usize,
+    ) -> Builder {
+        let mut builder = self.cluster(link_mbit);
+        for (position, host) in hosts.iter().map(AsRef::as_ref).enumerate() {
+            builder = builder.host(host, format!("rack-{}", rack(position)));
+            if let Some(drive) = drives.get(position) {
+                builder = builder.drive(host, drive.directory());
+            }
+        }
+        builder
     }
 }
 

@@ -29,6 +29,12 @@ pub(crate) struct Workload {
     pub(crate) prepared_s: Option<f64>,
     pub(crate) sources: usize,
     pub(crate) destinations: usize,
+    /// How many racks the hosts are in. The sources are in the first, and the destinations are spread
+    /// over all. Without it there is one.
+    pub(crate) racks: Option<usize>,
+    /// Whether guests follow their disks, and are measured until the whole evacuation has ended.
+    #[serde(default)]
+    pub(crate) guests_stay: bool,
     disks: Vec<Group>,
     #[serde(default)]
     pub(crate) qemu: QemuTuning,

@@ -32,7 +32,7 @@ pub(super) fn report_guests(
         .enumerate()
         .filter_map(|(disk, (record, handed_over))| {
             let timeline = &record.as_ref()?.timeline;
-            let left = handed_over.unwrap_or(course.ended);
+            let left = (handed_over.filter(|_| !trial.guests_stay)).unwrap_or(course.ended);
             let asked_rate = trial.plan[disk].guest.as_ref()?.rate();
             let felt = Felt::new(
                 timeline,

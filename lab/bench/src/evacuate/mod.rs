@@ -7,6 +7,7 @@ mod mirror;
 mod mover;
 mod preparation;
 mod product;
+mod standbys;
 mod trial;
 
 use std::path::PathBuf;
@@ -229,6 +230,7 @@ fn measure_limits<'a>(
         wire_limit_seconds,
         machine_limit_seconds,
         bare_guest_rates,
-        keep_guests: options.keep_guests,
+        keep_guests: options.keep_guests || workload.guests_stay,
+        guests_stay: workload.guests_stay,
     })
 }

@@ -34,6 +34,17 @@ pub(super) trait Mover {
     /// that stay as well.
     fn poll(&mut self) -> Result<Vec<usize>>;
 
+    /// Whether nothing else keeps the sources in use, once their disks have been handed over.
+    fn is_finished(&self) -> bool {
+        true
+    }
+
+    /// The image of a protected disk's standby, once it has every write. It is `None` for a contender
+    /// that keeps no standbys.
+    fn standby_image(&self, _disk: usize) -> Result<Option<PathBuf>> {
+        Ok(None)
+    }
+
     /// Each host's link, and what each of its running processes has used.
     fn hosts(&self) -> Result<Vec<(Place, Vec<Usage>)>>;
 

@@ -9,7 +9,7 @@ use tidewater_rig::{
     percentile,
 };
 
-use super::mover::Mover;
+use super::{mover::Mover, standbys};
 use crate::{
     drives::Drive,
     guest::{Attachment, Protocol},
@@ -40,6 +40,8 @@ pub(super) struct Evacuation<'a> {
     prepared: Option<String>,
     /// `evacuate --wait`, or `evacuation start --wait`
     command: Option<Process>,
+    /// Whether that command has exited, so that the standbys have left too.
+    is_finished: bool,
     moves: Vec<Move>,
     /// The worst standby's, at each poll. `None` if the workload has none.
     lags_seconds: Option<Vec<f64>>,
@@ -70,7 +72,9 @@ fn host_names(workload: &Workload) -> Vec<String> {
 }
 
 pub(super) fn hosts(product: &Product, workload: &Workload, drives: &[Drive]) -> Builder {
-    product.on_drives(workload.link_mbit, &host_names(workload), drives)
+    let racks = workload.racks.unwrap_or(1);
+    let rack = |position: usize| (position + 1).saturating_sub(workload.sources) % racks;
+    product.in_racks(workload.link_mbit, &host_names(workload), drives, rack)
 }
 
 impl<'a> Evacuation<'a> {
@@ -117,11 +121,15 @@ impl<'a> Evacuation<'a> {
         Ok(Self {
             cluster,
             disks,
-            conditions,
+            conditions: Conditions {
+                follow: conditions.follow || workload.guests_stay,
+                ..conditions
+            },
             guests,
             sources,
             prepared: None,
             command,
+            is_finished: false,
             moves,
             lags_seconds,
             killed,
@@ -221,17 +229,20 @@ impl Mover for Evacuation<'_> {
         while now() < next_question {
             match command.exit_status()? {
                 None => sleep(0.001),
-                Some(status) if status.success() => return Ok((0..self.disks.len()).collect()),
+                Some(status) if status.success() => {
+                    self.is_finished = true;
+                    return Ok((0..self.disks.len()).collect());
+                }
                 Some(status) => bail!("`evacuate --wait` ended with {status}"),
             }
         }
         self.cluster.ensure_no_crash()?;
         self.moves = self.cluster.cli().moves()?;
         if let Some(lags) = &mut self.lags_seconds {
-            let disks = self.cluster.cli().disks()?.into_iter();
-            lags.push(highest(
-                disks.filter_map(|disk| Some(disk.standby?.lag_seconds)),
-            ));
+            let disks = self.cluster.cli().disks()?;
+            disks.iter().try_for_each(standbys::ensure_protected)?;
+            let shown = disks.into_iter().filter_map(|disk| disk.standby);
+            lags.push(highest(shown.map(|standby| standby.lag_seconds)));
         }
         self.kill_if_due()?;
         let completed = self
@@ -241,6 +252,14 @@ impl Mover for Evacuation<'_> {
         Ok(completed
             .filter_map(|job| self.disks.iter().position(|d| d.name == job.disk))
             .collect())
+    }
+
+    fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
+    fn standby_image(&self, disk: usize) -> Result<Option<PathBuf>> {
+        standbys::final_image(self.cluster, &self.disks[disk].name, &self.sources).map(Some)
     }
 
     fn hosts(&self) -> Result<Vec<(Place, Vec<Usage>)>> {

@@ -37,6 +37,8 @@ pub(super) struct Trial<'a> {
     pub(super) bare_guest_rates: Vec<f64>,
     /// Whether guests keep running after their disks have left.
     pub(super) keep_guests: bool,
+    /// Whether they are also measured until the end, and not only until their handoffs.
+    pub(super) guests_stay: bool,
 }
 
 /// When things happened, in Unix time.
@@ -49,6 +51,8 @@ pub(super) struct Course {
     pub(super) ordered: f64,
     /// `None` for a disk that stays, or that was given up on.
     pub(super) handed_over: Vec<Option<f64>>,
+    /// False if the evacuation was given up on.
+    is_finished: bool,
     pub(super) ended: f64,
     /// At the order, and at the end.
     readings: [Reading; 2],
@@ -140,7 +144,8 @@ impl Trial<'_> {
                     guests[disk].iter_mut().try_for_each(Guest::stop)?;
                 }
             }
-            let over = self.disks_left(&handed_over) == 0 || ended > ordered + self.timeout_seconds;
+            let is_finished = self.disks_left(&handed_over) == 0 && mover.is_finished();
+            let over = is_finished || ended > ordered + self.timeout_seconds;
             if over || ended > read_at + 1.0 {
                 reading = reading.next(&mover.hosts()?)?;
                 read_at = ended;
@@ -152,6 +157,7 @@ impl Trial<'_> {
                     preparation,
                     ordered,
                     handed_over,
+                    is_finished,
                     ended,
                     readings: [first, reading],
                     sources_before,
@@ -165,7 +171,7 @@ impl Trial<'_> {
 
     fn report_time(&self, course: &Course, figures: &mut Figures) {
         let left = self.disks_left(&course.handed_over);
-        let seconds = if left == 0 {
+        let seconds = if course.is_finished {
             course.ended - course.ordered
         } else {
             f64::NAN
@@ -220,7 +226,7 @@ impl Trial<'_> {
     }
 
     /// Every disk that was handed over or that stays must hold its first content and its guest's
-    /// writes, and nothing else.
+    /// writes, and nothing else. So must the standby of a disk that was handed over.
     fn check(
         &self,
         mover: &dyn Mover,
@@ -247,6 +253,12 @@ impl Trial<'_> {
                 ledger.check_with_twin(&disk.content, &destination, twin)?;
                 source_bytes += image::allocated_bytes(&source)?;
                 destination_bytes += image::allocated_bytes(&destination)?;
+                if disk.standby
+                    && course.is_finished
+                    && let Some(standby) = mover.standby_image(number)?
+                {
+                    ledger.check_with_twin(&disk.content, &standby, Some(&destination))?;
+                }
             }
         }
         figures.cost(
