@@ -25,9 +25,11 @@ fn world_with_early_write() -> World {
     world
 }
 
+/// Returns the first block as the standby's newest recovery point has it.
 fn first_block_of_standby(world: &World) -> Vec<u8> {
     let replica = world.volume(Some(Standby)).replica();
-    replica.read(0..BLOCK_BYTES).unwrap().to_vec()
+    let snapshot = replica.open_snapshot(u64::MAX).unwrap().unwrap();
+    snapshot.read(0..BLOCK_BYTES).unwrap()
 }
 
 #[test]
@@ -59,9 +61,11 @@ fn a_stream_that_starts_over_never_takes_an_early_write_away() {
     replica.forget_checkpoint().unwrap();
 
     world.connect(Standby);
-    (0..20).for_each(|_| world.exchange(Standby));
-    let kept = first_block_of_standby(&world);
-    assert!(kept == written, "an acknowledged write is kept");
+    for _ in 0..20 {
+        world.exchange(Standby);
+        let kept = first_block_of_standby(&world);
+        assert!(kept == written, "an acknowledged write is kept");
+    }
 }
 
 fn point(sequence: u64) -> RecoveryPoint {

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tidewater_device::{Reply, Request, SECTOR_BYTES};
-use tidewater_mirror::{Error, SendAllowance, VerifyAction, VerifyMode};
+use tidewater_mirror::{Error, ProtocolError, SendAllowance, VerifyAction, VerifyMode};
 use tidewater_ownership::{Change, CopyId, DiskRecord, Event, Mode, Position, Requester};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, ByteRange, Staged, Volume, WriteOp};
@@ -472,6 +472,10 @@ impl World {
         let result = step(self.streams[peer as usize].as_mut()?);
         if let Err(error) = &result {
             trace!("  the stream ends: {error}");
+            assert!(
+                error.to_string() != ProtocolError::EarlyPointTooSoon.to_string(),
+                "no early point ends a catch-up"
+            );
             self.disconnect(peer);
         }
         result.ok()
