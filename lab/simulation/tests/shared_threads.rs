@@ -6,10 +6,14 @@ use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader};
-use tidewater_mirror::{CpuShare, DriveShare, HandoffTarget, LaneTable, Reply, receive};
+use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
+use tidewater_mirror::{
+    CpuShare, DriveShare, HandoffTarget, Inbound, LaneDialer, LaneId, LaneTable, Message, Mirror,
+    OutgoingLane, Purpose, Reply, Route, SocketCounters, receive,
+};
 use tidewater_ownership::{CopyId, Epoch, Position, Sequence};
 use tidewater_simulation::{Disk, interleaved, new_identity};
+use tidewater_version::Version;
 use tidewater_volume::{BLOCK_BYTES, RecoveryPoint, Volume, WriteOp};
 
 struct NoHandoff;
@@ -73,4 +77,59 @@ fn a_new_stream_folds_what_the_last_one_left_on_another_thread() {
     );
     assert_eq!(volume.image().read(0..BLOCK_BYTES).unwrap(), [2; 4096]);
     assert_eq!(operations.get(), 0, "operations on the stream's own thread");
+}
+
+struct PlainRoute;
+
+impl Route for PlainRoute {
+    fn version(&self) -> Version {
+        Version::CURRENT
+    }
+
+    fn overhead(&self) -> f64 {
+        1.0
+    }
+
+    fn socket_counters(&self) -> Option<SocketCounters> {
+        None
+    }
+}
+
+impl LaneDialer for PlainRoute {
+    async fn run_lane(&self, _id: LaneId, _lane: OutgoingLane) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+#[test]
+fn a_new_stream_starts_its_owners_tracking_on_another_thread() {
+    let [owner, standby] = [CopyId(1), CopyId(2)].map(|copy| {
+        let volume = Volume::create(Arc::new(Disk::default()), &new_identity(copy), BLOCK_BYTES);
+        Arc::new(volume.unwrap())
+    });
+    let (_, hello) = Inbound::open(&standby, 0).unwrap();
+    let mirror = Mirror::new(&owner, &Arc::default(), CopyId(2), Purpose::Standby);
+
+    let until_start = async {
+        let (mut near, far) = tokio::io::duplex(4096);
+        let mut replies = FrameWriter::new(&mut near);
+        replies.write(&Reply::Hello(hello), &[]).await.unwrap();
+        let mut frames = FrameReader::new(near, FRAME_BYTES_MAX);
+        tokio::select! {
+            _ = mirror.send(far, &PlainRoute) => panic!("the stream ended"),
+            frame = frames.read() => assert!(matches!(frame, Ok((Message::Start { .. }, _)))),
+        }
+    };
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_all().build().unwrap();
+    let volume = Arc::clone(&owner);
+    let expect_tracking = move || {
+        let peer_tracker = volume.tracker().and_then(|it| it.peer_tracker(CopyId(2)));
+        assert!(
+            peer_tracker.is_some(),
+            "logs are made on the stream's own thread"
+        );
+    };
+    interleaved(expect_tracking, || runtime.block_on(until_start));
+    owner.close().unwrap();
 }

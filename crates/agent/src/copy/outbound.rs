@@ -375,13 +375,15 @@ impl Sender {
         let (started, runtime) = oneshot::channel();
         let sending = threads::SEND.serve(copy.drive.device, connection, async move |connection| {
             started.send(Handle::current()).ok();
-            tokio::select! {
+            let result = tokio::select! {
                 biased;
                 () = stop.cancelled() => Ok(()),
                 _ = hang_up.changed() => Ok(()),
                 () = revoked => Err(Error::PeerRevoked),
                 result = mirror.send(connection, &route) => result,
-            }
+            };
+            mirror.await_end().await;
+            result
         });
         tokio::select! {
             result = sending => result?,

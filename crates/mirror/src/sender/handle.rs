@@ -133,6 +133,8 @@ pub struct Mirror {
     pub(crate) idle_state: Mutex<Option<IdleState>>,
     /// The running stream's queue of commands. Each stream has a new queue.
     pub(crate) commands: Mutex<Option<mpsc::Sender<Command>>>,
+    /// Held while a stream is being opened on another thread.
+    pub(crate) opening: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Returns the time of day. It only labels recovery points, and decides nothing.
@@ -180,6 +182,7 @@ impl Mirror {
             has_failed: false.into(),
             idle_state: None.into(),
             commands: None.into(),
+            opening: Arc::default(),
         }
     }
 

@@ -78,8 +78,8 @@ impl Mirror {
     /// Runs one stream on `connection`. It returns `Ok` only once the destination has responded to
     /// the cutover message.
     ///
-    /// It may block on the disk, so it needs a thread of its own. No other stream of this mirror
-    /// may be running.
+    /// It blocks its thread while it looks up the image's extents. No other stream of this mirror may
+    /// be running. A caller that drops the future must then wait for [`Mirror::await_end`].
     pub async fn send(
         &self,
         connection: impl AsyncRead + AsyncWrite,
@@ -95,9 +95,7 @@ impl Mirror {
             other => return Err(failure(other)),
         };
         hello.bytes_received = hello.bytes_received.max(self.stats.lock().bytes_sent);
-        let is_standby = self.purpose == Purpose::Standby;
-        let outbound = Outbound::open(&self.volume, self.peer, is_standby, &hello, Instant::now())?;
-        outbound.tracker().run_in_background()?;
+        let outbound = self.open(hello.clone()).await?;
         self.record_hello(&hello);
 
         let id = StreamId::of(&outbound.reader().key);
@@ -124,6 +122,27 @@ impl Mirror {
             Err(error) = stream.complete_checkpoints(to_complete) => Err(error.into()),
             Err(error) = stream.lanes.maintain(route) => Err(error.into()),
         }
+    }
+
+    /// Waits until a stream whose future was dropped no longer changes the peer's backlog.
+    pub async fn await_end(&self) {
+        drop(self.opening.lock().await);
+    }
+
+    /// Opens the planner on another thread. That takes several syncs, and other disks' streams may share
+    /// this thread.
+    async fn open(&self, hello: ReceiverHello) -> Result<Outbound, Error> {
+        let opening = Arc::clone(&self.opening).lock_owned().await;
+        let (volume, peer) = (Arc::clone(&self.volume), self.peer);
+        let is_standby = self.purpose == Purpose::Standby;
+        let open = move || {
+            let outbound = Outbound::open(&volume, peer, is_standby, &hello, Instant::now())?;
+            outbound.tracker().run_in_background()?;
+            Ok(outbound)
+        };
+        // A planner that nobody waits for rewinds the backlog as it is dropped, so the lock goes last.
+        let (outbound, _opening) = unblock(move || (open(), opening)).await;
+        outbound
     }
 
     fn record_hello(&self, hello: &ReceiverHello) {

@@ -20,6 +20,9 @@ const OPEN_BATCHES_MAX: usize = 3;
 /// Hashing or compressing a batch takes longer than reading it, so up to this many threads do that,
 /// with one batch each. The value is a judgement.
 const ENCODING_THREADS: usize = 8;
+/// After this many batches such a thread lets other work go first. Streams share their threads, and two
+/// of them could otherwise keep all of those for a whole pass. The value is a judgement.
+const TURN_BATCHES: usize = 64;
 
 /// The frame of a copy batch, once that has been read. Dropping it cancels a read that has not begun.
 pub(super) type PendingFrame = oneshot::Receiver<io::Result<Frame>>;
@@ -83,10 +86,14 @@ impl ReadQueue {
         state.waiting.push_back((copy_batch, frame));
         if state.threads < state.threads_max() {
             state.threads += 1;
-            let queue = Arc::clone(self);
-            tokio::task::spawn_blocking(move || block_on(queue.read_waiting()));
+            self.start_thread();
         }
         pending
+    }
+
+    fn start_thread(self: &Arc<Self>) {
+        let queue = Arc::clone(self);
+        tokio::task::spawn_blocking(move || block_on(queue.read_waiting()));
     }
 
     /// Returns whether any batch is waiting for a thread.
@@ -94,12 +101,17 @@ impl ReadQueue {
         !self.state.lock().waiting.is_empty()
     }
 
-    async fn read_waiting(&self) {
+    async fn read_waiting(self: &Arc<Self>) {
         let turns = CopyQueue::new(&self.drive);
         let mut open = FuturesUnordered::new();
+        let mut taken = 0;
         loop {
+            if taken >= TURN_BATCHES && open.is_empty() {
+                return self.start_thread();
+            }
             let job = self.state.lock().take(open.len());
             if let Some(job) = job {
+                taken += 1;
                 open.push(self.read(job, &turns));
             } else if open.next().await.is_none() {
                 return;
@@ -112,5 +124,58 @@ impl ReadQueue {
             let result = self.reader.read_in_turns(&copy_batch, turns).await;
             frame.send(result).ok();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_ownership::{CopyId, DiskId};
+    use tidewater_volume::storage::LocalDirectory;
+    use tidewater_volume::{Identity, ResumeState, Runs, Volume};
+
+    use super::*;
+
+    fn reader_in(folder: &std::path::Path) -> Arc<Reader> {
+        let identity = Identity {
+            disk: DiskId::nil(),
+            name: "db".parse().unwrap(),
+            copy: CopyId(1),
+            image: "image".into(),
+        };
+        let volume = Volume::create(Arc::new(LocalDirectory(folder.into())), &identity, 4096);
+        let resume_state = ResumeState::new(CopyId(2), 1, true);
+        let peer_tracker =
+            (volume.unwrap()).track(|it| it.reset_peer_tracker(resume_state, Runs::new()));
+        Arc::new(Reader {
+            peer_tracker: peer_tracker.unwrap(),
+            key: Default::default(),
+            compressor: Default::default(),
+        })
+    }
+
+    #[test]
+    fn other_work_gets_a_thread_while_batches_are_waiting_to_be_hashed() {
+        let folder = tempfile::tempdir().unwrap();
+        let queue = ReadQueue::new(&reader_in(folder.path()), &Arc::default());
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.max_blocking_threads(1).build().unwrap();
+        runtime.block_on(async {
+            let (release, released) = std::sync::mpsc::channel();
+            tokio::task::spawn_blocking(move || released.recv());
+            let push = |_| {
+                let mut copy_batch = CopyBatch::default();
+                copy_batch.compare = true;
+                queue.push(copy_batch)
+            };
+            let frames: Vec<_> = (0..2 * ENCODING_THREADS * TURN_BATCHES).map(push).collect();
+            let shared = Arc::clone(&queue);
+            let other_work = tokio::task::spawn_blocking(move || shared.has_waiting());
+            release.send(()).unwrap();
+
+            assert!(other_work.await.unwrap(), "it has waited for every batch");
+            for frame in frames {
+                frame.await.unwrap().unwrap();
+            }
+        });
     }
 }
