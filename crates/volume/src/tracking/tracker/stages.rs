@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_ownership::Sequence;
+use tokio::sync::SemaphorePermit;
 
 use super::pipeline::{Pipeline, Sealing};
 use super::{Logs, LogsGuard, Tracker};
@@ -49,6 +50,10 @@ impl Tracker {
         if is_logged() {
             return Ok(());
         }
+        let _place = self.await_place_on_thread().await;
+        if is_logged() {
+            return Ok(());
+        }
         let this = Arc::clone(self);
         on_blocking_thread(async move { this.log_through(wanted).await }).await
     }
@@ -67,12 +72,7 @@ impl Tracker {
         if is_durable(self) {
             return self.image.check().map(|()| wanted);
         }
-        // An earlier flush may cover this one while it waits here. A flush that has a thread already
-        // must not wait, because those ahead of it may need that thread.
-        let _place = match is_blocking() {
-            true => None,
-            false => Some(self.flushes_on_threads.acquire().await),
-        };
+        let _place = self.await_place_on_thread().await;
         if !is_durable(self) {
             let this = Arc::clone(self);
             on_blocking_thread(async move {
@@ -86,6 +86,16 @@ impl Tracker {
             .await?;
         }
         self.image.check().map(|()| wanted)
+    }
+
+    /// Waits until a flush may use a blocking thread. An earlier flush may do its work meanwhile.
+    ///
+    /// A flush that has a thread already must not wait, because those ahead of it may need that thread.
+    async fn await_place_on_thread(&self) -> Option<SemaphorePermit<'_>> {
+        match is_blocking() {
+            true => None,
+            false => self.flushes_on_threads.acquire().await.ok(),
+        }
     }
 
     /// Brings the batches up to `wanted` into the image.
