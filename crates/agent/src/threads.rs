@@ -5,8 +5,11 @@
 //! thread of another drive's disks.
 
 use tidewater_nbd::HELPERS_MAX;
+use tidewater_ownership::DiskRecord;
 use tidewater_transport::ThreadPool;
 use tidewater_volume::storage::DEPENDENT_JOBS_MAX;
+
+use crate::context::Context;
 
 // Every pool that runs guests' requests has the same number of helpers.
 const _: () = assert!(HELPERS_MAX > DEPENDENT_JOBS_MAX);
@@ -28,3 +31,13 @@ pub(crate) static LEND: ThreadPool = ThreadPool::new("lend", 8, 8);
 pub(crate) static SEND_LANE: ThreadPool = ThreadPool::new("send-lane", 6, 1);
 /// Receives the lanes of fast streams.
 pub(crate) static RECEIVE_LANE: ThreadPool = ThreadPool::new("receive-lane", 6, 1);
+
+/// Returns the group of threads for a guest that follows the disk of `record`. A guest that has migrated
+/// ahead of its disk gets that of the move's destination, if that copy exists already.
+pub(crate) fn group_of_guest(context: &Context, record: &DiskRecord) -> u64 {
+    let destination = record.moving.as_ref().map(|job| &job.to);
+    let mut copies = [&record.owner].into_iter().chain(destination);
+    let copy = copies.find(|copy| copy.host == *context.name());
+    let drive = context.drives.locate(copy.unwrap_or(&record.owner).copy);
+    drive.ok().flatten().map_or(NO_DRIVE, |drive| drive.device)
+}

@@ -31,15 +31,11 @@ use tidewater_ownership::HostName;
 use tidewater_transport::Security;
 use tidewater_volume::storage::Reserve;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
 use crate::config::{CompressionMode, Config};
 use crate::drives::Drives;
 use crate::drives::index::Index;
-
-/// How many copies may be opening, or storing their first epoch, at once. The number is a
-/// judgement.
-const STARTS_AT_ONCE: usize = 3;
 
 /// The agent's configuration and its host-wide resources. There is one, and any thread may use it.
 #[derive(Debug)]
@@ -59,9 +55,6 @@ pub(crate) struct Context {
     pub reports_to: Mutex<u64>,
     /// The newest state of the registry that this host has seen.
     pub seen: Mutex<RegistryMark>,
-    /// Limits how many copies start at once. Without it, an agent's start needs a thread for every
-    /// disk.
-    pub start_permits: Semaphore,
     pub links: Links,
     /// Keeps each move from costing anything until the moves ahead of it leave it room.
     pub moves: Arc<MoveQueue>,
@@ -105,7 +98,6 @@ impl Context {
             reported_at: None.into(),
             reports_to: 0.into(),
             seen: Mutex::default(),
-            start_permits: Semaphore::new(STARTS_AT_ONCE),
             cas_queue: CasQueue::default(),
             addresses: Mutex::default(),
         }

@@ -14,10 +14,10 @@ use tidewater_api::agent::{
 use tidewater_api::{ClientError, ProblemKind};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Position, ReplicaNotes};
 use tidewater_version::Version;
-use tidewater_volume::unblock;
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{sleep, sleep_until};
 
 use crate::control::lag_bounds::LagBounds;
+use crate::control::positions::Positions;
 use crate::copy::Meters;
 use crate::host::Host;
 use crate::host::copy_store::StoreError;
@@ -35,9 +35,6 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(250);
 const REPORTS_PER_FULL_REPORT: u64 = 32;
 /// The shortest time between two reports, however many events ask for one. It is a judgement.
 const INTERVAL_MIN: Duration = Duration::from_millis(10);
-/// How long a report waits for the copies to store their positions. It is a judgement, kept well
-/// below [`BUSY_INTERVAL`] so that a slow disk cannot make the host look silent.
-const SEQUENCE_BUMP_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// Builds reports, and keeps what must be carried from one report to the next.
 pub(crate) struct Reporter {
@@ -59,15 +56,10 @@ pub(crate) struct Reporter {
 pub(crate) async fn keep_reporting(host: Arc<Host>, registration: Registration) -> ClientError {
     let context = Arc::clone(&host.context);
     let mut reporter = Reporter::new(host, registration);
-    let mut bumping = None;
+    let mut positions = Positions::default();
     let mut is_failing = false;
     loop {
-        let round = bumping.get_or_insert_with(|| {
-            tokio::spawn(bump_durable_sequences(Arc::clone(&reporter.host)))
-        });
-        if timeout(SEQUENCE_BUMP_TIMEOUT, round).await.is_ok() {
-            bumping = None;
-        }
+        positions.raise(&reporter.host).await;
         let mut report = reporter.measure();
         let interval = interval(&report);
         let copies = reporter.omit_unchanged(&mut report);
@@ -137,20 +129,6 @@ fn interval(report: &Report) -> Duration {
         INTERVAL
     } else {
         QUIET_INTERVAL
-    }
-}
-
-/// Stores a higher position in each copy that has been written to. The controller keeps the
-/// reported position as a high-water mark, and so can tell if the copy is later rolled back.
-async fn bump_durable_sequences(host: Arc<Host>) {
-    let mut copies = host.copies();
-    copies.retain(|copy| copy.volume.needs_sequence_bump());
-    let rounds = copies
-        .into_iter()
-        .map(|copy| unblock(move || copy.volume.bump_durable_sequence()));
-    let results = rounds.collect::<tokio::task::JoinSet<_>>().join_all().await;
-    for error in results.into_iter().filter_map(Result::err) {
-        tracing::debug!(%error, "cannot store a copy's position");
     }
 }
 

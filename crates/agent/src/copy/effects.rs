@@ -147,7 +147,7 @@ impl CopyTask {
         let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
         loop {
             let permit = if is_starting {
-                Some(copy.context.start_permits.acquire().await)
+                Some(copy.drive.start_permits.acquire().await)
             } else {
                 None
             };

@@ -15,6 +15,7 @@ use tidewater_api::drives::DriveList;
 use tidewater_ownership::{CopyId, DriveId, HostName};
 use tidewater_volume::storage::{Directory, LocalDirectory, Reserve, Slot, WithReserve};
 use tidewater_volume::{Identity, Volume};
+use tokio::sync::Semaphore;
 
 use super::space::Space;
 
@@ -22,6 +23,9 @@ use super::space::Space;
 pub(crate) const HOST_FILE: &str = "host";
 /// Holds a drive's [`Label`].
 const LABEL_FILE: &str = "drive";
+/// How many of a drive's copies may be opening, or storing their first epoch, at once. The number is a
+/// judgement.
+const STARTS_AT_ONCE: usize = 3;
 
 /// Says which drive of which host a directory is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +84,9 @@ pub(crate) struct Drive {
     pub device: u64,
     /// The space that is set aside on the drive.
     pub reserve: Arc<Reserve>,
+    /// Limits how many copies start at once, so that an agent's start needs no thread for every disk.
+    /// Each drive has its own, because copies on a drive that hangs would keep theirs.
+    pub start_permits: Semaphore,
     /// Holds the lock that keeps other agents out.
     directory: fs::File,
     id: OnceLock<DriveId>,
@@ -186,6 +193,7 @@ impl Candidate {
         Ok(Drive {
             device: self.directory.metadata()?.dev(),
             reserve,
+            start_permits: Semaphore::new(STARTS_AT_ONCE),
             directory: self.directory,
             id: (self.label.as_ref()).map_or_else(OnceLock::new, |label| label.id.into()),
             label: self.label.into(),

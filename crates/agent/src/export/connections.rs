@@ -106,6 +106,10 @@ impl Group {
 }
 
 impl<D> Ordered<D> {
+    pub(super) fn inner(&self) -> &D {
+        &self.device
+    }
+
     /// Names the client's socket. This must be done before the first write.
     pub(crate) fn set_socket(&self, socket: Arc<OwnedFd>) {
         self.socket.get_or_init(|| socket);

@@ -20,6 +20,7 @@ use crate::export::snapshot::SnapshotDevice;
 use crate::host::disk::Disk;
 use crate::host::{GuestConnection, Host};
 use crate::peer::access::{may_open, no_part};
+use crate::threads;
 
 /// How long a guest waits for an agent that is starting, or a copy that is being made. It is a
 /// judgement.
@@ -36,6 +37,7 @@ pub(crate) struct Exports(pub Arc<Host>);
 #[derive(Debug)]
 pub(crate) struct Export {
     kind: Kind,
+    thread_group: u64,
     guest: GuestEntry,
     _counted: GuestConnection,
 }
@@ -79,10 +81,10 @@ impl tidewater_nbd::Exports for Exports {
                 "only a guest certificate named {name} opens that disk"
             )));
         }
-        let kind = if follows {
-            Kind::Follow(Box::new(
-                self.follow(&name, write_session, attachment, peer).await?,
-            ))
+        let (kind, thread_group) = if follows {
+            let proxy = self.follow(&name, write_session, attachment, peer).await?;
+            let group = threads::group_of_guest(&self.0.context, &proxy.record());
+            (Kind::Follow(Box::new(proxy)), group)
         } else {
             let starting = || {
                 Refusal::Unavailable(format!(
@@ -99,6 +101,7 @@ impl tidewater_nbd::Exports for Exports {
         };
         let export = Export {
             kind,
+            thread_group,
             guest: self.0.context.guests.add(&name),
             _counted: self.0.count_guest(&name),
         };
@@ -108,6 +111,10 @@ impl tidewater_nbd::Exports for Exports {
     fn connected(&self, device: &Self::Device, socket: BorrowedFd<'_>) -> io::Result<()> {
         device.set_socket(socket.try_clone_to_owned()?.into());
         Ok(())
+    }
+
+    fn thread_group(&self, device: &Self::Device) -> u64 {
+        device.inner().thread_group
     }
 }
 
@@ -212,8 +219,9 @@ impl Exports {
         }
     }
 
-    /// Opens this host's own copy. A standby is opened as a read-only snapshot.
-    async fn open_own(&self, name: &DiskName) -> Result<Kind, Refusal> {
+    /// Opens this host's own copy, and returns it with its group of threads. A standby is opened as a
+    /// read-only snapshot.
+    async fn open_own(&self, name: &DiskName) -> Result<(Kind, u64), Refusal> {
         let host = self.0.context.name();
         let absent = || {
             Refusal::NotFound(format!(
@@ -236,8 +244,9 @@ impl Exports {
                 "{host} has lost its copy of {name}: {why}"
             )));
         };
+        let group = copy.drive.device;
         if role != Role::Standby || (copy.may_own() && copy.ownership().await.is_some()) {
-            return Ok(Kind::Own(OwnCopy::new(copy, Requester::Plain)));
+            return Ok((Kind::Own(OwnCopy::new(copy, Requester::Plain)), group));
         }
 
         // The owner may have lost the disk, and have sent writes that it will never acknowledge. A
@@ -262,7 +271,7 @@ impl Exports {
         }
         let volume = Arc::clone(&copy.volume);
         match unblock(move || volume.replica().open_snapshot(PINNED_BYTES_MAX)).await {
-            Ok(Some(snapshot)) => Ok(Kind::Snapshot(SnapshotDevice(snapshot))),
+            Ok(Some(snapshot)) => Ok((Kind::Snapshot(SnapshotDevice(snapshot)), group)),
             Ok(None) => Err(Refusal::Unavailable(format!(
                 "the standby of {name} has no point yet"
             ))),

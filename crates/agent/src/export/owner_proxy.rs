@@ -162,7 +162,7 @@ impl OwnerProxy {
     }
 
     /// Returns the newest record that this connection or this host has received.
-    fn record(&self) -> Arc<DiskRecord> {
+    pub(super) fn record(&self) -> Arc<DiskRecord> {
         let known = || self.record_cache.record().expect("known from the start");
         if let Some(cached_record) = self
             .host

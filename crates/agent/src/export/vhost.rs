@@ -159,7 +159,8 @@ fn serve_hypervisor(
     let name = disk.record().name.clone();
     let _span = tracing::info_span!("vhost", disk = %name).entered();
     let attachment = disk.host.count_guest(&name);
-    let served = threads::VHOST.run(disk.thread_group(), async move || {
+    let group = threads::group_of_guest(&disk.host.context, &disk.record());
+    let served = threads::VHOST.run(group, async move || {
         let _attachment = attachment;
         let hypervisor = Hypervisor {
             guest: disk.host.context.guests.add(&name),
@@ -193,20 +194,6 @@ impl AttachedDisk {
 
     fn record(&self) -> Arc<DiskRecord> {
         self.cached_record().record
-    }
-
-    /// Returns the group of threads for this disk's guest. A guest that has migrated ahead of its disk
-    /// gets that of the move's destination, if that copy exists already.
-    fn thread_group(&self) -> u64 {
-        let (record, context) = (self.record(), &self.host.context);
-        let destination = record.moving.as_ref().map(|job| &job.to);
-        let mut copies = [&record.owner].into_iter().chain(destination);
-        let copy = copies.find(|copy| copy.host == *context.name());
-        let drive = context.drives.locate(copy.unwrap_or(&record.owner).copy);
-        drive
-            .ok()
-            .flatten()
-            .map_or(threads::NO_DRIVE, |drive| drive.device)
     }
 }
 

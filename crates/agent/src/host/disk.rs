@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, Origin, Position, Role};
 use tidewater_volume::{Identity, Volume, unblock};
@@ -174,7 +175,9 @@ impl Disk {
     async fn open_found(&self) {
         let found = self.unopened.lock().clone();
         for Identity { copy: id, .. } in found {
-            let _permit = self.context.start_permits.acquire().await;
+            let drive = self.context.drives.locate(id).ok().flatten();
+            let permit = drive.as_ref().map(|drive| drive.start_permits.acquire());
+            let _permit = OptionFuture::from(permit).await;
             match self.open(id).await {
                 Ok(Some(stored)) => self.adopt(stored).await,
                 Ok(None) => self.forget_found(id),

@@ -39,6 +39,12 @@ pub trait Exports: Send + Sync + 'static {
     fn connected(&self, _device: &Self::Device, _socket: BorrowedFd<'_>) -> io::Result<()> {
         Ok(())
     }
+
+    /// Returns the group of threads that is to serve `device`. Connections of different groups never
+    /// share a thread, so one that blocks cannot delay the other.
+    fn thread_group(&self, _device: &Self::Device) -> u64 {
+        0
+    }
 }
 
 /// What is known about a client.
@@ -99,6 +105,7 @@ struct User {
 pub(super) struct Opened<Device> {
     pub device: Device,
     pub name: String,
+    pub thread_group: u64,
     _counted: CountedConnection,
 }
 
@@ -134,8 +141,10 @@ impl<E: Exports> Catalogue<E> {
             export,
             identity: peer.identity().map(Identity::to_string),
         })?;
+        let device = self.exports.open(name, peer).await?;
         Ok(Opened {
-            device: self.exports.open(name, peer).await?,
+            thread_group: self.exports.thread_group(&device),
+            device,
             name: name.to_owned(),
             _counted,
         })

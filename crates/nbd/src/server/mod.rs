@@ -34,7 +34,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The most threads on which the devices of one serving thread may run blocking work.
 pub const HELPERS_MAX: usize = 8;
-/// The threads that serve clients. A client may open several connections so as to use several cores,
+/// The threads that serve clients, for each group. A client may open several connections so as to use several cores,
 /// so this pool is large (see `journal/footprint.md`).
 static THREADS: ThreadPool = ThreadPool::new("nbd", 32, HELPERS_MAX);
 
@@ -123,7 +123,7 @@ async fn serve_on_pool(
     let span = tracing::info_span!("nbd", export = export.name);
     let revoked = security.revoked(connection.peer());
     let served = async move {
-        let outcome = THREADS.serve(0, connection, async move |connection| {
+        let outcome = THREADS.serve(export.thread_group, connection, async move |connection| {
             // All of `export` moves here, so that it is counted for as long as it is served.
             let export = export;
             transmission::run(connection, &export.device, dialect, revoked).await

@@ -49,7 +49,7 @@ pub(crate) fn is_on(cluster: &Cluster, disk: &str, host: &str, drive: &Path) -> 
 }
 
 /// Runs `scenario` on hosts that have two file systems of 128 MiB each. It gets a path on the second.
-fn on_two_file_systems(
+pub(crate) fn on_two_file_systems(
     host: &str,
     scenario: impl FnOnce(&Cluster, PathBuf) -> Result<()>,
 ) -> Result<()> {
@@ -66,7 +66,13 @@ fn on_two_file_systems(
 }
 
 /// Imports an image that is full of data, from a new file at `path`.
-fn import(cluster: &Cluster, disk: &str, host: &str, path: &Path, bytes: u64) -> Result<()> {
+pub(crate) fn import(
+    cluster: &Cluster,
+    disk: &str,
+    host: &str,
+    path: &Path,
+    bytes: u64,
+) -> Result<()> {
     let mut data = vec![0; usize::try_from(bytes)?];
     fastrand::fill(&mut data);
     fs::write(path, data)?;

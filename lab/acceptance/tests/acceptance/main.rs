@@ -38,6 +38,7 @@ mod handoff;
 mod harness;
 mod holding;
 mod hosts;
+mod hung_drives;
 mod imports;
 mod kept_copies;
 mod missing_drives;

@@ -42,6 +42,12 @@ impl Node {
         self.loop_mount()?.device()?.set_fault(None)
     }
 
+    /// Starts a fault of the device under the agent's import volume, or with `None` ends it. Needs
+    /// `Builder::faulty_devices`.
+    pub fn set_import_volume_fault(&self, fault: Option<DeviceFault>) -> Result<()> {
+        self.import_volume()?.device()?.set_fault(fault).map(drop)
+    }
+
     /// The kind of its own file system, if it has one.
     pub fn file_system(&self) -> Option<FileSystem> {
         self.machine.mount.as_ref().map(|mount| mount.kind)

@@ -1,0 +1,126 @@
+//! One drive of a host hangs, and the disks on its other drive carry on.
+
+use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_acceptance::Connection;
+use tidewater_rig::{Cluster, DeviceFault, Node, Operation, TIMEOUT, wait_for, wait_until};
+
+use crate::drives::{import, on_two_file_systems, restart_with};
+use crate::harness::MIB;
+use crate::kept_copies::write_mark;
+
+/// These are more disks than an agent starts at once on one drive.
+const ON_HUNG_DRIVE: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
+const ON_SOUND_DRIVE: [&str; 3] = ["x", "y", "z"];
+
+/// Runs `scenario` on ash, with [`ON_SOUND_DRIVE`] under its `--data` and [`ON_HUNG_DRIVE`] on the
+/// drive whose path the scenario gets.
+fn with_disks(scenario: impl FnOnce(&Cluster, &Path) -> Result<()>) -> Result<()> {
+    on_two_file_systems("ash", |cluster, drive| {
+        let ash = cluster.node("ash");
+        let places = [
+            (&ON_HUNG_DRIVE[..], drive.clone()),
+            (&ON_SOUND_DRIVE[..], ash.data_dir()),
+        ];
+        for (disks, beside) in places {
+            for disk in disks {
+                import(cluster, disk, "ash", &beside.with_file_name(disk), MIB)?;
+                write_mark(cluster, disk, "ash", 1)?;
+            }
+        }
+        let result = catch_unwind(AssertUnwindSafe(|| scenario(cluster, &drive)));
+        // The device is repaired even after a failure, because an agent cannot end while it hangs.
+        ash.set_import_volume_fault(None)?;
+        result.unwrap_or_else(|panic| resume_unwind(panic))
+    })
+}
+
+fn hang_drive(cluster: &Cluster) -> Result<()> {
+    let hang = DeviceFault::Slow(Operation::Flush, 10 * TIMEOUT);
+    cluster.node("ash").set_import_volume_fault(Some(hang))
+}
+
+/// A position that stood still would hide a later rollback of the sound drive.
+#[test]
+fn the_disks_on_another_drive_keep_storing_their_positions() -> Result<()> {
+    with_disks(|cluster, _| {
+        let ash = cluster.node("ash");
+        hang_drive(cluster)?;
+        Connection::open(&ash.copy_uri(ON_HUNG_DRIVE[0]))?.write(0, &[2; 512])?;
+        let read_states = || {
+            let mut files = ash.data_files()?;
+            files.retain(|file| file.ends_with("state"));
+            files.sort();
+            anyhow::Ok(files.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?)
+        };
+        for mark in 2..5 {
+            let before = read_states()?;
+            write_mark(cluster, ON_SOUND_DRIVE[0], "ash", mark)?;
+            wait_until("a new position to be stored", TIMEOUT, || {
+                Ok(read_states()? != before)
+            })?;
+        }
+        Ok(())
+    })
+}
+
+/// The copies have been opened, and each must store its next epoch once the controller is back.
+#[test]
+fn the_disks_on_another_drive_start_while_those_on_the_hung_one_cannot() -> Result<()> {
+    with_disks(|cluster, drive| {
+        let (ash, controller) = (cluster.node("ash"), cluster.node("controller-0"));
+        controller.kill();
+        restart_with(cluster, "ash", &[drive])?;
+        wait_until("every copy to be open", TIMEOUT, || {
+            Ok(count_open_states(ash)? == ON_HUNG_DRIVE.len() + ON_SOUND_DRIVE.len())
+        })?;
+        hang_drive(cluster)?;
+        controller.start()?;
+
+        (ON_SOUND_DRIVE.iter()).try_for_each(|disk| write_mark(cluster, disk, "ash", 2))?;
+        import(
+            cluster,
+            "new",
+            "ash",
+            &ash.data_dir().with_file_name("new"),
+            MIB,
+        )?;
+        write_mark(cluster, "new", "ash", 2)
+    })
+}
+
+fn count_open_states(agent: &Node) -> Result<usize> {
+    let process = agent.process_id().context("the agent is not running")?;
+    let descriptors = fs::read_dir(format!("/proc/{process}/fd"))?.flatten();
+    let files = descriptors.filter_map(|descriptor| fs::read_link(descriptor.path()).ok());
+    Ok(files.filter(|file| file.ends_with("state")).count())
+}
+
+/// Staging a write blocks its thread on a file system that has hung. Here the thread is stopped instead.
+#[test]
+fn a_stuck_nbd_thread_holds_up_no_guest_of_another_drive() -> Result<()> {
+    with_disks(|cluster, _| {
+        let ash = cluster.node("ash");
+        let stuck = Connection::open(&ash.copy_uri(ON_HUNG_DRIVE[0]))?;
+        stuck.read(0, 512)?;
+        let thread = wait_for("the earlier connections to end", TIMEOUT, || {
+            let mut threads = ash.threads()?;
+            threads.retain(|thread| thread.name == "nbd");
+            ensure!(threads.len() == 1, "{threads:?}");
+            Ok(threads.remove(0))
+        })?;
+        // These are twice as many connections as there are threads for one drive.
+        let open = |_| {
+            let connection = Connection::open(&ash.follow_uri(ON_SOUND_DRIVE[0]))?;
+            connection.read(0, 512).map(|_| connection)
+        };
+        let connections = (0..64).map(open).collect::<Result<Vec<_>>>()?;
+
+        let _stopped = thread.stop()?;
+        let read = |connection: &Connection| connection.read_within(0, 512, TIMEOUT).map(drop);
+        connections.iter().try_for_each(read)
+    })
+}
