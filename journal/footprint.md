@@ -25,7 +25,7 @@ only connections to the same drive share a thread. Guests whose disks are on oth
 | work | threads | helpers for each |
 | --- | --- | --- |
 | guests on vhost-user-blk, for each drive | 8 | 8 |
-| guests on NBD | 32 | 8 |
+| guests on NBD, for each drive | 32 | 8 |
 | guests that other hosts forward, for each drive | 8 | 8 |
 | streams that are sent, for each drive | 8 | 12 |
 | streams that are received, for each drive | 16 | 8 |
@@ -53,3 +53,10 @@ limits are judgements. Their sum is far above what a host uses, because a helper
 **Bounding the helpers could have deadlocked, in two ways.** A trim on a helper waits for an earlier write, which may need a helper itself. Transfers
 therefore have threads of their own. And a flush on a helper waits for the tracker's logs, whose holder may need a helper. Such work
 therefore never takes a thread's last two.
+
+**Some things were still shared between drives.** Three copies on a drive that hung could take every permit to start a copy. One such copy kept all others from storing their
+positions, which would have hidden a rollback. NBD connections shared threads across drives. Each of these now belongs to one drive or one copy.
+
+**Streams that shared a thread could delay each other for long.** A new stream made its logs on that thread, which takes several syncs, and two streams that hash or compress could
+keep all twelve helpers for a whole pass. A stream is now opened on a helper, and a helper that hashes or compresses lets other work go first after 64 batches.
+A stream still looks up its image's extents on its own thread, so an imported volume that hangs can stop other streams of its drive.
