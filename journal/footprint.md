@@ -55,7 +55,7 @@ therefore have threads of their own. And a flush on a helper waits for the track
 therefore never takes a thread's last two.
 
 **Some things were still shared between drives.** Three copies on a drive that hung could take every permit to start a copy. One such copy kept all others from storing their
-positions, which would have hidden a rollback. NBD connections shared threads across drives. Each of these now belongs to one drive or one copy.
+positions, which would have hidden a rollback. NBD connections shared threads across drives. Each of these now belongs to one drive or one copy. An import also read every drive, and now remembers what the others hold.
 
 **Streams that shared a thread could delay each other for long.** A new stream made its logs on that thread, which takes several syncs, and two streams that hash or compress could
 keep all twelve helpers for a whole pass. A stream is now opened on a helper, and a helper that hashes or compresses lets other work go first after 64 batches.

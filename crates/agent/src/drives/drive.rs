@@ -1,7 +1,7 @@
 //! One drive's directory: its label, its lock, its reserve and the list of its copies. Everything here
 //! that returns a `Result` blocks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -94,6 +94,8 @@ pub(crate) struct Drive {
     label: Mutex<Option<Label>>,
     /// The copies that have a directory here.
     copies: Mutex<BTreeSet<CopyId>>,
+    /// The identities of those that were found when the drive was attached, or have been made since.
+    known: Mutex<BTreeMap<CopyId, Identity>>,
     /// Held while the drive's part of the index is changed.
     pub(super) indexing: Mutex<()>,
 }
@@ -198,6 +200,7 @@ impl Candidate {
             id: (self.label.as_ref()).map_or_else(OnceLock::new, |label| label.id.into()),
             label: self.label.into(),
             copies: BTreeSet::from_iter(list_ids(&root)?).into(),
+            known: Mutex::default(),
             indexing: Mutex::default(),
             path: self.path,
         })
@@ -230,7 +233,18 @@ impl Drive {
             copies.insert(copy);
         } else {
             copies.remove(&copy);
+            self.known.lock().remove(&copy);
         }
+    }
+
+    /// Records the identity of a copy that has a directory here.
+    pub(crate) fn remember(&self, identity: &Identity) {
+        self.known.lock().insert(identity.copy, identity.clone());
+    }
+
+    /// Like [`Drive::identities`], but from memory, so it does not wait for a drive that hangs.
+    pub(crate) fn remembered_identities(&self) -> Vec<Identity> {
+        self.known.lock().values().cloned().collect()
     }
 
     /// Returns the directory at `path`, which is on this drive, with the use of the reserve.

@@ -259,6 +259,15 @@ impl Drives {
         std::mem::replace(known, problem) != *known
     }
 
+    /// Returns the copies that are known to be on any drive but `drive`. This does no I/O.
+    pub(crate) fn copies_beside(&self, drive: &Arc<Drive>) -> Vec<Identity> {
+        let mut copies = self.copies_on_missing_drives();
+        let state = self.state.lock();
+        let others = state.attached().filter(|other| !Arc::ptr_eq(other, drive));
+        copies.extend(others.flat_map(|other| other.remembered_identities()));
+        copies
+    }
+
     /// Returns the copies that the index lists on the missing drives.
     pub(crate) fn copies_on_missing_drives(&self) -> Vec<Identity> {
         let state = self.state.lock();

@@ -215,10 +215,8 @@ impl CopyStore {
             security,
             ..
         } = &*self.context;
-        let mut copies = drives.copies_on_missing_drives();
-        for drive in drives.usable() {
-            copies.extend(drive.identities()?);
-        }
+        let mut copies = drives.copies_beside(&self.drive);
+        copies.extend(self.drive.identities()?);
         let policy = ImportPolicy {
             allowed: security.is_tls().then_some(&config.allow_import),
             own_copies: &Vec::from_iter(drives.paths().iter().map(|path| copies_root(path))),
@@ -331,6 +329,7 @@ impl CopyStore {
         size_bytes: u64,
     ) -> io::Result<Volume> {
         self.context.index().add(&self.drive, identity)?;
+        self.drive.remember(identity);
         Volume::create(self.drive.with_reserve(directory.0), identity, size_bytes)
     }
 

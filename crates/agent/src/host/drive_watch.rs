@@ -139,7 +139,9 @@ async fn attach(context: &Arc<Context>, mount: usize) -> Result<Vec<Identity>, P
             shared.index().update(&drive)?;
         }
         warn_of_slow_storage(&drive);
-        Ok((drive.identities()?, Arc::new(drive)))
+        let identities = drive.identities()?;
+        identities.iter().for_each(|found| drive.remember(found));
+        Ok((identities, Arc::new(drive)))
     });
     let (identities, drive) = opened.await?;
     context.drives.attach(mount, &drive);
