@@ -24,6 +24,13 @@ pub struct Client(Arc<Controllers>);
 
 /// Calls for agents. Each makes one pass over the controllers, and leaves retrying to the caller.
 impl Client {
+    /// Makes a client for a host's agent. It starts with a random one of `controllers`, so that they
+    /// share the fleet's connections, and the loss of one makes only some hosts connect again.
+    pub fn for_host(mut controllers: Vec<String>, security: &Security) -> Self {
+        fastrand::shuffle(&mut controllers);
+        Self::new(controllers, security)
+    }
+
     /// Makes later requests use new connections, so that each controller's certificate is checked
     /// again.
     pub fn reconnect(&self) {

@@ -1,7 +1,9 @@
 //! Measures what the fleet's processes use over a period.
 
 use anyhow::Result;
-use tidewater_rig::{Cluster, Node, Role, TIMEOUT, Usage, http, percentile};
+use tidewater_api::wire::{base_url, http_client};
+use tidewater_transport::Security;
+use tidewater_rig::{Cluster, Node, Role, TIMEOUT, Usage, percentile};
 use tokio::time::Instant;
 
 use crate::figures::Figures;
@@ -95,8 +97,10 @@ fn worst(costs: &[Cost], of: fn(&Cost) -> f64) -> f64 {
 }
 
 /// The series that a controller or a member of etcd shows.
-pub(crate) fn metrics(node: &Node) -> Result<Vec<String>> {
-    let page = http(node.listen_address(), "GET /metrics", "", TIMEOUT)?;
+pub(crate) async fn metrics(node: &Node, security: &Security) -> Result<Vec<String>> {
+    let url = base_url(&node.listen_address().to_string(), security) + "/metrics";
+    let response = http_client(security).get(url).timeout(TIMEOUT).send();
+    let page = response.await?.error_for_status()?.text().await?;
     Ok(page
         .lines()
         .filter(|line| !line.starts_with('#'))

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_api::{EvacuationState, MoveState, StartEvacuation};
+use tidewater_api::{Client, EvacuationState, MoveState, StartEvacuation};
 use tidewater_ownership::{DiskName, HostName};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,6 +18,8 @@ use crate::guest::{Crowd, Experience};
 use crate::population::{Population, TIMEOUT, Tenant, for_each, until};
 use crate::watcher::{AlertBaseline, Seen, Watcher};
 
+/// How many lag alerts are printed, to help find their cause.
+const ALERTS_SHOWN: usize = 5;
 const WARM_UP: Duration = Duration::from_secs(3);
 /// Among the disks that have a standby and are not moved, one in this many has a guest.
 const PROTECTED_GUEST_STRIDE: usize = 20;
@@ -31,8 +33,20 @@ pub(crate) struct Trial {
     pub order: StartEvacuation,
     /// What all the sources together can send, in bytes per second.
     pub capacity: u64,
-    /// With faults, the targets for time and alerts don't apply.
-    pub has_faults: bool,
+    pub faults: Faults,
+}
+
+/// What is done to the cluster during a trial. The targets for time apply only without faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub(crate) enum Faults {
+    /// Nothing is done to it.
+    None,
+    /// The leading controller, or etcd's leader, is killed. No guest may notice, and no alert may fire.
+    Leaders,
+    /// Controllers and agents are restarted. No standby may raise a lag alert.
+    Restarts,
+    /// Agents are killed too, and stay down for a while.
+    Kills,
 }
 
 type Guests = JoinSet<(DiskName, Tenant, Experience)>;
@@ -46,8 +60,22 @@ impl Trial {
                 ..StartEvacuation::default()
             },
             capacity: link * sources.len() as u64,
-            has_faults: false,
+            faults: Faults::None,
         }
+    }
+
+    /// Caps the uplink of `rack` at half of what its `hosts` can send, and describes its evacuation.
+    pub(crate) async fn of_capped_rack(
+        client: &Client,
+        rack: &str,
+        hosts: &[HostName],
+        link: u64,
+    ) -> Result<Self> {
+        let mut trial = Self::of_hosts(hosts, link / 2);
+        trial.order.hosts.clear();
+        trial.order.racks.push(rack.to_owned());
+        client.set_rack_uplink(rack, Some(trial.capacity)).await?;
+        Ok(trial)
     }
 
     /// `meddle` runs beside the evacuation, and names the hosts that it took down. No other host's
@@ -61,7 +89,8 @@ impl Trial {
         population.fill(&self.sources).await?;
         let client = population.client.clone();
         let load = population.load;
-        let all_disks = population.tenants.keys().cloned().collect();
+        let all_disks = population.tenants.keys().chain(&population.untouched);
+        let all_disks = all_disks.cloned().collect();
         let crowd = Arc::new(Crowd::default());
         let guests = self.start_guests(population, &crowd).await?;
         sleep(WARM_UP).await;
@@ -120,8 +149,8 @@ impl Trial {
             written_to.insert(name.clone());
             population.tenants.insert(name, tenant);
         }
-        self.check(&watcher.seen(), load.disks_per_host, &downed, figures)?;
         self.describe(&watcher.seen(), (load.data_mib << 20) as f64, figures)?;
+        self.check(&watcher.seen(), load.disks_per_host, &downed, figures)?;
         drop(watcher);
         figures.note("registry writes", writes as f64);
         figures.note(
@@ -224,7 +253,7 @@ impl Trial {
             )
             .unwrap_or_default()
         };
-        let is_fair = !self.has_faults;
+        let is_fair = self.faults == Faults::None;
         let judge = |name, value, target, applies| match applies {
             true => figures.at_most(name, value, target),
             false => figures.note(name, value),
@@ -242,7 +271,7 @@ impl Trial {
         judge(
             "time over the wire limit",
             seconds / wire_limit,
-            1.25,
+            if self.order.racks.is_empty() { 1.15 } else { 1.25 },
             is_admitted,
         );
         figures.note("data moved, MB/s", data_bytes / seconds / 1e6);
@@ -263,10 +292,20 @@ impl Trial {
             "standbys with a lag alert",
             seen.lagging.len() as f64,
             0.0,
-            is_fair,
+            self.faults != Faults::Kills,
+        );
+        for message in seen.lagging.values().take(ALERTS_SHOWN) {
+            println!("    {message}");
+        }
+        judge(
+            "longest time in which no move was admitted, s",
+            seen.longest_without_admission.as_secs_f64(),
+            10.0,
+            self.faults == Faults::Leaders,
         );
         figures.note("`disk show`: median, ms", show_ms(50));
         judge("`disk show`: p99, ms", show_ms(99), 50.0, is_fair);
+        figures.note("`disk show`: worst, ms", show_ms(100));
         Ok(())
     }
 }

@@ -3,36 +3,42 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fs;
 
-use anyhow::{Context, Result, ensure};
-use tidewater_api::{AlertKind, Client, DiskFilter, Evacuation, MoveState, Waive};
+use anyhow::{Context, Result, bail, ensure};
+use tidewater_api::{AlertKind, Client, DiskFilter, Evacuation, Waive};
 use tidewater_ownership::HostName;
 use tidewater_rig::{Cluster, Node, Role};
+use tidewater_transport::Security;
 use tokio::time::Instant;
 
 use crate::cost::metrics;
 use crate::figures::Figures;
 use crate::population::until;
-use crate::watcher::{Watcher, is_under_way};
+use crate::watcher::{Watcher, admitted, is_under_way};
 
 /// Makes the faults of a trial, and measures how long the fleet takes to recover from them.
 #[derive(Debug)]
 pub(crate) struct Saboteur<'a> {
     pub cluster: &'a Cluster,
     pub client: Client,
+    pub security: Security,
     pub racks: &'a [Vec<HostName>],
     pub figures: &'a Figures,
 }
 
 /// The controller or the member of etcd that leads.
-pub(crate) async fn leader(cluster: &Cluster, role: Role) -> Result<&Node> {
+pub(crate) async fn leader<'a>(cluster: &'a Cluster, security: &Security, role: Role) -> Result<&'a Node> {
     let is_proof = |series: &String| {
         ["etcd_server_is_leader 1", "tidewater_controller_leader 1"]
             .iter()
             .any(|proof| series.starts_with(proof))
     };
-    let leads = |node: &&Node| metrics(node).is_ok_and(|all| all.iter().any(is_proof));
     until("a leader", async || {
-        cluster.with_role(role).find(leads).context("there is none")
+        for node in cluster.with_role(role) {
+            if metrics(node, security).await.is_ok_and(|all| all.iter().any(is_proof)) {
+                return Ok(node);
+            }
+        }
+        bail!("there is none")
     })
     .await
 }
@@ -48,14 +54,6 @@ fn put_in_doubt(agent: &Node) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn admitted(evacuation: &Evacuation) -> usize {
-    evacuation
-        .moves
-        .iter()
-        .filter(|job| job.state != MoveState::Queued)
-        .count()
 }
 
 /// Waits until `percent` of the disks have left.
@@ -80,7 +78,7 @@ impl Saboteur<'_> {
             (35, Role::Etcd, "etcd"),
         ] {
             progress(watcher, percent).await?;
-            let victim = leader(self.cluster, role).await?;
+            let victim = leader(self.cluster, &self.security, role).await?;
             victim.kill();
             self.time_planning(watcher, &format!("leading {name} killed"), Instant::now())
                 .await?;
@@ -106,7 +104,7 @@ impl Saboteur<'_> {
             controller.stop()?;
             controller.start()?;
             let address = controller.listen_address().to_string();
-            let alone = Client::new(vec![address], &tidewater_transport::Security::insecure());
+            let alone = Client::new(vec![address], &self.security);
             until("a controller to be back", async || {
                 Ok(alone.status().await?)
             })

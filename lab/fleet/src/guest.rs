@@ -25,6 +25,7 @@ pub(crate) struct Guest {
     seed: u64,
     size_bytes: u64,
     versions: Vec<u32>,
+    security: Security,
 }
 
 /// What all the guests of a trial share.
@@ -41,10 +42,6 @@ pub(crate) struct Experience {
     pub disturbances: usize,
 }
 
-async fn connect(uri: &str) -> Result<Client> {
-    Ok(Client::connect(uri, &Security::insecure()).await?)
-}
-
 async fn read(client: &Client, offset: u64, length: usize) -> Result<impl AsRef<[u8]>> {
     match client
         .execute(Request::Read {
@@ -59,17 +56,22 @@ async fn read(client: &Client, offset: u64, length: usize) -> Result<impl AsRef<
 }
 
 impl Guest {
-    pub(crate) fn new(seed: u64, size_bytes: u64, data_bytes: usize) -> Self {
+    pub(crate) fn new(seed: u64, size_bytes: u64, data_bytes: usize, security: Security) -> Self {
         Self {
             seed,
             size_bytes,
             versions: vec![0; data_bytes.div_ceil(BLOCK_BYTES)],
+            security,
         }
+    }
+
+    async fn connect(&self, uri: &str) -> Result<Client> {
+        Ok(Client::connect(uri, &self.security).await?)
     }
 
     /// Writes all its data, and flushes it.
     pub(crate) async fn install(&self, uri: &str) -> Result<()> {
-        let client = connect(uri).await?;
+        let client = self.connect(uri).await?;
         for (offset, data) in self.islands() {
             client
                 .execute(Request::Write {
@@ -122,7 +124,7 @@ impl Guest {
         let mut is_in_doubt = false;
         loop {
             if client.is_none() {
-                *client = connect(uri).await.ok();
+                *client = self.connect(uri).await.ok();
             }
             if let Some(connected) = client {
                 let data = self.content(block, version).into();
@@ -157,7 +159,7 @@ impl Guest {
 
     /// Fails unless every block is as it was last written.
     pub(crate) async fn verify(&self, uri: &str) -> Result<()> {
-        let client = connect(uri).await?;
+        let client = self.connect(uri).await?;
         for (offset, data) in self.islands() {
             let found = read(&client, offset, data.len()).await?;
             ensure!(
@@ -170,7 +172,7 @@ impl Guest {
 
     /// Fails unless all the rest of the disk is zeroes.
     pub(crate) async fn verify_holes(&self, uri: &str) -> Result<()> {
-        let client = connect(uri).await?;
+        let client = self.connect(uri).await?;
         let mut offset = 0;
         let blocks = self.versions.len();
         let starts: Vec<_> = (0..blocks).map(|block| self.offset(block)).collect();

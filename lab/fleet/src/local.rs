@@ -5,20 +5,18 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tidewater_api::{Client, StartEvacuation};
+use tidewater_api::Client;
 use tidewater_ownership::HostName;
 use tidewater_rig::{Cluster, Role, Store, built_binary};
 use tidewater_transport::Security;
 use tokio::time::{Instant, sleep};
 
 use crate::cost::{Baseline, metrics};
-use crate::evacuation::Trial;
+use crate::evacuation::{Faults, Trial};
 use crate::faults::{Saboteur, leader};
 use crate::figures::Figures;
-use crate::population::{Load, Population, for_each};
+use crate::population::{Load, Population, STANDBY_STRIDE, for_each};
 
-/// One disk in this many has a standby.
-const STANDBY_STRIDE: usize = 8;
 /// One host in this many stays down after a power failure, in the trial that has any such hosts.
 const DEAD_HOST_STRIDE: usize = 100;
 /// Each host's high-water marks are written to the registry at most once in this period.
@@ -42,6 +40,9 @@ pub(crate) struct Options {
     /// How long the fleet is left alone for, each time that its cost is measured.
     #[arg(long, default_value_t = 30)]
     idle_seconds: u64,
+    /// Use mutual TLS on every connection.
+    #[arg(long)]
+    tls: bool,
     /// Where the hosts keep their data.
     #[arg(long, value_name = "DIR", default_value_os_t = env::temp_dir())]
     under: PathBuf,
@@ -86,6 +87,7 @@ pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Res
     let mut builder = Cluster::builder(built_binary()?)
         .under(&options.under)
         .nice_agents()
+        .tls(options.tls)
         .controllers(3)
         .store(Store::Etcd { members: 3 })
         // Thousands of agents share one file system here, and it never fills up.
@@ -108,8 +110,12 @@ pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Res
     let controllers = cluster
         .with_role(Role::Controller)
         .map(|node| node.listen_address().to_string());
-    let client = Client::new(controllers.collect(), &Security::insecure());
-    let population = Population::new(client, load);
+    let security = match options.tls {
+        true => Security::load(cluster.issue("operator", "fleet")?)?,
+        false => Security::insecure(),
+    };
+    let client = Client::new(controllers.collect(), &security);
+    let population = Population::new(client, security, load);
     let mut fleet = Fleet {
         options,
         cluster,
@@ -178,7 +184,9 @@ impl Fleet<'_> {
         );
         baseline.describe_controllers(figures)?;
         baseline.describe_agents(figures, are_agents_idle)?;
-        let series = metrics(leader(self.cluster, Role::Controller).await?)?.len();
+        let security = &self.population.security;
+        let leader = leader(self.cluster, security, Role::Controller).await?;
+        let series = metrics(leader, security).await?.len();
         figures.note("metrics series", series as f64);
         ensure!(series < 200, "{series} series of metrics are too many");
         Ok(())
@@ -197,6 +205,7 @@ impl Fleet<'_> {
         let saboteur = Saboteur {
             cluster,
             client: client.clone(),
+            security: population.security.clone(),
             racks,
             figures,
         };
@@ -212,17 +221,10 @@ impl Fleet<'_> {
         match kind {
             Kind::None | Kind::Admitted => {}
             Kind::AllAtOnce => trial.order.all_at_once = true,
-            Kind::Faults | Kind::Rolling => trial.has_faults = true,
+            Kind::Faults => trial.faults = Faults::Kills,
+            Kind::Rolling => trial.faults = Faults::Restarts,
             Kind::Rack => {
-                trial = Trial::of_hosts(&racks[0], link);
-                trial.capacity /= 2;
-                trial.order = StartEvacuation {
-                    racks: vec![rack_name(0)],
-                    ..Default::default()
-                };
-                client
-                    .set_rack_uplink(&rack_name(0), Some(trial.capacity))
-                    .await?;
+                trial = Trial::of_capped_rack(&client, &rack_name(0), &racks[0], link).await?;
             }
             Kind::Restart => {
                 saboteur.restart_all().await?;
@@ -242,7 +244,7 @@ impl Fleet<'_> {
             _ => Ok(Vec::new()),
         });
         tried.await?;
-        if !trial.has_faults {
+        if trial.faults == Faults::None {
             baseline.describe_controllers(figures)?;
         }
 

@@ -8,9 +8,11 @@ mod evacuation;
 mod faults;
 mod figures;
 mod guest;
+mod light;
 mod local;
 mod outside;
 mod population;
+mod residents;
 mod watcher;
 
 use anyhow::{Result, ensure};
@@ -35,8 +37,10 @@ struct Arguments {
 enum Place {
     /// Starts the fleet on this machine.
     Run(local::Options),
-    /// Evacuates hosts of a running, insecure cluster that holds nothing else.
+    /// Evacuates hosts of a running cluster that holds nothing else.
     Outside(outside::Options),
+    /// Adds idle hosts that store nothing to a running cluster, until it is interrupted.
+    Light(light::Options),
 }
 
 #[tokio::main]
@@ -51,6 +55,7 @@ async fn main() -> Result<()> {
     match place {
         Place::Run(options) => local::run(&options, load, &figures).await?,
         Place::Outside(options) => outside::run(&options, load, &figures).await?,
+        Place::Light(options) => drop(light::start(&options)?.join_all().await),
     }
     ensure!(
         figures.breaches() == 0,

@@ -9,6 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_api::units::parse_rate;
 use tidewater_api::{AddStandby, Client, CopyRole, CreateDisk, DiskFilter, StandbyState};
 use tidewater_ownership::{DiskName, HostName};
+use tidewater_transport::Security;
 use tokio::time::{Instant, sleep};
 
 use crate::guest::{BLOCK_BYTES, Guest};
@@ -17,6 +18,8 @@ use crate::guest::{BLOCK_BYTES, Guest};
 /// on a busy machine.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(900);
 const REQUESTS_AT_ONCE: usize = 192;
+/// One disk in this many has a standby.
+pub(crate) const STANDBY_STRIDE: usize = 8;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub(crate) struct Load {
@@ -44,9 +47,17 @@ pub(crate) struct Tenant {
 #[derive(Debug)]
 pub(crate) struct Population {
     pub client: Client,
+    /// An operator's credentials, which also open every disk.
+    pub security: Security,
     pub load: Load,
     pub tenants: BTreeMap<DiskName, Tenant>,
+    /// Further disks, which are only shown: those of light hosts, and those from an earlier run.
+    pub untouched: Vec<DiskName>,
     random: Rng,
+}
+
+pub(crate) fn disk_name(host: &HostName, index: usize) -> Result<DiskName> {
+    Ok(format!("{host}-disk-{index}").parse()?)
 }
 
 /// Does `work` for each item, many at a time.
@@ -73,36 +84,40 @@ pub(crate) async fn until<T>(what: &str, probe: impl AsyncFn() -> Result<T>) -> 
 }
 
 impl Population {
-    pub(crate) fn new(client: Client, load: Load) -> Self {
+    pub(crate) fn new(client: Client, security: Security, load: Load) -> Self {
         Self {
             client,
+            security,
+            untouched: Vec::new(),
             load,
             tenants: BTreeMap::new(),
             random: Rng::with_seed(load.seed),
         }
     }
 
-    /// Gives each host its disks, of 200 GB to 2 TB, with one block of data each.
-    pub(crate) async fn settle(&mut self, hosts: &[HostName]) -> Result<()> {
+    /// Returns the requests that give each host its disks, of 200 GB to 2 TB.
+    pub(crate) fn disks_for(&mut self, hosts: &[HostName]) -> Result<Vec<CreateDisk>> {
         let mut requests = Vec::new();
         for index in 0..self.load.disks_per_host {
             for host in hosts {
-                let name = format!("{host}-disk-{index}").parse()?;
-                let size_bytes =
-                    (self.random.u64(200..=2000) * 1_000_000_000).next_multiple_of(4096);
-                let guest = Guest::new(self.random.u64(..), size_bytes, BLOCK_BYTES);
-                requests.push((
-                    CreateDisk {
-                        name,
-                        size_bytes,
-                        host: host.clone(),
-                        vm: None,
-                    },
-                    guest,
-                ));
+                let size_bytes = self.random.u64(200..=2000) * 1_000_000_000;
+                requests.push(CreateDisk {
+                    name: disk_name(host, index)?,
+                    size_bytes: size_bytes.next_multiple_of(4096),
+                    host: host.clone(),
+                    vm: None,
+                });
             }
         }
-        let settled = for_each(requests, async |(request, guest)| {
+        Ok(requests)
+    }
+
+    /// Gives each host its disks, with one block of data each.
+    pub(crate) async fn settle(&mut self, hosts: &[HostName]) -> Result<()> {
+        let requests = self.disks_for(hosts)?.into_iter();
+        let requests = Vec::from_iter(requests.map(|request| (request, self.random.u64(..))));
+        let settled = for_each(requests, async |(request, seed)| {
+            let guest = Guest::new(seed, request.size_bytes, BLOCK_BYTES, self.security.clone());
             guest
                 .install(&self.client.create_disk(&request).await?.attach_uri)
                 .await?;
@@ -166,7 +181,8 @@ impl Population {
             .collect();
         let filled = for_each(seeded, async |((name, tenant), seed)| {
             let disk = self.client.disk(name).await?;
-            tenant.guest = Guest::new(seed, disk.size_bytes, self.load.data_mib << 20);
+            let data_bytes = self.load.data_mib << 20;
+            tenant.guest = Guest::new(seed, disk.size_bytes, data_bytes, self.security.clone());
             tenant.guest.install(&disk.attach_uri).await
         });
         filled.await?;

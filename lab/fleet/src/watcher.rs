@@ -1,6 +1,6 @@
 //! Polls the cluster throughout a trial, and records what an operator would see.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,19 +28,24 @@ pub(crate) struct Seen {
     /// When `latest` was asked for.
     pub asked_at: Instant,
     pub show_seconds: Vec<f64>,
-    pub lagging: BTreeSet<DiskName>,
+    /// The disks that have had a lag alert, each with the message.
+    pub lagging: BTreeMap<DiskName, String>,
     pub most_under_way: usize,
     /// Moves that said at some time that they slow their guests.
     pub throttled: BTreeSet<DiskName>,
     /// For each move that was replaced, or sent elsewhere once under way: how it stood before.
     pub restarted: Vec<Move>,
+    /// The longest wait for the next move to be admitted. No pause in planning was longer.
+    pub longest_without_admission: Duration,
+    /// The latest admission that has been seen happened no earlier than this.
+    admitted_after: Instant,
 }
 
 /// Where the alerts stood just before an evacuation was ordered.
 #[derive(Debug)]
 pub(crate) struct AlertBaseline {
     cursor: String,
-    lagging: BTreeSet<DiskName>,
+    lagging: BTreeMap<DiskName, String>,
 }
 
 impl AlertBaseline {
@@ -51,13 +56,18 @@ impl AlertBaseline {
         let lagging = alerts.filter(|alert| alert.kind == AlertKind::StandbyLag);
         Ok(Self {
             cursor,
-            lagging: lagging.filter_map(|alert| alert.disk).collect(),
+            lagging: lagging.filter_map(|alert| Some((alert.disk?, alert.message))).collect(),
         })
     }
 }
 
 pub(crate) fn is_under_way(job: &Move) -> bool {
     job.state != MoveState::Queued && !job.state.is_final()
+}
+
+pub(crate) fn admitted(evacuation: &Evacuation) -> usize {
+    let moves = evacuation.moves.iter();
+    moves.filter(|job| job.state != MoveState::Queued).count()
 }
 
 impl Watcher {
@@ -76,6 +86,8 @@ impl Watcher {
             most_under_way: 0,
             throttled: BTreeSet::new(),
             restarted: Vec::new(),
+            longest_without_admission: Duration::ZERO,
+            admitted_after: Instant::now(),
         }));
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_evacuation(client.clone(), Arc::clone(&seen)));
@@ -120,7 +132,7 @@ async fn follow_alerts(client: Client, seen: Arc<Mutex<Seen>>, mut cursor: Strin
                 alerts.filter(|event| event.state == "firing" && event.message.starts_with(&lag));
             seen.lock()
                 .lagging
-                .extend(alerts.filter_map(|event| event.disk));
+                .extend(alerts.filter_map(|event| Some((event.disk?, event.message))));
             cursor = news.cursor;
         }
         sleep(LOOK_INTERVAL).await;
@@ -160,6 +172,10 @@ impl Seen {
             .filter(|job| is_under_way(job))
             .count();
         self.most_under_way = self.most_under_way.max(under_way);
+        if admitted(&evacuation) > admitted(&self.latest) {
+            let previous = std::mem::replace(&mut self.admitted_after, self.asked_at);
+            self.longest_without_admission = self.longest_without_admission.max(previous.elapsed());
+        }
         self.latest = evacuation;
         self.asked_at = asked_at;
     }

@@ -1,0 +1,346 @@
+//! Light agents, which stand in for idle hosts so that thousands of them fit in one process.
+//!
+//! A light agent has its own certificate and connections, and sends a controller what an idle real
+//! agent would, just as often. It stores no data and opens no stream, so it cannot take a move, and
+//! it always reports its standbys as current.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tidewater_api::Client;
+use tidewater_api::agent::{
+    CLAIMS_MAX, CasRequest, CasResponse, CopyReport, CopyState, LagBound, MonotonicTimestamp,
+    PROTOCOL_VERSION, Registration, RegistryMark, Report, StandbyReport,
+};
+use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, HostName, Position, Role, Sequence};
+use tidewater_transport::{self as transport, Security, authority};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+/// The last part of every light host's name.
+const SUFFIX: &str = "-light";
+pub(crate) const HOSTS_PER_RACK: usize = 40;
+// The next four values are those of a real agent.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL_WITH_STANDBYS: Duration = Duration::from_millis(500);
+const RETRY_MIN: Duration = Duration::from_millis(250);
+const REPORTS_PER_FULL_REPORT: u64 = 32;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Options {
+    #[arg(
+        long,
+        value_name = "IP:PORT[,...]",
+        value_delimiter = ',',
+        required = true
+    )]
+    pub controller: Vec<String>,
+    /// The directory of `tidewater tls init`, to issue certificates from. Without it: insecure.
+    #[arg(long, value_name = "CA_DIR")]
+    pub authority: Option<PathBuf>,
+    /// The number of this process's first host. No two processes may share a number.
+    #[arg(long, default_value_t = 0)]
+    pub first: usize,
+    #[arg(long)]
+    pub hosts: usize,
+}
+
+pub(crate) fn is_light(host: &HostName) -> bool {
+    host.as_str().ends_with(SUFFIX)
+}
+
+/// Starts the agents, which run until the result is dropped.
+pub(crate) fn start(options: &Options) -> Result<JoinSet<()>> {
+    let mut agents = JoinSet::new();
+    for number in options.first..options.first + options.hosts {
+        // Four light hosts follow each real one in the order of names, in which placement searches.
+        let name: HostName = format!("host-{:04}-{}{SUFFIX}", number / 4, number % 4).parse()?;
+        let security = match &options.authority {
+            Some(directory) => issue(directory, &name)?,
+            None => Security::insecure(),
+        };
+        let agent = Agent {
+            client: Client::for_host(options.controller.clone(), &security),
+            registration: Registration {
+                rack: format!("light-rack-{}", number / HOSTS_PER_RACK),
+                peer_address: format!("{name}:7001"),
+                nbd_address: format!("{name}:10809"),
+                data_directory: "/var/lib/tidewater".into(),
+                uplink_bytes_per_second: None,
+                drives: Default::default(),
+            },
+            name,
+            state: Mutex::default(),
+        };
+        agents.spawn(async move {
+            sleep(REPORT_INTERVAL.mul_f64(fastrand::f64())).await;
+            tokio::join!(agent.follow_orders(), agent.keep_reporting());
+        });
+    }
+    Ok(agents)
+}
+
+/// Loads the host's certificate from under the authority's directory, and first issues it if need be.
+fn issue(directory: &Path, host: &HostName) -> Result<Security> {
+    let out = directory.join("light").join(host.as_str());
+    if !out.exists() {
+        let (role, validity) = (transport::Role::Host, authority::DEFAULT_VALIDITY);
+        authority::issue(directory, role, host.as_str(), &[], validity, &out)?;
+    }
+    Ok(Security::load(out)?)
+}
+
+struct Agent {
+    name: HostName,
+    registration: Registration,
+    client: Client,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    seen: RegistryMark,
+    copies: BTreeMap<CopyId, CopyReport>,
+    standbys: Vec<StandbyReport>,
+    /// Whether the leader has `copies` as they are now.
+    are_copies_reported: bool,
+    lag_bounds: BTreeMap<CopyId, (LagBound, Instant)>,
+}
+
+async fn pause_after_failure() {
+    sleep(RETRY_MIN.mul_f64(1.0 + 2.0 * fastrand::f64())).await;
+}
+
+impl Agent {
+    async fn follow_orders(&self) {
+        let mut token = None;
+        loop {
+            let Ok(orders) = self.client.orders(&self.name, token).await else {
+                pause_after_failure().await;
+                continue;
+            };
+            let requests = (self.state.lock()).follow(&self.name, orders.mark, &orders.records);
+            // Without a token the same orders come again at once, and the requests are repeated.
+            token = self.ask(requests).await.ok().map(|()| orders.token);
+            if token.is_none() {
+                pause_after_failure().await;
+            }
+        }
+    }
+
+    async fn ask(&self, requests: Vec<CasRequest>) -> Result<()> {
+        let (claims, others): (Vec<_>, Vec<_>) =
+            (requests.into_iter()).partition(|cas| matches!(cas.change, Change::Claim { .. }));
+        for request in others {
+            self.client.compare_and_swap(&self.name, &request).await?;
+        }
+        for some in claims.chunks(CLAIMS_MAX) {
+            for response in self.client.claim_each(&self.name, some).await? {
+                let response = response.ok_or_else(|| anyhow::anyhow!("a claim must wait"))?;
+                self.state.lock().conclude(&response);
+            }
+        }
+        Ok(())
+    }
+
+    async fn keep_reporting(&self) {
+        let incarnation = fastrand::u64(..);
+        let mut receipt: Option<(MonotonicTimestamp, Instant)> = None;
+        for number in 1.. {
+            let report = self.report(incarnation, number, receipt);
+            let sent_at = Instant::now();
+            let Ok(answer) = self.client.report(&self.name, &report).await else {
+                self.state.lock().are_copies_reported = false;
+                pause_after_failure().await;
+                continue;
+            };
+            let clock = receipt.replace((answer.stamp, Instant::now()));
+            let is_new_leader = clock.is_none_or(|(stamp, _)| stamp.clock != answer.stamp.clock);
+            {
+                let mut state = self.state.lock();
+                let bounds = answer.lag_bounds.into_iter();
+                (state.lag_bounds).extend(bounds.map(|(copy, bound)| (copy, (bound, sent_at))));
+                state.are_copies_reported &= !answer.wants_every_copy;
+            }
+            if !answer.wants_every_copy && !is_new_leader {
+                sleep(match report.standbys.is_empty() {
+                    true => REPORT_INTERVAL,
+                    false => REPORT_INTERVAL_WITH_STANDBYS,
+                })
+                .await;
+            }
+        }
+    }
+
+    fn report(
+        &self,
+        incarnation: u64,
+        number: u64,
+        receipt: Option<(MonotonicTimestamp, Instant)>,
+    ) -> Report {
+        let mut state = self.state.lock();
+        let is_full = !std::mem::replace(&mut state.are_copies_reported, true)
+            || (number.wrapping_add(incarnation)).is_multiple_of(REPORTS_PER_FULL_REPORT);
+        let micros = |at: Instant| at.elapsed().as_micros().try_into().unwrap_or(0);
+        let lag_bounds = state.lag_bounds.iter().map(|(copy, (bound, since))| {
+            let seconds = bound.seconds + since.elapsed().as_secs_f64();
+            (*copy, LagBound { seconds, ..*bound })
+        });
+        Report {
+            protocol_version: PROTOCOL_VERSION,
+            registration: self.registration.clone(),
+            incarnation,
+            number,
+            echo: receipt.map(|(stamp, at)| (stamp, micros(at))),
+            seen: state.seen,
+            certificate_expires_at: None,
+            capacity_bytes: 1 << 46,
+            free_bytes: 1 << 45,
+            drives: Vec::new(),
+            guests: Default::default(),
+            failing_guests: Default::default(),
+            forwarders: Default::default(),
+            sockets: Default::default(),
+            attachments: Default::default(),
+            forwarded_bytes_per_second: 0,
+            forwarding_demand: Default::default(),
+            changed_since: (!is_full).then(|| number - 1),
+            copies: (state.copies.values().filter(|_| is_full).cloned()).collect(),
+            moves: Vec::new(),
+            standbys: state.standbys.clone(),
+            lag_bounds: lag_bounds.collect(),
+            host_tasks: Vec::new(),
+        }
+    }
+}
+
+impl State {
+    /// Makes and deletes copies as `records` say, and returns the compare-and-swaps that are due.
+    fn follow(
+        &mut self,
+        host: &HostName,
+        mark: RegistryMark,
+        records: &[DiskRecord],
+    ) -> Vec<CasRequest> {
+        self.seen = self.seen.max(mark);
+        self.standbys.clear();
+        self.are_copies_reported = false;
+        let mut requests = Vec::new();
+        for record in records {
+            let mut ask = |change| {
+                requests.push(CasRequest {
+                    disk: record.id,
+                    change,
+                    seen: mark,
+                    position: start_of(record.epoch),
+                });
+            };
+            for (location, role) in record.copies().filter(|(at, _)| at.host == *host) {
+                let id = location.copy;
+                if role == Role::Discarded {
+                    self.copies.remove(&id);
+                    self.lag_bounds.remove(&id);
+                    ask(Change::Release { copy: id });
+                    continue;
+                }
+                let copy = (self.copies.entry(id)).or_insert_with(|| new_copy(record, id, role));
+                copy.notes.seen = record.mark();
+                enter_epoch(copy, record.epoch);
+                match copy.state {
+                    CopyState::Closed => ask(Change::Claim {
+                        copy: id,
+                        from: record.epoch,
+                        lost_writes: false,
+                        size_bytes: record.size_bytes,
+                    }),
+                    CopyState::Serving => {
+                        copy.notes.replicas = record.replicas().cloned().collect();
+                        self.standbys.extend(current_standbys(record));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        requests
+    }
+
+    /// Makes the copy serve, if it has won its epoch.
+    fn conclude(&mut self, response: &CasResponse) {
+        let record = &response.located.record;
+        self.seen = self.seen.max(response.located.mark);
+        if let Some((grant, copy)) = response.grant.zip(self.copies.get_mut(&record.owner.copy)) {
+            copy.state = CopyState::Serving;
+            (copy.epochs.asked, copy.epochs.won) = (grant.epoch, grant.epoch);
+            copy.proof = Some(grant.proof);
+            copy.no_loss_since = Some(record.no_loss_since);
+            enter_epoch(copy, grant.epoch);
+            self.are_copies_reported = false;
+        }
+    }
+}
+
+fn start_of(epoch: Epoch) -> Position {
+    Position {
+        epoch,
+        sequence: Sequence(0),
+    }
+}
+
+fn enter_epoch(copy: &mut CopyReport, epoch: Epoch) {
+    copy.durable = copy.durable.max(start_of(epoch));
+    copy.furthest = copy.durable;
+}
+
+fn current_standbys(record: &DiskRecord) -> impl Iterator<Item = StandbyReport> {
+    record.standby_locations().map(|location| StandbyReport {
+        disk: record.id,
+        copy: location.copy,
+        epoch: record.epoch,
+        seeded: Some(true),
+        caught_up: true,
+        lag_seconds: Some(0.001),
+        durable: start_of(record.epoch),
+        open_id: location.copy.0,
+        bytes_per_second: 0,
+        bytes_remaining: 0,
+        error: None,
+    })
+}
+
+fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
+    let is_owner = role == Role::Owner;
+    CopyReport {
+        disk: record.id,
+        name: record.name.clone(),
+        copy,
+        size_bytes: record.size_bytes,
+        imported_path: None,
+        drive: None,
+        state: match is_owner {
+            true => CopyState::Closed,
+            false => CopyState::Replica,
+        },
+        epochs: Default::default(),
+        durable: Position::default(),
+        open_id: copy.0,
+        allocated_bytes: record.size_bytes / 2,
+        write_bytes_per_second: 0,
+        writes_per_second: 0,
+        flushes_per_second: 0,
+        bytes_received: 0,
+        point_taken_at: (!is_owner).then_some(1_800_000_000_000),
+        no_loss_since: None,
+        furthest: Position::default(),
+        is_in_doubt: false,
+        notes: Default::default(),
+        proof: None,
+        kept: None,
+        attachments: Default::default(),
+        cannot_open: false,
+        is_unreadable: false,
+        error: None,
+    }
+}
