@@ -27,6 +27,7 @@ mod sender;
 
 pub use pacing::bandwidth::SocketCounters;
 pub use pacing::cpu::CpuShare;
+pub use pacing::downlink::Downlink;
 pub use pacing::drive_share::DriveShare;
 pub use pacing::token_bucket::{Class, PriorityTokenBucket};
 pub use protocol::compression::{Codec, decompress_frame};

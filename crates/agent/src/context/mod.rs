@@ -26,7 +26,7 @@ pub(crate) use record_cache::{CachedRecord, RecordCache};
 pub(crate) use registry::CasOutcome;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
-use tidewater_mirror::{Compression, CpuShare, MoveQueue, PriorityTokenBucket};
+use tidewater_mirror::{Compression, CpuShare, Downlink, MoveQueue, PriorityTokenBucket};
 use tidewater_ownership::HostName;
 use tidewater_transport::Security;
 use tidewater_volume::storage::Reserve;
@@ -56,6 +56,8 @@ pub(crate) struct Context {
     /// The newest state of the registry that this host has seen.
     pub seen: Mutex<RegistryMark>,
     pub links: Links,
+    /// What the host receives. Its link is taken to be as fast in both directions.
+    pub downlink: Downlink,
     /// Keeps each move from costing anything until the moves ahead of it leave it room.
     pub moves: Arc<MoveQueue>,
     pub handoff_turns: HandoffTurns,
@@ -85,6 +87,7 @@ impl Context {
             peers_with_drives: Mutex::default(),
             links: Links::new(PriorityTokenBucket::new(config.uplink)),
             cpu: Arc::new(CpuShare::new(config.compression_cpus)),
+            downlink: Downlink::new(config.uplink),
             moves: Arc::default(),
             handoff_turns: HandoffTurns::default(),
             forwarding: Forwarding::default(),

@@ -43,8 +43,8 @@ pub(crate) struct Reporter {
     number: u64,
     /// The leader's timestamp on the last receipt, and when that receipt arrived.
     receipt: Option<(MonotonicTimestamp, Instant)>,
-    /// The copies as they were in the last report. It is `None` if the leader may not have that
-    /// report.
+    /// The copies as they were in the last report. It is `None` if the next report must list
+    /// them all.
     last_sent: Option<HashMap<CopyId, CopyReport>>,
     meters: HashMap<CopyId, Meters>,
     forwarded: Meter,
@@ -71,7 +71,15 @@ pub(crate) async fn keep_reporting(host: Arc<Host>, registration: Registration) 
                 }
                 let generation =
                     std::mem::replace(&mut *context.reports_to.lock(), receipt.generation);
-                reporter.receipt = Some((receipt.stamp, Instant::now()));
+                let former = reporter.receipt.replace((receipt.stamp, Instant::now()));
+                // A leader cannot tell the age of a report that does not echo its own clock, so it
+                // takes no lag from it.
+                if former.is_none_or(|(stamp, _)| stamp.clock != receipt.stamp.clock) {
+                    context.report_due.notify_one();
+                }
+                for bound in receipt.lag_bounds.values() {
+                    context.downlink.observe_lag(bound.seconds, Instant::now());
+                }
                 reporter.lag_bounds.remember(receipt.lag_bounds, sent_at);
                 // A roll call counts only the reports that were made after this receipt.
                 if receipt.wants_every_copy || generation != receipt.generation {
@@ -88,10 +96,14 @@ pub(crate) async fn keep_reporting(host: Arc<Host>, registration: Registration) 
             ) if reporter.receipt.is_none() => {
                 return error;
             }
-            Err(error) if !std::mem::replace(&mut is_failing, true) => {
-                tracing::warn!(%error, "cannot report to a controller; guests and mirrors carry on");
+            Err(error) => {
+                if !std::mem::replace(&mut is_failing, true) {
+                    tracing::warn!(%error, "cannot report to a controller; guests and mirrors carry on");
+                }
+                // A leader that has missed this report asks for a full one. Until then, reports stay
+                // small, so that a fleet without a leader does not flood the other controllers.
+                reporter.last_sent = reporter.receipt.map(|_| copies);
             }
-            Err(_) => {}
         }
         // Retrying at once, or in unison with other hosts, would keep an overloaded leader
         // overloaded.

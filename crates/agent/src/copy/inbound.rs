@@ -3,7 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidewater_mirror::{CpuShare, CutoverMessage, DriveShare, HandoffTarget, LaneId, receive};
 use tidewater_ownership::{DiskRecord, Epoch, Event};
@@ -283,6 +283,18 @@ impl HandoffTarget for Receiver {
 
     fn drive(&self) -> Arc<DriveShare> {
         Arc::clone(&self.0.drive_share)
+    }
+
+    fn pause_after(&self, bytes: u64) -> Duration {
+        let (link, now) = (&self.0.context.downlink, Instant::now());
+        if !link.is_reserved(now) {
+            Duration::ZERO
+        } else if self.0.volume.replica().point().is_some() {
+            link.count_standby(bytes, now);
+            Duration::ZERO
+        } else {
+            link.count_copy(bytes, now)
+        }
     }
 
     fn bytes_received(&self) -> u64 {

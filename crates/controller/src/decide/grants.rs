@@ -19,6 +19,10 @@ const IDLE_GRANT_DIVISOR: u64 = 100;
 /// for a new grant. Forty such hosts in a rack cost its moves 4%.
 const FORWARDING_GRANT_DIVISOR: u64 = 1000;
 
+/// A standby whose owner measures more lag than this counts as behind. It is a judgement, which leaves
+/// time for a new grant to help before the lag raises an alert.
+const LATE_SECONDS: f64 = 1.0;
+
 /// The demand of a stream that is running at `rate`. It is half as much again, plus 64 KiB a
 /// second, so that the stream can speed up even from idle.
 fn steady(rate: u64) -> u64 {
@@ -168,7 +172,8 @@ fn move_demand(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Demand {
 }
 
 /// A standby that is being seeded copies in bulk, so its demand counts as that of a move. One that
-/// has a recovery point and is behind asks for all that it can get.
+/// has a recovery point and is behind asks for all that it can get. One that keeps up asks for what its
+/// guest writes, since the rate of its stream cannot rise above the grant that it has.
 fn standby_demand(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> Demand {
     match assess::standby_report(cluster, record, standby) {
         _ if !cluster.is_up(&standby.host) => Demand {
@@ -176,11 +181,15 @@ fn standby_demand(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation
             moves: 0,
             background: 0,
         },
-        Some(report) if report.caught_up => Demand {
-            standbys: steady(report.bytes_per_second),
-            moves: 0,
-            background: 0,
-        },
+        Some(report) if report.caught_up && report.lag_seconds <= Some(LATE_SECONDS) => {
+            let owner = cluster.copy_report(&record.owner);
+            let written = owner.map_or(0, |copy| copy.write_bytes_per_second);
+            Demand {
+                standbys: steady(report.bytes_per_second.max(written)),
+                moves: 0,
+                background: 0,
+            }
+        }
         Some(report) if report.seeded == Some(true) => Demand {
             standbys: u64::MAX,
             moves: 0,

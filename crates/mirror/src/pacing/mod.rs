@@ -3,7 +3,8 @@
 //! [`token_bucket`] divides a network link among classes of traffic, and [`bandwidth`] estimates
 //! the rate of a link for which none was configured. [`drive_share`] limits how much the copies
 //! have on a host's drive at once, and [`precedence`] says which copy goes first there. [`turns`] says
-//! when a move that is behind others opens its stream. Nothing here does I/O.
+//! when a move that is behind others opens its stream. [`downlink`] keeps a share of what the host
+//! receives for its standbys. Nothing here does I/O.
 //!
 //! `docs/pacing.md` relates these to the mechanisms that slow a guest.
 
@@ -11,6 +12,7 @@ pub(crate) mod awake;
 pub(crate) mod bandwidth;
 pub(crate) mod burst_limit;
 pub(crate) mod cpu;
+pub(crate) mod downlink;
 pub(crate) mod drive_share;
 pub(crate) mod precedence;
 pub(crate) mod token_bucket;

@@ -46,7 +46,8 @@ pub(crate) type Rank = (u64, u64);
 pub enum Class {
     /// Mirrored writes for which a guest is waiting, or soon would be.
     Guest,
-    /// Writes for an asynchronous standby, and the blocks of any standby's catch-up.
+    /// Writes for an asynchronous standby, and the blocks of any standby's catch-up. They go after
+    /// the class above, but are guaranteed one byte for each byte that it sends.
     Standby,
     /// The requests of a guest whose disk is on another host. They go after the classes above,
     /// but are guaranteed one byte for each byte that any other class sends.
@@ -90,6 +91,8 @@ struct Bucket {
     /// The bytes that bulk copy has earned under [`BULK_GUARANTEE`], and may send ahead of its
     /// class.
     bulk_credit: f64,
+    /// The bytes that standbys have earned, and may send ahead of their class.
+    standby_credit: f64,
     /// The bytes that forwarded requests have earned, and may send ahead of their class.
     forwarding_credit: f64,
     /// The bulk copies that have blocks to send.
@@ -172,6 +175,7 @@ impl PriorityTokenBucket {
                 return Duration::ZERO;
             }
             Class::Guest => -2.0,
+            Class::Standby if bucket.standby_credit >= step => -3.0,
             Class::Standby => -1.0,
             Class::Forwarded if bucket.forwarding_credit >= step => -3.0,
             Class::Forwarded => -0.5,
@@ -220,6 +224,14 @@ impl PriorityTokenBucket {
             bytes
         };
         bucket.forwarding_credit = (bucket.forwarding_credit + earned).clamp(0.0, 4.0 * step);
+        // Standbys earn nothing from the classes below them. Those earn from standbys, so together they
+        // could otherwise keep the link from mirrored writes for good.
+        let earned = match class {
+            Class::Guest => bytes,
+            Class::Standby => -bytes,
+            Class::Forwarded | Class::Bulk { .. } => 0.0,
+        };
+        bucket.standby_credit = (bucket.standby_credit + earned).clamp(0.0, 4.0 * step);
     }
 
     /// Records that a guest's request of any kind is being forwarded over this link. An estimated
@@ -356,6 +368,18 @@ mod tests {
         );
         assert_eq!(shares([(SECOND, 9.0), (background, 9.0)]), [1.0, 0.0]);
         assert_eq!(shares([(SECOND, 0.4), (background, 9.0)]), [0.4, 0.6]);
+    }
+
+    #[test]
+    fn standbys_keep_up_to_half_of_a_link_that_mirrored_writes_would_fill() {
+        assert_eq!(
+            shares([(Class::Guest, 9.0), (Class::Standby, 0.3), (FIRST, 9.0)]),
+            [0.58, 0.3, 0.12]
+        );
+        assert_eq!(
+            shares([(Class::Guest, 9.0), (Class::Standby, 9.0)]),
+            [0.5, 0.5]
+        );
     }
 
     #[test]

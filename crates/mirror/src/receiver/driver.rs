@@ -59,6 +59,12 @@ pub trait HandoffTarget {
 
     /// Returns the CPU time that this host has for compression.
     fn cpu(&self) -> Arc<CpuShare>;
+
+    /// Counts a payload of `bytes` against the host's link, and returns how long to wait before
+    /// reading the next frame.
+    fn pause_after(&self, _bytes: u64) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// The cutover message that ended a stream, and the means to answer it.
@@ -143,7 +149,11 @@ async fn read_frames(
             .await
             .map_err(io::Error::from)
             .flatten();
-        if let Ok(((message, _), lane_bytes)) = &frame {
+        let mut pause = Duration::ZERO;
+        if let Ok(((message, payload), lane_bytes)) = &frame {
+            if !payload.is_empty() {
+                pause = target.pause_after(payload.len() as u64);
+            }
             if let (
                 0,
                 Message::Start {
@@ -162,6 +172,9 @@ async fn read_frames(
         let arrival = decompressor.start(frame.map(|(arrival, _)| arrival)).await;
         if arrivals.send(arrival).await.is_err() || has_failed {
             break;
+        }
+        if !pause.is_zero() {
+            tokio::time::sleep(pause).await;
         }
     }
     std::future::pending().await
