@@ -125,7 +125,7 @@ pub async fn run(
 
     let registration = register(&config, peer_address, nbd_address);
     let revocations = Revocations::load(&config.data, &security);
-    let client = Client::new(controllers, &security);
+    let client = Client::for_host(controllers, &security);
     let context = Arc::new(Context::new(config, security.clone(), client, reserve));
     let found = drive_watch::attach_all(&context).await.map_err(unusable)?;
     let host = Host::new(context);

@@ -91,6 +91,14 @@ const KEEPALIVE: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// Builds an HTTP client for talking to controllers. It uses no proxy and follows no redirect.
 pub fn http_client(security: &tidewater_transport::Security) -> reqwest::Client {
+    http_client_with(security, |builder| builder)
+}
+
+/// Like [`http_client`], with the further settings that `adjust` makes.
+pub fn http_client_with(
+    security: &tidewater_transport::Security,
+    adjust: impl FnOnce(reqwest::ClientBuilder) -> reqwest::ClientBuilder,
+) -> reqwest::Client {
     // Without TLS no handshake is ever made, but the library insists on a configuration.
     let tls = security.client_config().unwrap_or_else(|| {
         use tidewater_transport::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
@@ -104,7 +112,7 @@ pub fn http_client(security: &tidewater_transport::Security) -> reqwest::Client 
         HeaderName::from_static(VERSION_HEADER),
         Version::CURRENT.0.into(),
     );
-    reqwest::Client::builder()
+    adjust(reqwest::Client::builder())
         .default_headers(HeaderMap::from_iter([version]))
         .no_proxy()
         .redirect(reqwest::redirect::Policy::none())

@@ -7,6 +7,7 @@
 //! - To wait for a condition, they call [`Controller::until`].
 
 use std::collections::HashMap;
+use std::panic::Location;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api::Disk;
 use tidewater_api::agent::RegistryMark;
-use tidewater_ownership::{DiskName, HostName, MoveId};
+use tidewater_ownership::{DiskId, DiskName, DiskRecord, HostName, MoveId};
 use tidewater_registry::Revision;
 use tidewater_transport::{Identity, Security};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -30,6 +31,7 @@ use crate::failure::{ApiError, ApiResult};
 use crate::fleet::UP_SECONDS;
 use crate::followers::Followers;
 use crate::inbox::Inbox;
+use crate::relay::Relay;
 use crate::store::{Generation, Incompatible, RegistryUpdate, RequestEntry, Store};
 use crate::{assess, decide, render};
 
@@ -51,6 +53,11 @@ pub(crate) const CONFLICTS_MAX: usize = 32;
 /// How many transactions one batch of updates, or all claims together, may have in flight. The
 /// value is a judgement, and was not measured.
 const COMMITS_AT_ONCE: usize = 64;
+/// How many hosts or standbys are scanned in one hold of the lock, which takes up to a millisecond.
+/// Checking 5,000 standbys in one hold took 20 ms, and delayed every report and reader (`journal/scale.md`).
+const ITEMS_PER_HOLD: usize = 256;
+/// A reader that holds the lock for longer than this is logged.
+const LONG_HOLD_SECONDS: f64 = 0.005;
 
 /// One controller process: its configuration, its connection to the registry, and its [`State`].
 ///
@@ -65,6 +72,9 @@ pub(crate) struct Controller {
     pub store: Store,
     /// The HTTP client for other controllers and for Alertmanagers.
     pub peers: reqwest::Client,
+    pub relay: Relay,
+    /// When the latest check of [`Controller::catch_up_together`] began, and its result.
+    last_catch_up: tokio::sync::Mutex<Option<(Instant, ApiResult<()>)>>,
     pub state: RwLock<State>,
     /// The revision of the registry that the catalog has reached. It is `None` before the first
     /// load, and from when the store has started cold until the catalog has been loaded again.
@@ -139,6 +149,8 @@ impl Controller {
     pub(crate) fn new(config: Config, security: Security, address: String, store: Store) -> Self {
         Self {
             peers: tidewater_api::wire::http_client(&security),
+            relay: Relay::new(&security),
+            last_catch_up: tokio::sync::Mutex::default(),
             state: RwLock::new(State::new(security.is_tls(), config.waive_after)),
             config,
             security,
@@ -162,8 +174,35 @@ impl Controller {
 
     /// Calls `look` with the cluster as this controller knows it now, under the read lock. The
     /// catalog may be slightly behind the registry.
+    #[track_caller]
     pub(crate) fn read<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
-        look(&self.state.read().current())
+        let state = self.state.read();
+        let cluster = state.current();
+        let seen = look(&cluster);
+        let seconds = state.fleet.now() - cluster.now;
+        if seconds > LONG_HOLD_SECONDS {
+            tracing::debug!(seconds, by = %Location::caller(), "the state was locked for long");
+        }
+        seen
+    }
+
+    /// Calls `look` for one slice of `items` after another, and releases the lock between them. Every
+    /// scan of all hosts or all standbys must be made this way.
+    #[track_caller]
+    pub(crate) fn read_in_slices<T>(&self, items: &[T], mut look: impl FnMut(&Cluster, &[T])) {
+        for slice in items.chunks(ITEMS_PER_HOLD) {
+            self.read(|cluster| look(cluster, slice));
+        }
+    }
+
+    /// The name of every registered host, in order.
+    pub(crate) fn host_names(&self) -> Vec<HostName> {
+        self.read(|cluster| cluster.catalog.hosts.keys().cloned().collect())
+    }
+
+    /// Every disk that has a standby.
+    pub(crate) fn protected_disks(&self) -> Vec<DiskId> {
+        self.read(|cluster| cluster.catalog.index.protected.iter().copied().collect())
     }
 
     /// Waits until the catalog has every transaction that was committed before the call, so that
@@ -188,6 +227,18 @@ impl Controller {
         let mut incompatible = self.incompatible.subscribe();
         let found = incompatible.wait_for(Option::is_some).await.ok();
         (found.and_then(|why| why.clone())).expect("the controller holds the sender")
+    }
+
+    /// Like [`Controller::catch_up`], but all who call during one check share the next. After an
+    /// election, every host asks for its orders at once.
+    pub(crate) async fn catch_up_together(&self) -> ApiResult<()> {
+        let called_at = Instant::now();
+        let mut last = self.last_catch_up.lock().await;
+        if let Some((_, result)) = last.as_ref().filter(|(began, _)| *began > called_at) {
+            return result.clone();
+        }
+        let began = Instant::now();
+        last.insert((began, self.catch_up().await)).1.clone()
     }
 
     /// Fails if the store has started cold since `generation` began.
@@ -415,10 +466,15 @@ impl Controller {
                 .moving
                 .iter()
                 .chain(&cluster.catalog.index.protected);
-            cluster.catalog.records(busy).all(|record| {
-                assess::is_lag_reported(cluster, record)
-                    && assess::is_move_reported(cluster, record)
-            })
+            (cluster.catalog.records(busy)).all(|record| has_figures(cluster, record))
+        })
+        .await;
+    }
+
+    /// Like [`Controller::await_figures`], for one disk.
+    pub(crate) async fn await_figures_of(&self, disk: &DiskName) {
+        self.await_reports(|cluster| {
+            (cluster.catalog.named(disk)).is_none_or(|record| has_figures(cluster, record))
         })
         .await;
     }
@@ -426,7 +482,10 @@ impl Controller {
     /// Gives the sources of moves time to tell a new leader what they have sent, before moves are
     /// shown.
     pub(crate) async fn await_move_stats(&self) {
-        self.await_figures().await;
+        self.await_reports(|cluster| {
+            (cluster.moves_under_way()).all(|(record, _)| has_figures(cluster, record))
+        })
+        .await;
         self.await_reports(assess::have_sources_reported).await;
     }
 
@@ -494,4 +553,9 @@ impl Controller {
             .values()
             .for_each(|watcher| watcher.send_replace(()));
     }
+}
+
+/// Whether this leader has had the reports that show the disk's owner, lag and progress.
+fn has_figures(cluster: &Cluster, record: &DiskRecord) -> bool {
+    assess::is_lag_reported(cluster, record) && assess::is_move_reported(cluster, record)
 }

@@ -8,8 +8,8 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::failure::{ApiError, ApiResult};
 
-/// The most reports that may wait. This is many times the 2,000 hosts that the controller is
-/// designed for, so it only bounds memory.
+/// The most reports that may wait. This is three times the 10,000 hosts that the controller was
+/// tested with, so it only bounds memory.
 const WAITING_MAX: usize = 32_768;
 
 /// The reports that have arrived and have not been applied yet.

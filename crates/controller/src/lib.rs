@@ -33,6 +33,7 @@ mod followers;
 mod http;
 mod inbox;
 pub mod planner;
+mod relay;
 mod render;
 mod roll_call;
 mod store;
@@ -50,10 +51,12 @@ pub use store::{Incompatible, RestoreError, restore};
 use tidewater_registry::Registry;
 use tidewater_transport::{Role, Security};
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinSet;
 
 /// The length of the queue of connections that wait to be accepted. Every agent may connect at the
-/// same moment, so it is about twice the 2,000 hosts that the controller is designed for.
-const LISTEN_BACKLOG: u32 = 4096;
+/// same moment, so it is above the 10,000 hosts that the controller was tested with. Linux lowers it to
+/// `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 16_384;
 
 /// Why a controller could not start.
 #[derive(Debug, thiserror::Error)]
@@ -115,12 +118,16 @@ pub async fn run_on(
         address,
         Store { registry },
     ));
+    // The server is a task of its own, so that it accepts connections during a long round of planning.
+    let mut server = JoinSet::new();
+    server.spawn(http::serve(listener, controller.clone()));
     tokio::select! {
         () = tasks::run(&controller) => {}
         why = controller.until_incompatible() => return Err(why.into()),
-        () = http::serve(listener, controller.clone()) => {}
         () = shutdown => {}
     }
+    server.shutdown().await;
+    tasks::await_resignation(&controller).await;
     Ok(())
 }
 

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use tidewater_api::wire::{base_url, http_client};
-use tidewater_transport::Security;
 use tidewater_rig::{Cluster, Node, Role, TIMEOUT, Usage, percentile};
+use tidewater_transport::Security;
 use tokio::time::Instant;
 
 use crate::figures::Figures;

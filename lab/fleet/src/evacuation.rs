@@ -271,7 +271,11 @@ impl Trial {
         judge(
             "time over the wire limit",
             seconds / wire_limit,
-            if self.order.racks.is_empty() { 1.15 } else { 1.25 },
+            if self.order.racks.is_empty() {
+                1.15
+            } else {
+                1.25
+            },
             is_admitted,
         );
         figures.note("data moved, MB/s", data_bytes / seconds / 1e6);

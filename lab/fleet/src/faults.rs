@@ -26,7 +26,11 @@ pub(crate) struct Saboteur<'a> {
 }
 
 /// The controller or the member of etcd that leads.
-pub(crate) async fn leader<'a>(cluster: &'a Cluster, security: &Security, role: Role) -> Result<&'a Node> {
+pub(crate) async fn leader<'a>(
+    cluster: &'a Cluster,
+    security: &Security,
+    role: Role,
+) -> Result<&'a Node> {
     let is_proof = |series: &String| {
         ["etcd_server_is_leader 1", "tidewater_controller_leader 1"]
             .iter()
@@ -34,7 +38,10 @@ pub(crate) async fn leader<'a>(cluster: &'a Cluster, security: &Security, role: 
     };
     until("a leader", async || {
         for node in cluster.with_role(role) {
-            if metrics(node, security).await.is_ok_and(|all| all.iter().any(is_proof)) {
+            if metrics(node, security)
+                .await
+                .is_ok_and(|all| all.iter().any(is_proof))
+            {
                 return Ok(node);
             }
         }

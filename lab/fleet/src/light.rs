@@ -13,10 +13,11 @@ use parking_lot::Mutex;
 use tidewater_api::Client;
 use tidewater_api::agent::{
     CLAIMS_MAX, CasRequest, CasResponse, CopyReport, CopyState, LagBound, MonotonicTimestamp,
-    PROTOCOL_VERSION, Registration, RegistryMark, Report, StandbyReport,
+    Registration, RegistryMark, Report, StandbyReport,
 };
 use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, HostName, Position, Role, Sequence};
 use tidewater_transport::{self as transport, Security, authority};
+use tidewater_version::Version;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -105,7 +106,7 @@ struct State {
     seen: RegistryMark,
     copies: BTreeMap<CopyId, CopyReport>,
     standbys: Vec<StandbyReport>,
-    /// Whether the leader has `copies` as they are now.
+    /// Whether the next report may leave `copies` out.
     are_copies_reported: bool,
     lag_bounds: BTreeMap<CopyId, (LagBound, Instant)>,
 }
@@ -153,7 +154,7 @@ impl Agent {
             let report = self.report(incarnation, number, receipt);
             let sent_at = Instant::now();
             let Ok(answer) = self.client.report(&self.name, &report).await else {
-                self.state.lock().are_copies_reported = false;
+                self.state.lock().are_copies_reported &= receipt.is_some();
                 pause_after_failure().await;
                 continue;
             };
@@ -190,7 +191,7 @@ impl Agent {
             (*copy, LagBound { seconds, ..*bound })
         });
         Report {
-            protocol_version: PROTOCOL_VERSION,
+            protocol_version: Version::CURRENT,
             registration: self.registration.clone(),
             incarnation,
             number,

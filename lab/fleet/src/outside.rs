@@ -96,7 +96,10 @@ pub(crate) async fn run(options: &Options, load: Load, figures: &Figures) -> Res
     if options.whole_fleet {
         population.verify(|_, _| true).await?;
         let others = population.tenants.len() as f64;
-        figures.note("other disks read back and right, with their standbys", others);
+        figures.note(
+            "other disks read back and right, with their standbys",
+            others,
+        );
     }
     Ok(())
 }

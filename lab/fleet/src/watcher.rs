@@ -56,7 +56,9 @@ impl AlertBaseline {
         let lagging = alerts.filter(|alert| alert.kind == AlertKind::StandbyLag);
         Ok(Self {
             cursor,
-            lagging: lagging.filter_map(|alert| Some((alert.disk?, alert.message))).collect(),
+            lagging: lagging
+                .filter_map(|alert| Some((alert.disk?, alert.message)))
+                .collect(),
         })
     }
 }

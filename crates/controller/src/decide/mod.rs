@@ -29,7 +29,9 @@ pub(crate) use kept::{
 pub(crate) use move_stats::{
     LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats,
 };
-pub(crate) use planner_input::{bare_sites, placements, planner_disk, planner_input, sites};
+pub(crate) use planner_input::{
+    bare_sites, placements, planner_disk, planner_input, planner_input_from, sites,
+};
 pub(crate) use preparation::{drop_needless_replacement, order_evacuation, take_over};
 pub(crate) use promotion::{PromotionObstacle, check_failover, check_promotion};
 pub(crate) use removal::{removal_steps, removed_hosts};

@@ -17,7 +17,11 @@ use crate::store::EvacuationEntry;
 /// The planner's view of `hosts`, including the bytes that moves and seeding standbys have yet to
 /// bring them, and whether they are being evacuated.
 pub(crate) fn sites<'a>(cluster: &Cluster, hosts: impl Iterator<Item = &'a HostName>) -> Sites {
-    let mut sites = bare_sites(cluster, hosts);
+    with_commitments(cluster, bare_sites(cluster, hosts))
+}
+
+/// Adds to `sites` what [`bare_sites`] leaves out.
+fn with_commitments(cluster: &Cluster, mut sites: Sites) -> Sites {
     let mut expect = |host: &HostName, record: &DiskRecord, bytes: &dyn Fn() -> u64| {
         if let Some(site) = sites.hosts.get_mut(host) {
             site.incoming_bytes = site.incoming_bytes.saturating_add(bytes());
@@ -267,7 +271,17 @@ pub(crate) fn planner_input(
     cluster: &Cluster,
     proposed: Option<&EvacuationEntry>,
 ) -> (Sites, Vec<Disk>) {
-    let mut sites = sites(cluster, cluster.catalog.hosts.keys());
+    let sites = bare_sites(cluster, cluster.catalog.hosts.keys());
+    planner_input_from(cluster, sites, proposed)
+}
+
+/// Like [`planner_input`], for a caller that already has the [`bare_sites`] of every host.
+pub(crate) fn planner_input_from(
+    cluster: &Cluster,
+    bare_sites: Sites,
+    proposed: Option<&EvacuationEntry>,
+) -> (Sites, Vec<Disk>) {
+    let mut sites = with_commitments(cluster, bare_sites);
     if let Some(proposed) = proposed {
         mark_hosts(&mut sites, proposed);
     }

@@ -179,15 +179,16 @@ async fn orders(
     Query(known): Query<OrdersQuery>,
 ) -> Reply<Orders> {
     let deadline = Instant::now() + Duration::from_secs(fastrand::u64(POLL_SECONDS));
-    controller.catch_up().await?;
+    controller.catch_up_together().await?;
     // Orders wait until the host is registered. They also wait for its report, which says
     // which unsettled disks it has.
     let is_ready = |cluster: &Cluster| {
         cluster.catalog.hosts.contains_key(&host) && cluster.fleet.has_heard(&host)
     };
     let not_reported = || ApiError::unavailable(format!("it waits for a report from {host}"));
+    let is_registered = |cluster: &Cluster| cluster.catalog.hosts.contains_key(&host);
     if !controller
-        .wait_at_most(deadline - Instant::now(), is_ready)
+        .wait_at_most(deadline - Instant::now(), is_registered)
         .await
     {
         return Err(not_reported());

@@ -15,7 +15,7 @@ use tidewater_api::wire::{
     FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER, VERSION_HEADER, base_url,
 };
 use tidewater_transport::{Identity, Role};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::access::{self, RouteTo};
 use super::reply::Shared;
@@ -40,6 +40,9 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a request waits for a leader. It outlasts the elections that journal/registry.md
 /// measures.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(4);
+/// A report is turned away before its agent would give the connection up. Otherwise every election would
+/// make the whole fleet connect anew.
+const LEADER_TIMEOUT_OF_REPORTS: Duration = Duration::from_millis(700);
 /// How often a change that is still running checks the registry. The value is a judgement.
 const REGISTRY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause before the next attempt to reach a leader.
@@ -53,10 +56,10 @@ pub(super) async fn admit(
 ) -> ApiResult<Response> {
     let (mut parts, body) = request.into_parts();
     let mut caller = authorize(&parts)?;
-    let limit = if parts.uri.path().ends_with("/report") {
-        REPORT_BYTES_MAX
+    let (limit, leader_timeout) = if parts.uri.path().ends_with("/report") {
+        (REPORT_BYTES_MAX, LEADER_TIMEOUT_OF_REPORTS)
     } else {
-        BODY_BYTES_MAX
+        (BODY_BYTES_MAX, LEADER_TIMEOUT)
     };
     let Ok(Ok(body)) = timeout(BODY_TIMEOUT, to_bytes(body, limit)).await else {
         let why = format!(
@@ -95,13 +98,17 @@ pub(super) async fn admit(
         if deadline.is_none() && route == RouteTo::LeaderIfAny {
             controller.catch_up().await?;
         }
-        let deadline = *deadline.get_or_insert_with(|| Instant::now() + LEADER_TIMEOUT);
+        let deadline = *deadline.get_or_insert_with(|| Instant::now() + leader_timeout);
         let mut next_leader = leader.clone();
+        let retry_at = match *leader.borrow() {
+            Leader::Unknown => deadline,
+            _ => Instant::now() + FORWARD_RETRY_DELAY,
+        };
         tokio::select! {
             _ = next_leader.changed() => {}
-            () = sleep(FORWARD_RETRY_DELAY) => {}
+            () = sleep_until(retry_at) => {}
         }
-        if Instant::now() > deadline && *leader.borrow() != Leader::This {
+        if Instant::now() >= deadline && *leader.borrow() != Leader::This {
             match route {
                 RouteTo::LeaderIfAny => break,
                 _ => return Err(ApiError::unavailable("it cannot reach a leader")),
@@ -276,8 +283,7 @@ async fn forward(
         parts.uri.path_and_query()?
     );
     let json = HeaderValue::from_static("application/json");
-    let mut request = controller
-        .peers
+    let mut request = (controller.relay.client())
         .request(parts.method.clone(), url)
         .body(body.clone());
     request = request

@@ -5,22 +5,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Extension, Router};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper::server::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tidewater_transport::{Connection, HandshakeLimiter, Identity, Listener, Role, Security};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::relay;
 
 /// How many connections may be in their TLS handshake at once.
 const HANDSHAKES_MAX: usize = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// An agent keeps two or three connections, so this is room for about 10,000 hosts.
+/// An agent keeps two or three connections, so one controller has room for about 10,000 hosts.
 const CONNECTIONS_MAX: usize = 32_768;
 /// How long a client may take to send a request's headers. This also ends an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const BUFFER_BYTES_MAX: usize = 64 << 10;
 /// A connection is closed once its client has read nothing of a response for this long.
 const UNREAD_TIMEOUT_MILLIS: u32 = 30_000;
+
+/// The first bytes of an HTTP/2 connection.
+const HTTP2_START: &[u8] = b"PRI ";
 
 /// The identity in the client's certificate. There is none without TLS.
 #[derive(Clone, Debug)]
@@ -88,13 +96,34 @@ async fn handshake_and_serve(
 /// Serves a connection until it closes, or until the client's certificate is revoked.
 async fn serve_requests(connection: Connection, router: Router, security: &Security) {
     let revoked = security.revoked(connection.peer());
+    // HTTP/2 lets one connection hold any number of requests, so only controllers may use it.
+    let may_relay = (connection.peer()).is_none_or(|peer| peer.role == Role::Controller);
     let peer = Peer(connection.peer().cloned().map(Arc::new));
     let service = TowerToHyperService::new(tower_layer::Layer::layer(&Extension(peer), router));
-    let serving = hyper::server::conn::http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(HEADER_TIMEOUT)
-        .max_buf_size(BUFFER_BYTES_MAX)
-        .serve_connection(TokioIo::new(connection), service);
+    let mut connection = BufReader::with_capacity(HTTP2_START.len(), connection);
+    let serving = async {
+        let Ok(Ok(start)) = timeout(HEADER_TIMEOUT, connection.fill_buf()).await else {
+            return Ok(());
+        };
+        if may_relay && start == HTTP2_START {
+            let mut server = http2::Builder::new(TokioExecutor::new());
+            server
+                .timer(TokioTimer::new())
+                .max_concurrent_streams(None)
+                .max_pending_accept_reset_streams(CONNECTIONS_MAX)
+                .max_local_error_reset_streams(None)
+                .initial_connection_window_size(relay::WINDOW_BYTES)
+                .keep_alive_interval(relay::PING_INTERVAL)
+                .keep_alive_timeout(relay::PING_TIMEOUT);
+            return (server.serve_connection(TokioIo::new(connection), service)).await;
+        }
+        let mut server = http1::Builder::new();
+        server
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .max_buf_size(BUFFER_BYTES_MAX);
+        (server.serve_connection(TokioIo::new(connection), service)).await
+    };
     tokio::select! {
         outcome = serving => if let Err(error) = outcome {
             tracing::debug!(%error, "a client's connection failed");

@@ -175,15 +175,11 @@ fn check_waiting_disks(cluster: &Cluster, firing: &mut Firing) {
     }
 }
 
-/// Checks every alert except those of [`check_standbys`]. `own_expiry` is when this controller's
-/// certificate expires.
+/// Checks every alert except those of [`check_hosts`] and [`check_standbys`]. `own_expiry` is when this
+/// controller's certificate expires.
 pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing {
     let mut firing = Firing::default();
     firing.about_certificate(None, own_expiry);
-    for host in cluster.catalog.hosts.keys() {
-        check_host(cluster, host, &mut firing);
-        check_guests(cluster, host, &mut firing);
-    }
     for (record, job) in cluster.moves_under_way() {
         if assess::silent_seconds(cluster, record, job) >= STUCK_SECONDS
             && assess::move_state(cluster, record, job) == MoveState::Copying
@@ -209,8 +205,16 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
     firing
 }
 
-/// Checks the standbys of `disks`. This is the slowest check, so the caller does it in batches and
-/// releases the lock between them.
+/// Checks `hosts`, with their copies and their guests.
+pub(crate) fn check_hosts(cluster: &Cluster, hosts: &[HostName], firing: &mut Firing) {
+    let is_registered = |host: &&HostName| cluster.catalog.hosts.contains_key(*host);
+    for host in hosts.iter().filter(is_registered) {
+        check_host(cluster, host, firing);
+        check_guests(cluster, host, firing);
+    }
+}
+
+/// Checks the standbys of `disks`.
 pub(crate) fn check_standbys(cluster: &Cluster, disks: &[DiskId], firing: &mut Firing) {
     // In a cluster of one rack there is no better place for a standby.
     let has_several_racks = cluster.catalog.has_several_racks();

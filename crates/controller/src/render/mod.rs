@@ -16,7 +16,7 @@ mod standbys;
 mod upgrades;
 mod waiting;
 
-pub(crate) use alerts::{Firing, check_standbys, firing};
+pub(crate) use alerts::{Firing, check_hosts, check_standbys, firing};
 pub(crate) use disks::{disk, uri};
 pub(crate) use evacuations::{dry_run, evacuation, stranded};
 pub(crate) use hosts::{host, racks, status, unsafe_reasons};

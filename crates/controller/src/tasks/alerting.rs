@@ -20,9 +20,6 @@ use crate::render;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How often the store is asked for its troubles. This outlasts an election in etcd.
 const REGISTRY_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// How many standbys are checked in one hold of the lock, which takes about a millisecond. Checking
-/// 5,000 in one hold took 20 ms, and delayed every report and reader (`journal/scale.md`).
-const STANDBYS_AT_ONCE: usize = 256;
 /// How often unchanged alerts are pushed again. Several pushes fit into [`ALERT_LIFETIME`], so one
 /// that fails does not end an alert.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(20);
@@ -36,6 +33,7 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) async fn run(controller: &Controller) {
     let check = async {
         loop {
+            super::events::announce_hosts(controller);
             refresh_alerts(controller);
             sleep(CHECK_INTERVAL).await;
         }
@@ -68,11 +66,12 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
     let own_expiry = controller.security.expires_at();
     let mut firing = controller.read(|cluster| render::firing(cluster, own_expiry));
     firing.about_registry(&controller.registry_troubles.lock());
-    let protected =
-        controller.read(|cluster| Vec::from_iter(cluster.catalog.index.protected.clone()));
-    for disks in protected.chunks(STANDBYS_AT_ONCE) {
-        controller.read(|cluster| render::check_standbys(cluster, disks, &mut firing));
-    }
+    controller.read_in_slices(&controller.host_names(), |cluster, hosts| {
+        render::check_hosts(cluster, hosts, &mut firing);
+    });
+    controller.read_in_slices(&controller.protected_disks(), |cluster, disks| {
+        render::check_standbys(cluster, disks, &mut firing);
+    });
     super::events::set_alerts(&mut controller.state.write(), firing);
 }
 

@@ -44,6 +44,21 @@ pub(super) async fn run<Term: Future<Output = ()>>(
     }
 }
 
+/// Gives the registry a moment to learn that this controller has left the election, which dropping
+/// [`run`] has told it. Otherwise the next leader would have to wait for the lease to expire, and no
+/// standby's lag would be measured meanwhile.
+pub(crate) async fn await_resignation(controller: &Controller) {
+    let is_own = |leader: Option<String>| leader.as_ref() == Some(&controller.address);
+    let resigned = async {
+        while (controller.store.registry.leader().await).is_ok_and(is_own) {
+            sleep(LOOK_INTERVAL / 25).await;
+        }
+    };
+    if *controller.leader.borrow() == Leader::This {
+        timeout(LOOK_INTERVAL * 2, resigned).await.ok();
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Certificate {
     Valid,

@@ -1,7 +1,7 @@
 //! Reacts to changes in the cluster: updates the soft state, records events for operators, and
 //! works out which hosts and tasks have to be woken.
 //!
-//! Only the leader calls these functions, with the state's write lock held. They do no I/O.
+//! Only the leader calls these functions. They do no I/O.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +11,7 @@ use tidewater_ownership::{DiskId, DiskRecord, Epoch, HostName, MoveId};
 
 use crate::assess;
 use crate::cluster::State;
+use crate::controller::Controller;
 use crate::fleet::event;
 use crate::render::Firing;
 use crate::store::{CatalogChange, HostEntry};
@@ -126,36 +127,44 @@ fn apply_disk_change(
     });
 }
 
-/// Records an event for each move and each host whose state differs from its last event.
-pub(super) fn announce(state: &mut State) {
-    let cluster = state.current();
-    let move_states: Vec<_> = cluster
-        .moves_under_way()
-        .map(|(record, job)| (job.id, assess::move_state(&cluster, record, job)))
-        .collect();
-    let has_changed = |host: &&HostName| {
-        if cluster.fleet.announced_up.contains(*host) {
-            cluster.is_known_down(host)
-        } else {
-            cluster.is_up(host)
-        }
-    };
-    let changed_hosts: Vec<_> = cluster
-        .fleet
-        .hosts
-        .keys()
-        .filter(has_changed)
-        .cloned()
-        .collect();
-
-    for (id, move_state) in move_states {
+/// Records an event for each move whose state differs from its last event.
+pub(super) fn announce_moves(controller: &Controller) {
+    let changed: Vec<_> = controller.read(|cluster| {
+        let changed = cluster.moves_under_way().filter_map(|(record, job)| {
+            let announced = cluster.fleet.progress.get(&job.id)?.announced;
+            (announced != Some(assess::move_state(cluster, record, job))).then_some(job.id)
+        });
+        changed.collect()
+    });
+    for id in changed {
+        let state = &mut *controller.state.write();
+        // The move may have ended since, and that event must stay its last.
+        let cluster = state.current();
+        let under_way = (cluster.catalog.moves.get(&id)).and_then(|entry| cluster.under_way(entry));
+        let Some(now) = under_way.map(|(record, job)| assess::move_state(&cluster, record, job))
+        else {
+            continue;
+        };
         let progress = state.fleet.progress.get_mut(&id);
-        if progress
-            .is_some_and(|progress| progress.announced.replace(move_state) != Some(move_state))
-        {
-            announce_move(state, id, move_state);
+        if progress.is_some_and(|progress| progress.announced.replace(now) != Some(now)) {
+            announce_move(state, id, now);
         }
     }
+}
+
+/// Records an event for each host that has come up or gone down since its last event.
+pub(super) fn announce_hosts(controller: &Controller) {
+    let mut changed_hosts = Vec::new();
+    controller.state.write().fleet.notice_pause();
+    controller.read_in_slices(&controller.host_names(), |cluster, hosts| {
+        let has_changed = |host: &&HostName| match cluster.fleet.announced_up.contains(*host) {
+            true => cluster.is_known_down(host),
+            false => cluster.is_up(host),
+        };
+        changed_hosts.extend(hosts.iter().filter(has_changed).cloned());
+    });
+    let state = &mut *controller.state.write();
+    changed_hosts.retain(|host| state.catalog.hosts.contains_key(host));
     for host in changed_hosts {
         let was_up = state.fleet.announced_up.remove(&host);
         if !was_up {

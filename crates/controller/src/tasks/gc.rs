@@ -42,27 +42,8 @@ pub(super) async fn run(controller: &Controller) {
     for tick in 1_usize.. {
         sleep(TICK).await;
         forget_ended_moves(&mut controller.state.write());
-        let updates = controller.read(|cluster| {
+        let mut updates = controller.read(|cluster| {
             let mut updates = decide::store_late_stats(cluster);
-            // The next leader has only the registry to tell it whether a standby that is down has a
-            // recovery point, so a standby's first high-water mark is stored at once.
-            let protected = cluster.catalog.records(&cluster.catalog.index.protected);
-            let newly_seeded: HashSet<_> = protected
-                .flat_map(|record| record.standby_locations())
-                .filter(|standby| assess::has_unrecorded_point(cluster, standby))
-                .map(|standby| &standby.host)
-                .collect();
-            // The other hosts take turns, so that the registry sees no bursts. A host that has
-            // fallen silent is stored at once, because it will not tell the next leader itself.
-            let is_due = |&(index, host): &(usize, &HostName)| {
-                index % TICKS_PER_HIGH_WATER_MARKS == tick % TICKS_PER_HIGH_WATER_MARKS
-                    || newly_seeded.contains(host)
-                    || cluster
-                        .host_status(host)
-                        .is_some_and(|status| !status.is_fresh(cluster.now))
-            };
-            let due = cluster.catalog.hosts.keys().enumerate().filter(is_due);
-            updates.extend(due.filter_map(|(_, host)| store_high_water_marks(cluster, host)));
             if tick.is_multiple_of(TICKS_PER_RETENTION) {
                 updates.extend(expired_copies(cluster, &controller.config));
             }
@@ -71,10 +52,37 @@ pub(super) async fn run(controller: &Controller) {
             }
             updates
         });
+        updates.extend(due_high_water_marks(controller, tick));
         if let Err(error) = controller.commit_all(updates, "controller").await {
             tracing::warn!(%error, "cannot store statistics and high-water marks, or delete what has expired");
         }
     }
+}
+
+/// The updates that store the high-water marks of the hosts that are due in this `tick`.
+fn due_high_water_marks(controller: &Controller, tick: usize) -> Vec<RegistryUpdate> {
+    // The next leader has only the registry to tell it whether a standby that is down has a recovery
+    // point, so a standby's first high-water mark is stored at once.
+    let mut newly_seeded = HashSet::new();
+    controller.read_in_slices(&controller.protected_disks(), |cluster, disks| {
+        let standbys = (cluster.catalog.records(disks)).flat_map(|disk| disk.standby_locations());
+        let unrecorded = standbys.filter(|standby| assess::has_unrecorded_point(cluster, standby));
+        newly_seeded.extend(unrecorded.map(|standby| standby.host.clone()));
+    });
+    // The other hosts take turns, so that the registry sees no bursts. A host that has fallen silent is
+    // stored at once, because it will not tell the next leader itself.
+    let hosts = Vec::from_iter(controller.host_names().into_iter().enumerate());
+    let mut updates = Vec::new();
+    controller.read_in_slices(&hosts, |cluster, hosts| {
+        let due = hosts.iter().filter(|(index, host)| {
+            index % TICKS_PER_HIGH_WATER_MARKS == tick % TICKS_PER_HIGH_WATER_MARKS
+                || newly_seeded.contains(host)
+                || (cluster.host_status(host)).is_some_and(|status| !status.is_fresh(cluster.now))
+        });
+        let registered = due.filter(|(_, host)| cluster.catalog.hosts.contains_key(host));
+        updates.extend(registered.filter_map(|(_, host)| store_high_water_marks(cluster, host)));
+    });
+    updates
 }
 
 fn forget_ended_moves(State { catalog, fleet, .. }: &mut State) {

@@ -18,6 +18,7 @@ mod registry_watch;
 mod roll_calls;
 
 pub(crate) use alerting::refresh_alerts;
+pub(crate) use election::await_resignation;
 pub(crate) use planning::plan_once;
 
 use crate::controller::Controller;

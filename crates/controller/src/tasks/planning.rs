@@ -37,7 +37,7 @@ pub(super) async fn run(controller: &Controller) {
         if let Err(error) = plan_once(controller).await {
             tracing::warn!(%error, "cannot plan");
         }
-        events::announce(&mut controller.state.write());
+        events::announce_moves(controller);
         update_grants(controller, &mut granted_at);
         sleep(ROUND_INTERVAL_MIN).await;
         tokio::select! {
@@ -63,7 +63,7 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
     let mut updates = controller.read(|cluster| reconcile::reconcile(cluster, &failed_creations));
 
     let mut waiting = HashMap::new();
-    if let Some((as_of, (sites, disks))) = controller.read(planner_input_if_due) {
+    if let Some((as_of, (sites, disks))) = planner_input_if_due(controller) {
         // The planner runs outside the lock, because a guest's handoff may be waiting for the lock.
         let plan = planner::plan(sites, disks);
         waiting.extend(
@@ -100,16 +100,26 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
 
 /// The planner's input and the revision that it was taken at, or `None` if no evacuation is active
 /// or it is too early to plan.
-fn planner_input_if_due(cluster: &Cluster) -> Option<(Revision, (Sites, Vec<Disk>))> {
-    cluster.catalog.active_evacuations().next()?;
-    // A new leader would take the hosts that have yet to report for dead ones.
-    let knows_hosts = cluster.seconds_listening() >= FRESH_SECONDS
-        || cluster.catalog.hosts.keys().all(|host| cluster.is_up(host));
-    knows_hosts.then(|| {
-        (
-            cluster.catalog.revision,
-            decide::planner_input(cluster, None),
-        )
+fn planner_input_if_due(controller: &Controller) -> Option<(Revision, (Sites, Vec<Disk>))> {
+    let is_due = |cluster: &Cluster| {
+        // A new leader would take the hosts that have yet to report for dead ones.
+        cluster.catalog.active_evacuations().next().is_some()
+            && (cluster.seconds_listening() >= FRESH_SECONDS
+                || cluster.catalog.hosts.keys().all(|host| cluster.is_up(host)))
+    };
+    controller.read(is_due).then_some(())?;
+    let mut hosts = Vec::new();
+    controller.read_in_slices(&controller.host_names(), |cluster, names| {
+        hosts.extend(decide::bare_sites(cluster, names.iter()).hosts);
+    });
+    let hosts = hosts.into_iter().collect();
+    controller.read(|cluster| {
+        let sites = Sites {
+            hosts,
+            ..decide::bare_sites(cluster, [].into_iter())
+        };
+        let input = decide::planner_input_from(cluster, sites, None);
+        is_due(cluster).then_some((cluster.catalog.revision, input))
     })
 }
 

@@ -77,7 +77,7 @@ fn matches(record: &DiskRecord, filter: &DiskFilter) -> bool {
 #[utoipa::path(get, path = "/v1/disks/{disk}", tag = "disks", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
 async fn show_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<Disk> {
-    controller.await_figures().await;
+    controller.await_figures_of(&disk).await;
     controller.catch_up().await?;
     controller.disk_after_role_change(&disk).await.map(Json)
 }
