@@ -225,7 +225,8 @@ async fn connect(
     let security = &context.security;
     let mut connection = match hello.request {
         PeerRequest::Mirror { .. } | PeerRequest::Lane { .. } => {
-            security.connect_for_bulk(address, host.as_str()).await?
+            let uplink = context.config.uplink;
+            (security.connect_for_bulk(address, host.as_str(), uplink)).await?
         }
         _ => security.connect(address, host.as_str()).await?,
     };
