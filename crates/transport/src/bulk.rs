@@ -62,20 +62,6 @@ async fn connect_socket(
     Ok(stream)
 }
 
-/// Keeps BBR from sending faster than the host's link.
-///
-/// BBR leaves its start-up phase only once it has had more to send than the path carries, and a stream
-/// that keeps to its link's rate seldom has. Until then it sends bursts at several times that rate,
-/// which overflow a short queue, and other connections lose their packets there too (`journal/scale.md`).
-/// Other algorithms are left alone, because a limit would make the kernel pace them as well.
-pub(crate) fn limit_pacing(stream: &TcpStream, bytes_per_second: u64) {
-    if uses(stream, PACED)
-        && let Err(error) = tcp::set_max_pacing_rate(stream.as_fd(), bytes_per_second)
-    {
-        tracing::debug!(%error, "cannot limit a socket's pacing");
-    }
-}
-
 fn uses(socket: impl AsFd, algorithm: &str) -> bool {
     tcp_congestion(socket).is_ok_and(|name| name == algorithm)
 }

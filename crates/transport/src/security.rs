@@ -191,18 +191,9 @@ impl Security {
     }
 
     /// Works like [`Security::connect`], and also chooses the congestion control that suits a
-    /// stream of gigabytes. `link` is what this host can send in bytes a second, if that is known.
-    pub async fn connect_for_bulk(
-        &self,
-        address: &str,
-        host_name: &str,
-        link: Option<u64>,
-    ) -> io::Result<Connection> {
-        let stream = with_timeout(bulk::connect(address)).await?;
-        if let Some(bytes_per_second) = link {
-            bulk::limit_pacing(&stream, bytes_per_second);
-        }
-        let connection = stream.into();
+    /// stream of gigabytes.
+    pub async fn connect_for_bulk(&self, address: &str, host_name: &str) -> io::Result<Connection> {
+        let connection = with_timeout(bulk::connect(address)).await?.into();
         self.secure(connection, Expected::Host(host_name.to_owned()))
             .await
     }

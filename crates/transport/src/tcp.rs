@@ -61,19 +61,18 @@ pub(crate) fn written_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {
 /// closed or full. If it already holds that much, a waiting reader is woken at once.
 pub(crate) fn wake_reader_at(socket: BorrowedFd<'_>, bytes: usize) -> io::Result<()> {
     let bytes = libc::c_int::try_from(bytes).map_err(io::Error::other)?;
-    set_option(socket, libc::SO_RCVLOWAT, bytes)
-}
-
-/// Limits how fast the kernel sends the socket's packets, retransmissions included.
-pub(crate) fn set_max_pacing_rate(socket: BorrowedFd<'_>, bytes_per_second: u64) -> io::Result<()> {
-    set_option(socket, libc::SO_MAX_PACING_RATE, bytes_per_second)
-}
-
-fn set_option<T: Copy>(socket: BorrowedFd<'_>, name: libc::c_int, value: T) -> io::Result<()> {
     let descriptor = socket.as_raw_fd();
-    let from = (&raw const value).cast();
-    // SAFETY: the kernel reads `value`, which outlives the call, and no further.
-    check(unsafe { libc::setsockopt(descriptor, libc::SOL_SOCKET, name, from, length_of(&value)) })
+    let from = (&raw const bytes).cast();
+    // SAFETY: the kernel reads `bytes`, which outlives the call, and no further.
+    check(unsafe {
+        libc::setsockopt(
+            descriptor,
+            libc::SOL_SOCKET,
+            libc::SO_RCVLOWAT,
+            from,
+            length_of(&bytes),
+        )
+    })
 }
 
 fn info(socket: BorrowedFd<'_>) -> io::Result<libc::tcp_info> {

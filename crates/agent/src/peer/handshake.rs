@@ -225,8 +225,7 @@ async fn connect(
     let security = &context.security;
     let mut connection = match hello.request {
         PeerRequest::Mirror { .. } | PeerRequest::Lane { .. } => {
-            let uplink = context.config.uplink;
-            (security.connect_for_bulk(address, host.as_str(), uplink)).await?
+            security.connect_for_bulk(address, host.as_str()).await?
         }
         _ => security.connect(address, host.as_str()).await?,
     };

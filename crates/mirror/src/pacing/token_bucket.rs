@@ -142,12 +142,6 @@ impl PriorityTokenBucket {
         self.bucket.lock().bytes_per_second
     }
 
-    /// Like [`rate`](Self::rate), but `None` for a rate that is only estimated.
-    pub(crate) fn configured_rate(&self) -> Option<u64> {
-        let bucket = self.bucket.lock();
-        (bucket.bytes_per_second).filter(|_| bucket.estimator.is_none())
-    }
-
     /// Returns the most that a sender should be charged for between two waits, if there is a limit.
     pub fn slice_bytes(&self) -> Option<u64> {
         self.rate()

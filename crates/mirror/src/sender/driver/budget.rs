@@ -130,12 +130,6 @@ impl<'a> Budget<'a> {
         }
     }
 
-    /// Returns the lowest rate that is configured for the shared links.
-    pub(super) fn configured_rate(&self) -> Option<u64> {
-        let links = &self.mirror.mirror_config.borrow().links;
-        links.iter().filter_map(|link| link.configured_rate()).min()
-    }
-
     /// Notes whether this stream is to a busy standby, and returns how many others on the host are.
     pub(super) fn other_busy_standbys(&self, is_busy_standby: bool) -> u64 {
         let mirror_config = self.mirror.mirror_config.borrow();

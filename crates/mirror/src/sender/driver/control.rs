@@ -150,7 +150,6 @@ impl<'a> ControlLoop<'a> {
         let staged_wait = now.saturating_duration_since(outbound.tracker().applied_until());
         (self.stream.mirror.drive.queue).note_staged_wait(staged_wait, now);
         let allowance = budget.allowance(now);
-        outbound.set_link_rate(budget.configured_rate());
         outbound.share_memory_with(budget.other_busy_standbys(outbound.is_busy_standby()));
         budget.steer(&outbound.reader().compressor, now);
         match command {

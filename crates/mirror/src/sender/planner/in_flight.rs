@@ -15,12 +15,6 @@ use crate::pacing::bytes_in;
 const PIPELINE_TIME: Duration = Duration::from_millis(40);
 /// The least that may be in flight, so that a stream can start before its rate is known.
 const BYTES_MIN: u64 = 4 << 20;
-/// On a slow link, no copy batch is planned while data for this much time is in flight, on top of the
-/// round trip. The token bucket takes what waits in a socket for sent, and gives the link to the next
-/// move. A backlog of [`BYTES_MIN`] would then overflow the network's queues (`journal/scale.md`).
-const SLOW_LINK_TIME: Duration = Duration::from_millis(120);
-/// However slow the link is, this much may be in flight.
-const SLOW_LINK_BYTES_MIN: u64 = 256 << 10;
 /// Bounds the memory of one stream's frames.
 const BYTES_MAX: u64 = 48 << 20;
 /// Bounds the number of frames that have little or no payload.
@@ -75,8 +69,6 @@ pub(crate) struct InFlight {
     /// The bytes that were acknowledged in each of the last periods, newest first.
     periods: [u64; PERIODS],
     period_started: Instant,
-    /// The configured rate of the slowest link that the stream crosses.
-    pub link_bytes_per_second: Option<u64>,
 }
 
 impl InFlight {
@@ -90,7 +82,6 @@ impl InFlight {
             round_trip: Duration::from_secs(1),
             periods: [0; PERIODS],
             period_started: now,
-            link_bytes_per_second: None,
         }
     }
 
@@ -111,14 +102,6 @@ impl InFlight {
     /// Returns whether another planning round may start. That round may exceed the bound.
     pub(crate) fn has_room(&self) -> bool {
         self.bytes < self.bytes_max() && self.entries.len() < FRAMES_MAX
-    }
-
-    /// Like [`InFlight::has_room`], for a round that includes a copy batch.
-    pub(crate) fn has_room_to_copy(&self) -> bool {
-        let fits = |rate| {
-            self.bytes < bytes_in(SLOW_LINK_TIME + self.round_trip, rate).max(SLOW_LINK_BYTES_MIN)
-        };
-        self.has_room() && self.link_bytes_per_second.is_none_or(fits)
     }
 
     pub(crate) fn bytes_max(&self) -> u64 {

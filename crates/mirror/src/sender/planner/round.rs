@@ -59,11 +59,6 @@ impl Outbound {
         Ok(())
     }
 
-    /// Sets the configured rate of the slowest link that the stream crosses.
-    pub fn set_link_rate(&mut self, bytes_per_second: Option<u64>) {
-        self.in_flight.link_bytes_per_second = bytes_per_second;
-    }
-
     /// Returns when the peer last acknowledged a frame, if only a drive keeps this stream from copying
     /// more now.
     pub(crate) fn last_progress_at_full_depth(&self) -> Option<Instant> {
