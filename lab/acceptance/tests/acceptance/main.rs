@@ -21,6 +21,7 @@ macro_rules! on_both_registries {
 
 mod attachments;
 mod bad_input;
+mod calm;
 mod clients;
 mod clocks;
 mod command_line;
