@@ -18,8 +18,9 @@ use tidewater_api::agent::{
 use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, HostName, Position, Role, Sequence};
 use tidewater_transport::{self as transport, Security, authority};
 use tidewater_version::Version;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// The last part of every light host's name.
 const SUFFIX: &str = "-light";
@@ -75,6 +76,7 @@ pub(crate) fn start(options: &Options) -> Result<JoinSet<()>> {
             },
             name,
             state: Mutex::default(),
+            report_due: Notify::new(),
         };
         agents.spawn(async move {
             sleep(REPORT_INTERVAL.mul_f64(fastrand::f64())).await;
@@ -99,6 +101,8 @@ struct Agent {
     registration: Registration,
     client: Client,
     state: Mutex<State>,
+    /// Ends the wait for the next report, for which `disk create` waits.
+    report_due: Notify,
 }
 
 #[derive(Default)]
@@ -143,6 +147,7 @@ impl Agent {
                 let response = response.ok_or_else(|| anyhow::anyhow!("a claim must wait"))?;
                 self.state.lock().conclude(&response);
             }
+            self.report_due.notify_one();
         }
         Ok(())
     }
@@ -167,11 +172,11 @@ impl Agent {
                 state.are_copies_reported &= !answer.wants_every_copy;
             }
             if !answer.wants_every_copy && !is_new_leader {
-                sleep(match report.standbys.is_empty() {
+                let interval = match report.standbys.is_empty() {
                     true => REPORT_INTERVAL,
                     false => REPORT_INTERVAL_WITH_STANDBYS,
-                })
-                .await;
+                };
+                timeout(interval, self.report_due.notified()).await.ok();
             }
         }
     }

@@ -18,6 +18,8 @@ use crate::guest::{BLOCK_BYTES, Guest};
 /// on a busy machine.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(900);
 const REQUESTS_AT_ONCE: usize = 192;
+/// How many disks are filled or read back at once. More would overflow the queues of a real network.
+const TRANSFERS_AT_ONCE: usize = 24;
 /// One disk in this many has a standby.
 pub(crate) const STANDBY_STRIDE: usize = 8;
 
@@ -65,9 +67,17 @@ pub(crate) async fn for_each<T, U>(
     items: impl IntoIterator<Item = T>,
     work: impl AsyncFn(T) -> Result<U>,
 ) -> Result<Vec<U>> {
+    for_each_of(REQUESTS_AT_ONCE, items, work).await
+}
+
+async fn for_each_of<T, U>(
+    at_once: usize,
+    items: impl IntoIterator<Item = T>,
+    work: impl AsyncFn(T) -> Result<U>,
+) -> Result<Vec<U>> {
     stream::iter(items)
         .map(|item| work(item))
-        .buffer_unordered(REQUESTS_AT_ONCE)
+        .buffer_unordered(at_once)
         .try_collect()
         .await
 }
@@ -179,7 +189,7 @@ impl Population {
         let seeded: Vec<_> = tenants
             .map(|tenant| (tenant, self.random.u64(..)))
             .collect();
-        let filled = for_each(seeded, async |((name, tenant), seed)| {
+        let filled = for_each_of(TRANSFERS_AT_ONCE, seeded, async |((name, tenant), seed)| {
             let disk = self.client.disk(name).await?;
             let data_bytes = self.load.data_mib << 20;
             tenant.guest = Guest::new(seed, disk.size_bytes, data_bytes, self.security.clone());
@@ -198,7 +208,8 @@ impl Population {
             .tenants
             .iter()
             .filter(|(name, tenant)| wanted(name, tenant));
-        let verified = for_each(
+        let verified = for_each_of(
+            TRANSFERS_AT_ONCE,
             tenants,
             async |(
                 name,
