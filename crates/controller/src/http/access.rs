@@ -42,9 +42,17 @@ pub(super) fn is_for_agents(path: &str) -> bool {
     )
 }
 
+/// The host whose report the request is, if it is one.
+pub(super) fn reporting_host<'a>(method: &Method, path: &'a str) -> Option<&'a str> {
+    match segments(path)[..] {
+        ["v1", "agents", host, "report"] if method == Method::POST => Some(host),
+        _ => None,
+    }
+}
+
 /// Whether the request is an operator's change, as opposed to a read or a call from an agent.
 pub(super) fn is_operator_change(method: &Method, path: &str) -> bool {
-    !method.is_safe() && !matches!(segments(path)[..], ["v1", "agents", ..])
+    !method.is_safe() && !matches!(segments(path)[..], ["v1", "agents" | "relayed", ..])
 }
 
 /// Whether carrying the request out twice does no more than carrying it out once, even if the
@@ -69,6 +77,7 @@ pub(super) fn allows(role: Role, name: &str, method: &Method, path: &str) -> boo
     match (role, &segments(path)[..]) {
         (Role::Guest, _) => false,
         (_, ["v1", "agents", host, ..]) => role == Role::Host && *host == name,
+        (_, ["v1", "relayed", ..]) => role == Role::Controller,
         (Role::Operator | Role::Controller, _) => true,
         (_, ["v1", "registry", ..]) => false,
         (Role::Viewer, _) | (Role::Host, ["healthz"] | ["v1", "disks", _, "location"]) => {

@@ -44,14 +44,7 @@ async fn report(
     Path(host): Path<HostName>,
     body: Bytes,
 ) -> Reply<Receipt> {
-    let mut report = parse(&controller, &host, &body).await?;
-    // A generation that cannot be followed would fail every round of roll calls. The clock clears
-    // nearly every report, so that the lock need not be taken.
-    let seen = report.seen.generation;
-    generation_after(0, seen).or_else(|_| {
-        let last = controller.read(|cluster| cluster.catalog.mark().generation);
-        generation_after(last, seen)
-    })?;
+    let mut report = check(&controller, &host, &body).await?;
     for _ in 0..CONFLICTS_MAX {
         report = match controller.inbox.submit(&host, report).await? {
             IngestResult::Answered(receipt) => return Ok(Json(receipt)),
@@ -66,6 +59,23 @@ async fn report(
     Err(ApiError::unavailable(format!(
         "another agent keeps registering as {host}"
     )))
+}
+
+/// Decodes a report, and refuses one that must not be applied.
+pub(super) async fn check(
+    controller: &Controller,
+    host: &HostName,
+    body: &[u8],
+) -> ApiResult<Report> {
+    let report = parse(controller, host, body).await?;
+    // A generation that cannot be followed would fail every round of roll calls. The clock clears
+    // nearly every report, so that the lock need not be taken.
+    let seen = report.seen.generation;
+    generation_after(0, seen).or_else(|_| {
+        let last = controller.read(|cluster| cluster.catalog.mark().generation);
+        generation_after(last, seen)
+    })?;
+    Ok(report)
 }
 
 /// Decodes a report. A report of a version that the cluster does not admit is refused as such, even

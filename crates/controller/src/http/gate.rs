@@ -1,6 +1,7 @@
 //! The middleware that every request passes through. It authorizes the request, limits its size,
 //! and forwards it to the leader if this controller cannot serve it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
@@ -18,7 +19,7 @@ use tidewater_transport::{Identity, Role};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::access::{self, RouteTo};
-use super::reply::Shared;
+use super::relayed_reports::{self, Outbox};
 use super::server::Peer;
 use crate::controller::{Caller, Controller, Leader};
 use crate::failure::{ApiError, ApiResult};
@@ -50,7 +51,7 @@ const FORWARD_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Authorizes a request, and then forwards it to the leader or runs its handler.
 pub(super) async fn admit(
-    State(controller): Shared,
+    State((controller, outbox)): State<(Arc<Controller>, Arc<Outbox>)>,
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
@@ -78,12 +79,14 @@ pub(super) async fn admit(
             _ if route == RouteTo::Here => break,
             // A request is forwarded at most once. Otherwise two controllers that each take the
             // other for the leader would pass it back and forth.
-            _ if parts.headers.contains_key(CALLER_HEADER) => {
+            _ if parts.headers.contains_key(CALLER_HEADER)
+                || parts.uri.path() == relayed_reports::PATH =>
+            {
                 return Ok(NOT_LEADER.into_response());
             }
             Leader::Other(address) => {
                 let response = tokio::select! {
-                    response = forward(&controller, &address, &parts, &caller, &body) => response,
+                    response = forward(&controller, &outbox, &address, &parts, &caller, &body) => response,
                     _ = leader.changed() => None,
                 };
                 if let Some(response) = response {
@@ -193,9 +196,14 @@ async fn refuse_if_revoked(
     Ok(())
 }
 
-/// The certificate of the caller for whom another controller forwards a request.
-fn forwarded_certificate(headers: &HeaderMap, role: Role, name: &str) -> Option<Identity> {
-    let (serial, issued_at) = header(headers, CERTIFICATE_HEADER)?.split_once(' ')?;
+/// Describes a caller's certificate to the leader, as in [`CERTIFICATE_HEADER`].
+pub(super) fn certificate_text(certificate: &Identity) -> String {
+    format!("{} {}", certificate.serial, certificate.issued_at)
+}
+
+/// Reads a [`certificate_text`] of the caller for whom another controller forwards a request.
+pub(super) fn parse_certificate(text: &str, role: Role, name: &str) -> Option<Identity> {
+    let (serial, issued_at) = text.split_once(' ')?;
     Some(Identity {
         role,
         name: name.to_owned(),
@@ -231,7 +239,8 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
             let (role, name) = match forwarded_for.and_then(|caller| caller.split_once(' ')) {
                 Some((role, name)) => {
                     let role = role.parse().map_err(ApiError::invalid)?;
-                    certificate = forwarded_certificate(&parts.headers, role, name);
+                    certificate = header(&parts.headers, CERTIFICATE_HEADER)
+                        .and_then(|text| parse_certificate(text, role, name));
                     (role, name)
                 }
                 None => (peer.role, peer.name.as_str()),
@@ -272,11 +281,17 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
 /// no longer the leader.
 async fn forward(
     controller: &Controller,
+    outbox: &Outbox,
     leader: &str,
     parts: &Parts,
     caller: &Caller,
     body: &Bytes,
 ) -> Option<Response> {
+    if let Some(host) = access::reporting_host(&parts.method, parts.uri.path())
+        && let Some(receipt) = outbox.relay(host, caller.certificate.as_ref(), body).await
+    {
+        return Some(receipt);
+    }
     let url = format!(
         "{}{}",
         base_url(leader, &controller.security),
@@ -294,11 +309,8 @@ async fn forward(
             request = request.header(name, value);
         }
     }
-    if let Some(Identity {
-        serial, issued_at, ..
-    }) = &caller.certificate
-    {
-        request = request.header(CERTIFICATE_HEADER, format!("{serial} {issued_at}"));
+    if let Some(certificate) = &caller.certificate {
+        request = request.header(CERTIFICATE_HEADER, certificate_text(certificate));
     }
     if caller.is_retry {
         request = request.header(RETRY_HEADER, "1");

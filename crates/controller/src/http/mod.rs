@@ -21,6 +21,7 @@ mod hosts;
 mod metrics;
 mod monitoring;
 mod moves;
+mod relayed_reports;
 mod reply;
 mod revocations;
 mod server;
@@ -30,7 +31,7 @@ mod upgrades;
 use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
-use axum::routing::get;
+use axum::routing::{get, post};
 use tokio::net::TcpListener;
 use utoipa::openapi::{ContentBuilder, InfoBuilder, OpenApi, OpenApiBuilder, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
@@ -40,9 +41,11 @@ use crate::controller::Controller;
 /// Serves the API and the dashboard on `listener` until the future is dropped.
 pub(crate) async fn serve(listener: TcpListener, controller: Arc<Controller>) {
     let (router, _) = routes().split_for_parts();
+    let outbox = Arc::new(relayed_reports::Outbox::new());
     let description = async || ([("content-type", "application/json")], openapi_json());
     let router = router
         .route("/openapi.json", get(description))
+        .route(relayed_reports::PATH, post(relayed_reports::receive))
         .merge(dashboard::routes())
         // The gate limits the size of request bodies itself.
         .layer(DefaultBodyLimit::disable())
@@ -51,11 +54,14 @@ pub(crate) async fn serve(listener: TcpListener, controller: Arc<Controller>) {
             upgrades::check_caller,
         ))
         .layer(axum::middleware::from_fn_with_state(
-            controller.clone(),
+            (controller.clone(), outbox.clone()),
             gate::admit,
         ))
         .with_state(controller.clone());
-    server::serve(listener, router, controller.security.clone()).await;
+    tokio::join!(
+        server::serve(listener, router, controller.security.clone()),
+        outbox.keep_sending(&controller)
+    );
 }
 
 fn routes() -> OpenApiRouter<Arc<Controller>> {

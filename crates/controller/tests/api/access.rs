@@ -77,6 +77,16 @@ async fn each_role_may_do_only_its_part() {
         .delete(format!("https://{}/v1/disks/db", cluster.addresses[0]))
         .header("tidewater-caller", "operator olga");
     assert_eq!(posing.send().await.unwrap().status(), StatusCode::FORBIDDEN);
+    let relaying = wire::http_client(&issue(directory.path(), Role::Operator, "olga"))
+        .post(format!(
+            "https://{}/v1/relayed/report",
+            cluster.addresses[0]
+        ))
+        .body("[]");
+    assert_eq!(
+        relaying.send().await.unwrap().status(),
+        StatusCode::FORBIDDEN
+    );
     let oversized = cluster
         .request(Method::POST, "/v1/disks")
         .body(vec![b' '; 513 << 10])
