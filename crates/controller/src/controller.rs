@@ -7,7 +7,6 @@
 //! - To wait for a condition, they call [`Controller::until`].
 
 use std::collections::HashMap;
-use std::panic::Location;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -18,7 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api::Disk;
 use tidewater_api::agent::RegistryMark;
-use tidewater_ownership::{DiskId, DiskName, DiskRecord, HostName, MoveId};
+use tidewater_ownership::{DiskName, DiskRecord, HostName, MoveId};
 use tidewater_registry::Revision;
 use tidewater_transport::{Identity, Security};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -53,16 +52,11 @@ pub(crate) const CONFLICTS_MAX: usize = 32;
 /// How many transactions one batch of updates, or all claims together, may have in flight. The
 /// value is a judgement, and was not measured.
 const COMMITS_AT_ONCE: usize = 64;
-/// How many hosts or standbys are scanned in one hold of the lock, which takes up to a millisecond.
-/// Checking 5,000 standbys in one hold took 20 ms, and delayed every report and reader (`journal/scale.md`).
-const ITEMS_PER_HOLD: usize = 256;
-/// A reader that holds the lock for longer than this is logged.
-const LONG_HOLD_SECONDS: f64 = 0.005;
 
 /// One controller process: its configuration, its connection to the registry, and its [`State`].
 ///
 /// The state's lock is never held across an `.await`. Holders must be brief, because a report that
-/// waits for the write lock makes every later reader wait too.
+/// waits for the write lock makes most later readers wait too.
 #[derive(Debug)]
 pub(crate) struct Controller {
     pub config: Config,
@@ -74,7 +68,7 @@ pub(crate) struct Controller {
     pub peers: reqwest::Client,
     pub relay: Relay,
     /// When the latest check of [`Controller::catch_up_together`] began, and its result.
-    last_catch_up: tokio::sync::Mutex<Option<(Instant, ApiResult<()>)>>,
+    pub last_catch_up: tokio::sync::Mutex<Option<(Instant, ApiResult<()>)>>,
     pub state: RwLock<State>,
     /// The revision of the registry that the catalog has reached. It is `None` before the first
     /// load, and from when the store has started cold until the catalog has been loaded again.
@@ -172,39 +166,6 @@ impl Controller {
         }
     }
 
-    /// Calls `look` with the cluster as this controller knows it now, under the read lock. The
-    /// catalog may be slightly behind the registry.
-    #[track_caller]
-    pub(crate) fn read<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
-        let state = self.state.read();
-        let cluster = state.current();
-        let seen = look(&cluster);
-        let seconds = state.fleet.now() - cluster.now;
-        if seconds > LONG_HOLD_SECONDS {
-            tracing::debug!(seconds, by = %Location::caller(), "the state was locked for long");
-        }
-        seen
-    }
-
-    /// Calls `look` for one slice of `items` after another, and releases the lock between them. Every
-    /// scan of all hosts or all standbys must be made this way.
-    #[track_caller]
-    pub(crate) fn read_in_slices<T>(&self, items: &[T], mut look: impl FnMut(&Cluster, &[T])) {
-        for slice in items.chunks(ITEMS_PER_HOLD) {
-            self.read(|cluster| look(cluster, slice));
-        }
-    }
-
-    /// The name of every registered host, in order.
-    pub(crate) fn host_names(&self) -> Vec<HostName> {
-        self.read(|cluster| cluster.catalog.hosts.keys().cloned().collect())
-    }
-
-    /// Every disk that has a standby.
-    pub(crate) fn protected_disks(&self) -> Vec<DiskId> {
-        self.read(|cluster| cluster.catalog.index.protected.iter().copied().collect())
-    }
-
     /// Waits until the catalog has every transaction that was committed before the call, so that
     /// what is read from it next is linearizable.
     pub(crate) async fn catch_up(&self) -> ApiResult<()> {
@@ -217,7 +178,7 @@ impl Controller {
             ));
         }
         self.reach(head).await?;
-        let generation = self.read(|cluster| cluster.catalog.generation.clone());
+        let generation = self.read_briefly(|cluster| cluster.catalog.generation.clone());
         self.expect_run(&generation.map(|current| current.value).unwrap_or_default())
             .await
     }
@@ -227,18 +188,6 @@ impl Controller {
         let mut incompatible = self.incompatible.subscribe();
         let found = incompatible.wait_for(Option::is_some).await.ok();
         (found.and_then(|why| why.clone())).expect("the controller holds the sender")
-    }
-
-    /// Like [`Controller::catch_up`], but all who call during one check share the next. After an
-    /// election, every host asks for its orders at once.
-    pub(crate) async fn catch_up_together(&self) -> ApiResult<()> {
-        let called_at = Instant::now();
-        let mut last = self.last_catch_up.lock().await;
-        if let Some((_, result)) = last.as_ref().filter(|(began, _)| *began > called_at) {
-            return result.clone();
-        }
-        let began = Instant::now();
-        last.insert((began, self.catch_up().await)).1.clone()
     }
 
     /// Fails if the store has started cold since `generation` began.
@@ -505,11 +454,14 @@ impl Controller {
     /// Returns a disk. If its owner and standby have just exchanged roles, this first gives the
     /// former owner a moment to report as the new standby.
     pub(crate) async fn disk_after_role_change(&self, name: &DiskName) -> ApiResult<Disk> {
-        self.until(|cluster| match cluster.record(name) {
+        let show = |cluster: &Cluster| match cluster.record(name) {
             Ok(record) if assess::awaits_successor(cluster, record) => None,
             found => Some(found.map(|record| render::disk(cluster, record))),
-        })
-        .await
+        };
+        match self.read_briefly(show) {
+            Some(shown) => shown,
+            None => self.until(show).await,
+        }
     }
 
     /// Waits until `are_in` holds, or until this leader has listened for long enough that every
@@ -517,7 +469,7 @@ impl Controller {
     async fn await_reports(&self, are_in: impl Fn(&Cluster) -> bool) {
         // This is nearly always true. Checking it first avoids the write lock below, which would
         // have to wait for every other reader.
-        if self.read(|cluster| cluster.fleet.has_long_listened()) {
+        if self.read_briefly(|cluster| cluster.fleet.has_long_listened()) {
             return;
         }
         self.state.write().fleet.notice_pause();

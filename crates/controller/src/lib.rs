@@ -14,7 +14,7 @@
 //! - [`planner`] places disks and orders moves. It works on plain data of its own.
 //! - `decide` checks changes and builds the registry updates for them.
 //! - `render` builds responses, alerts and the agents' orders.
-//! - `controller` holds the state behind a lock, and commits decisions.
+//! - `controller` holds the state behind a lock, and commits decisions. `reading` shares that lock.
 //! - `tasks` acts in the background, and `http` on request.
 //!
 //! The modules from `fleet` to `render` do no I/O. Every write to the registry is a
@@ -33,6 +33,7 @@ mod followers;
 mod http;
 mod inbox;
 pub mod planner;
+mod reading;
 mod relay;
 mod render;
 mod roll_call;

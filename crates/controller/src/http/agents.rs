@@ -197,16 +197,15 @@ async fn orders(
     };
     let not_reported = || ApiError::unavailable(format!("it waits for a report from {host}"));
     let is_registered = |cluster: &Cluster| cluster.catalog.hosts.contains_key(&host);
-    if !controller
-        .wait_at_most(deadline - Instant::now(), is_registered)
-        .await
+    if !controller.read_briefly(is_registered)
+        && !(controller.wait_at_most(deadline - Instant::now(), is_registered)).await
     {
         return Err(not_reported());
     }
     let mut wakeups = controller.subscribe(&host);
     loop {
         let is_loaded = controller.cached_revision.borrow().is_some();
-        let orders = controller.read(|cluster| {
+        let orders = controller.read_briefly(|cluster| {
             (is_loaded && is_ready(cluster)).then(|| render::orders(cluster, &host))
         });
         let is_over = Instant::now() >= deadline;

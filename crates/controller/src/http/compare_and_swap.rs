@@ -199,7 +199,9 @@ fn apply(
     }
     let changes = std::slice::from_ref(&request.change);
     let update = RegistryUpdate::new(Some(generation));
-    controller.read(|cluster| changes::apply_to_record(cluster, update, &witnessed, changes, None))
+    controller.read_briefly(|cluster| {
+        changes::apply_to_record(cluster, update, &witnessed, changes, None)
+    })
 }
 
 fn not_its_own(host: &HostName) -> ApiError {
@@ -231,7 +233,7 @@ async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<
         None => None,
     };
     controller.expect_run(&generation).await?;
-    let is_early = controller.read(|cluster| cluster.may_have_forgotten_disks());
+    let is_early = controller.read_briefly(|cluster| cluster.may_have_forgotten_disks());
     let record = match record.filter(|record| !record.deleted) {
         Some(record) if record.generation == generation.number => record,
         None if !is_early => return Err(no_such_disk(&disk)),
@@ -263,7 +265,7 @@ async fn current_generation(
     }
     controller.reach(generation.version).await?;
     let is_cached =
-        controller.read(|cluster| cluster.catalog.mark().generation == generation.number);
+        controller.read_briefly(|cluster| cluster.catalog.mark().generation == generation.number);
     is_cached.then_some((generation, head)).ok_or_else(unready)
 }
 
@@ -273,7 +275,7 @@ fn located(
     generation: &Generation,
     at: Revision,
 ) -> LocatedRecord {
-    let peers = controller.read(|cluster| cluster.catalog.peers([&record]));
+    let peers = controller.read_briefly(|cluster| cluster.catalog.peers([&record]));
     LocatedRecord {
         mark: mark(generation, at),
         record,

@@ -1,9 +1,10 @@
-//! Applies the hosts' reports, as many as are waiting in one hold of the write lock.
+//! Applies the hosts' reports, many in one hold of the write lock.
 //!
 //! Waiting for that lock blocks a thread. If each report's handler took the lock itself, a large
 //! fleet would leave no thread to renew the leader's lease, and the controller would slow down just
 //! when it had fallen behind.
 
+use parking_lot::RwLockWriteGuard;
 use tidewater_api::agent::{Receipt, Report};
 use tidewater_ownership::HostName;
 
@@ -11,20 +12,26 @@ use crate::cluster::State;
 use crate::controller::Controller;
 use crate::inbox::{IngestResult, WaitingReport};
 
+/// Waiting readers get a turn after this many reports, which take about a millisecond.
+const REPORTS_PER_HOLD: usize = 128;
+
 /// Runs for as long as the controller does.
 pub(super) async fn run(controller: &Controller) {
     loop {
         controller.inbox.arrived.notified().await;
-        let state = &mut *controller.state.write();
+        let mut state = controller.state.write();
         let waiting = std::mem::take(&mut *controller.inbox.waiting.lock());
-        for WaitingReport {
-            host,
-            report,
-            reply,
-        } in waiting
-        {
+        for (count, waiting) in (1_usize..).zip(waiting) {
+            let WaitingReport {
+                host,
+                report,
+                reply,
+            } = waiting;
+            if count.is_multiple_of(REPORTS_PER_HOLD) {
+                RwLockWriteGuard::bump(&mut state);
+            }
             if reply
-                .send(receive(controller, state, &host, report))
+                .send(receive(controller, &mut state, &host, report))
                 .is_err()
             {
                 tracing::debug!(%host, "a host did not wait for the response to its report");

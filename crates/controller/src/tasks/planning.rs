@@ -94,7 +94,9 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
             }
         }
     }
-    controller.state.write().fleet.waiting = waiting;
+    // The former reasons are freed outside the lock.
+    let former = std::mem::replace(&mut controller.state.write().fleet.waiting, waiting);
+    drop(former);
     controller.commit_all(updates, "controller").await
 }
 

@@ -78,7 +78,7 @@ fn matches(record: &DiskRecord, filter: &DiskFilter) -> bool {
     responses((status = OK, body = Disk)))]
 async fn show_disk(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<Disk> {
     controller.await_figures_of(&disk).await;
-    controller.catch_up().await?;
+    controller.catch_up_with_disk(&disk).await?;
     controller.disk_after_role_change(&disk).await.map(Json)
 }
 

@@ -1,0 +1,100 @@
+//! The ways to read a controller's state, which keep a large fleet's scans from delaying one another
+//! and the requests about single disks. `journal/scale.md` has the measurements.
+
+use std::panic::Location;
+
+use tidewater_ownership::{DiskId, DiskName, DiskRecord, HostName};
+use tokio::time::Instant;
+
+use crate::cluster::Cluster;
+use crate::controller::Controller;
+use crate::failure::ApiResult;
+use crate::store::{Entry, Generation, HEAD, NameEntry};
+
+/// How many hosts or standbys are scanned in one hold of the lock, which takes up to a millisecond.
+/// Checking 5,000 standbys in one hold took 20 ms, and delayed every report and reader (`journal/scale.md`).
+const ITEMS_PER_HOLD: usize = 256;
+/// A reader that holds the lock for longer than this is logged.
+const LONG_HOLD_SECONDS: f64 = 0.005;
+
+impl Controller {
+    /// Calls `look` with the cluster as this controller knows it now, under the read lock. The
+    /// catalog may be slightly behind the registry.
+    #[track_caller]
+    pub(crate) fn read<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
+        let state = self.state.read();
+        let cluster = state.current();
+        let seen = look(&cluster);
+        let seconds = state.fleet.now() - cluster.now;
+        if seconds > LONG_HOLD_SECONDS {
+            tracing::debug!(seconds, by = %Location::caller(), "the state was locked for long");
+        }
+        seen
+    }
+
+    /// Like [`Controller::read`], for a look at one disk or one host that a guest or an operator is
+    /// waiting for. It joins a long reader even if a writer is waiting for that reader. Such looks must
+    /// be too short to overlap for long, or the writer would never get its turn.
+    pub(crate) fn read_briefly<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
+        look(&self.state.read_recursive().current())
+    }
+
+    /// Calls `look` for one slice of `items` after another, and releases the lock between them. Every
+    /// scan of all hosts or all standbys must be made this way.
+    #[track_caller]
+    pub(crate) fn read_in_slices<T>(&self, items: &[T], mut look: impl FnMut(&Cluster, &[T])) {
+        for slice in items.chunks(ITEMS_PER_HOLD) {
+            self.read(|cluster| look(cluster, slice));
+        }
+    }
+
+    /// The name of every registered host, in order.
+    pub(crate) fn host_names(&self) -> Vec<HostName> {
+        self.read(|cluster| cluster.catalog.hosts.keys().cloned().collect())
+    }
+
+    /// Every disk that has a standby.
+    pub(crate) fn protected_disks(&self) -> Vec<DiskId> {
+        self.read(|cluster| cluster.catalog.index.protected.iter().copied().collect())
+    }
+
+    /// Like [`Controller::catch_up`], but all who call during one check share the next. After an
+    /// election, every host asks for its orders at once.
+    pub(crate) async fn catch_up_together(&self) -> ApiResult<()> {
+        let called_at = Instant::now();
+        let mut last = self.last_catch_up.lock().await;
+        if let Some((_, result)) = last.as_ref().filter(|(began, _)| *began > called_at) {
+            return result.clone();
+        }
+        let began = Instant::now();
+        last.insert((began, self.catch_up().await)).1.clone()
+    }
+
+    /// Like [`Controller::catch_up`], for a caller that reads only the disk `name`. If the catalog
+    /// already has that disk as the registry does, this does not wait for changes to other disks.
+    pub(crate) async fn catch_up_with_disk(&self, name: &DiskName) -> ApiResult<()> {
+        let known = *self.cached_revision.borrow();
+        let cached = self.read_briefly(|Cluster { catalog, .. }| {
+            let generation = catalog.generation.clone()?;
+            let record = catalog.named(name)?;
+            let versions = [
+                (Generation::key(Generation::ID), generation.version),
+                (NameEntry::key(name), catalog.names.get(name)?.version),
+                (DiskRecord::key(&record.id), record.version),
+            ];
+            Some((generation, versions))
+        });
+        let Some((known, (generation, versions))) = known.zip(cached) else {
+            return self.catch_up().await;
+        };
+        let (mut keys, versions): (Vec<_>, Vec<_>) = versions.into_iter().unzip();
+        keys.push(HEAD.to_owned());
+        let entries = self.store.registry.get_each(&keys).await?.into_iter();
+        let mut stored = Vec::from_iter(entries.flatten().map(|entry| entry.version));
+        if stored.pop() >= Some(known) && stored == versions {
+            self.expect_run(&generation).await
+        } else {
+            self.catch_up().await
+        }
+    }
+}
