@@ -158,6 +158,8 @@ pub async fn run(
         services.spawn(reserve::keep_reserve(Arc::clone(&host), mount));
     }
     services.spawn(revocations.keep_stored(&host.context.config.data));
+    let client = host.context.client.clone();
+    services.spawn(async move { client.keep_spread().await });
     services.spawn(orders::follow(Arc::clone(&host), revocations));
     let reporting = async {
         // A roll call assumes that a report lists every copy on the host, so the first

@@ -153,6 +153,9 @@ pub struct Receipt {
     /// The registry's generation. The leader may take the host's next report as a complete account
     /// of the epochs that its copies won in earlier generations.
     pub generation: u64,
+    /// The fleet is so large that a host whose standbys are idle is to report only once a second.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub wants_fewer_reports: bool,
     /// The lag of the standbys on this host, as their owners have reported it. The host keeps
     /// these for a later leader, which may not be able to reach those owners.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

@@ -31,6 +31,13 @@ impl Client {
         Self::new(controllers, security)
     }
 
+    /// Brings a client from [`Client::for_host`] back to the controller that it started with, whenever
+    /// that is healthy. It never returns. Without it, each moment of overload would move hosts to the
+    /// leader, which answers first, and so overload the leader further.
+    pub async fn keep_spread(&self) {
+        self.0.keep_returning_to_first().await;
+    }
+
     /// Makes later requests use new connections, so that each controller's certificate is checked
     /// again.
     pub fn reconnect(&self) {

@@ -39,6 +39,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(12);
 /// How long a request is retried while no controller accepts a connection. This allows for a
 /// restart, and still reports a wrong address quickly.
 const RETRY_TIMEOUT_IF_NOT_SENT: Duration = Duration::from_secs(2);
+/// How often a host that has left its first controller checks whether it can return.
+const RETURN_INTERVAL: Duration = Duration::from_secs(20);
 /// The pause between two passes.
 const PASS_DELAY: Duration = Duration::from_millis(200);
 
@@ -106,6 +108,20 @@ impl Controllers {
 
     pub(crate) fn reconnect(&self) {
         *self.http.lock() = wire::http_client(&self.security);
+    }
+
+    /// Prefers the first controller again from time to time, if it is healthy. It never returns.
+    pub(crate) async fn keep_returning_to_first(&self) {
+        loop {
+            sleep(RETURN_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
+            if *self.preferred.borrow() == 0 {
+                continue;
+            }
+            let probe = self.http().get(format!("{}/healthz", self.urls[0]));
+            if exchange(probe.timeout(HEAD_START)).await.is_ok() {
+                self.preferred.send_replace(0);
+            }
+        }
     }
 
     fn http(&self) -> reqwest::Client {

@@ -80,7 +80,11 @@ pub(crate) fn start(options: &Options) -> Result<JoinSet<()>> {
         };
         agents.spawn(async move {
             sleep(REPORT_INTERVAL.mul_f64(fastrand::f64())).await;
-            tokio::join!(agent.follow_orders(), agent.keep_reporting());
+            tokio::join!(
+                agent.follow_orders(),
+                agent.keep_reporting(),
+                agent.client.keep_spread()
+            );
         });
     }
     Ok(agents)
@@ -172,7 +176,7 @@ impl Agent {
                 state.are_copies_reported &= !answer.wants_every_copy;
             }
             if !answer.wants_every_copy && !is_new_leader {
-                let interval = match report.standbys.is_empty() {
+                let interval = match report.standbys.is_empty() || answer.wants_fewer_reports {
                     true => REPORT_INTERVAL,
                     false => REPORT_INTERVAL_WITH_STANDBYS,
                 };

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use tidewater_api::{AddStandby, Client, DiskFilter, HostFilter};
-use tidewater_ownership::HostName;
+use tidewater_api::{AddStandby, Client, Disk, DiskFilter, HostFilter};
+use tidewater_ownership::{DiskName, HostName};
 use tokio::time::Instant;
 
 use crate::figures::Figures;
@@ -27,9 +27,13 @@ pub(crate) async fn establish(
     set_cordons(&client).await?;
     let disks = client.disks(&DiskFilter::default()).await?.into_iter();
     let mut found = BTreeMap::from_iter(disks.map(|disk| (disk.name.clone(), disk)));
+    let (light, real): (Vec<_>, Vec<_>) = hosts.iter().cloned().partition(is_light);
+    let on_light_hosts = found
+        .extract_if(.., |_, disk| is_light(&disk.owner))
+        .collect();
     let mut kept = Vec::new();
     let mut bare = Vec::new();
-    for host in hosts.iter().filter(|host| !sources.contains(host)) {
+    for host in real.iter().filter(|host| !sources.contains(host)) {
         let names = (0..population.load.disks_per_host).map(|index| disk_name(host, index));
         let names = names.collect::<Result<BTreeSet<_>>>()?;
         let is_home = |name| found.get(name).is_some_and(|disk| disk.owner == *host);
@@ -43,12 +47,11 @@ pub(crate) async fn establish(
     })
     .await?;
 
-    let (light, real): (Vec<_>, Vec<_>) = bare.into_iter().partition(is_light);
-    population.settle(&real).await?;
-    population.protect(&real, STANDBY_STRIDE).await?;
-    settle_light_hosts(population, &light).await?;
+    population.settle(&bare).await?;
+    population.protect(&bare, STANDBY_STRIDE).await?;
+    settle_light_hosts(population, &light, &on_light_hosts).await?;
     (population.untouched).extend(kept.iter().map(|disk| disk.name.clone()));
-    kept.retain(|disk| disk.standby.is_some() && !is_light(&disk.owner));
+    kept.retain(|disk| disk.standby.is_some());
     let adopted = for_each(kept, async |disk| {
         let security = population.security.clone();
         let guest = Guest::new(fastrand::u64(..), disk.size_bytes, BLOCK_BYTES, security);
@@ -73,7 +76,7 @@ pub(crate) async fn establish(
 }
 
 /// Cordons the light hosts, which cannot take a move, and uncordons all others.
-pub(crate) async fn set_cordons(client: &Client) -> Result<()> {
+async fn set_cordons(client: &Client) -> Result<()> {
     let hosts = client.hosts(&HostFilter::default()).await?.into_iter();
     let wrong = hosts.filter(|host| host.cordoned != is_light(&host.name));
     let set = for_each(wrong, async |host| match host.cordoned {
@@ -83,18 +86,22 @@ pub(crate) async fn set_cordons(client: &Client) -> Result<()> {
     set.await.map(drop)
 }
 
-/// Gives light `hosts` their disks. The standbys go on those of the next racks.
-pub(crate) async fn settle_light_hosts(
+/// Gives light `hosts` the disks that were not `found` there. The standbys go on those of the next racks.
+async fn settle_light_hosts(
     population: &mut Population,
     hosts: &[HostName],
+    found: &BTreeMap<DiskName, Disk>,
 ) -> Result<()> {
     let requests = population.disks_for(hosts)?;
     let client = &population.client;
     let made = for_each(requests.into_iter().enumerate(), async |(number, disk)| {
-        client.create_disk(&disk).await?;
+        let is_protected = match found.get(&disk.name) {
+            Some(found) => found.standby.is_some(),
+            None => client.create_disk(&disk).await?.standby.is_some(),
+        };
         let (round, home) = (number / hosts.len(), number % hosts.len());
         let to = (home + HOSTS_PER_RACK * (1 + round / STANDBY_STRIDE)) % hosts.len();
-        if (home + round).is_multiple_of(STANDBY_STRIDE) && to != home {
+        if (home + round).is_multiple_of(STANDBY_STRIDE) && to != home && !is_protected {
             let standby = AddStandby {
                 to: Some(hosts[to].clone()),
                 ..AddStandby::default()

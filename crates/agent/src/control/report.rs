@@ -58,10 +58,11 @@ pub(crate) async fn keep_reporting(host: Arc<Host>, registration: Registration) 
     let mut reporter = Reporter::new(host, registration);
     let mut positions = Positions::default();
     let mut is_failing = false;
+    let mut wants_fewer_reports = false;
     loop {
         positions.raise(&reporter.host).await;
         let mut report = reporter.measure();
-        let interval = interval(&report);
+        let interval = interval(&report, wants_fewer_reports);
         let copies = reporter.omit_unchanged(&mut report);
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
@@ -77,6 +78,7 @@ pub(crate) async fn keep_reporting(host: Arc<Host>, registration: Registration) 
                 if former.is_none_or(|(stamp, _)| stamp.clock != receipt.stamp.clock) {
                     context.report_due.notify_one();
                 }
+                wants_fewer_reports = receipt.wants_fewer_reports;
                 for bound in receipt.lag_bounds.values() {
                     context.downlink.observe_lag(bound.seconds, Instant::now());
                 }
@@ -123,7 +125,7 @@ pub(crate) async fn keep_reporting(host: Arc<Host>, registration: Registration) 
     }
 }
 
-fn interval(report: &Report) -> Duration {
+fn interval(report: &Report, wants_fewer_reports: bool) -> Duration {
     let is_written = |disk| {
         report
             .copies
@@ -137,7 +139,7 @@ fn interval(report: &Report) -> Duration {
         .any(|moving| moving.phase != Phase::HandedOver);
     if is_moving || !report.standbys.iter().all(is_quiet) {
         BUSY_INTERVAL
-    } else if report.standbys.is_empty() {
+    } else if report.standbys.is_empty() || wants_fewer_reports {
         INTERVAL
     } else {
         QUIET_INTERVAL

@@ -15,6 +15,10 @@ use crate::inbox::{IngestResult, WaitingReport};
 /// Waiting readers get a turn after this many reports, which take about a millisecond.
 const REPORTS_PER_HOLD: usize = 128;
 
+/// In a larger fleet, hosts with idle standbys report once a second and not twice. That halves the
+/// controllers' load, and adds up to half a second to an idle disk's lag (`journal/scale.md`).
+const HOSTS_REPORTING_OFTEN_MAX: usize = 4000;
+
 /// Runs for as long as the controller does.
 pub(super) async fn run(controller: &Controller) {
     loop {
@@ -77,6 +81,7 @@ fn receive(
         stamp,
         wants_every_copy,
         generation,
+        wants_fewer_reports: catalog.hosts.len() > HOSTS_REPORTING_OFTEN_MAX,
         lag_bounds,
     })
 }
