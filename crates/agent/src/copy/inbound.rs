@@ -287,14 +287,11 @@ impl HandoffTarget for Receiver {
 
     fn pause_after(&self, bytes: u64) -> Duration {
         let (link, now) = (&self.0.context.downlink, Instant::now());
-        if !link.is_reserved(now) {
-            Duration::ZERO
-        } else if self.0.volume.replica().point().is_some() {
-            link.count_standby(bytes, now);
-            Duration::ZERO
-        } else {
-            link.count_copy(bytes, now)
-        }
+        let record = link.is_reserved(now).then(|| self.0.record_cache.record());
+        record.flatten().map_or(Duration::ZERO, |record| {
+            let is_standby = self.0.volume.replica().point().is_some();
+            link.count(&record.owner.host, is_standby, bytes, now)
+        })
     }
 
     fn bytes_received(&self) -> u64 {

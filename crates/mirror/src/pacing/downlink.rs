@@ -1,27 +1,31 @@
 //! Keeps a share of what a host can receive for the standbys on that host.
 //!
 //! Each sender limits only its own link, so several of them together can fill a receiver's. TCP then
-//! gives a standby no more than any one move gets. So while a standby is late, its host reads the other
-//! streams more slowly, and TCP's flow control passes that on to their senders.
+//! gives a standby no more than any one move gets, and often less. So once a standby is late, its host
+//! reads the other streams more slowly, and TCP's flow control passes that on to their senders. They
+//! leave the standbys' whole share free while a standby is late, and what standbys use for a while after.
 //!
 //! Nothing is delayed at other times, because a host is told only what its link can send, and it may
 //! be able to receive more. The constants are judgements.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tidewater_ownership::HostName;
 
 /// The share of the link that all streams together may use. The rest lets a standby's connection speed up.
 const USABLE_SHARE: f64 = 0.9;
-/// The most that standbys take away from the other streams, as a share of the link.
-const STANDBY_SHARE: f64 = 0.5;
-/// A standby with more lag than this is late. A current one shows up to about a second.
-const LATE_SECONDS: f64 = 1.5;
+/// The share of the link that the other streams keep, whatever standbys need.
+const COPIES_SHARE_MIN: f64 = 0.3;
+/// With fewer hosts sending, a standby that is late is probably held up by something else.
+const SENDERS_MIN: usize = 3;
+/// A standby with more lag than this is late. A current one that is written to shows about a third of it.
+const LATE_SECONDS: f64 = 1.0;
+/// How long a standby still counts as late, or a host as sending. Lag is learnt once a second.
+const RECENT: Duration = Duration::from_secs(2);
 /// How long the share is kept after a standby was last late.
 const RESERVATION_TIME: Duration = Duration::from_secs(30);
-/// The share is not kept for standbys that have received no data for this long, such as those whose
-/// owners are down.
-const IDLE_TIME: Duration = Duration::from_secs(5);
 /// Time on the link that was left unused can be made up for this long.
 const BURST_TIME: Duration = Duration::from_millis(50);
 /// The longest pause of one stream. Its sender takes 1.5 s of silence for a loss.
@@ -36,12 +40,15 @@ pub struct Downlink {
 
 #[derive(Debug)]
 struct Reservation {
-    until: Instant,
+    late_at: Instant,
+    /// When a standby last received data. No share is kept for those whose owners are down.
     standby_heard_at: Option<Instant>,
+    /// The hosts that have sent data recently, and when.
+    senders: HashMap<HostName, Instant>,
+    /// What standbys have received that the other streams have yet to make room for.
+    standby_bytes: f64,
     /// When the link will have carried all that has been counted.
     busy_until: Instant,
-    /// The same for the standbys' share alone.
-    share_busy_until: Instant,
 }
 
 impl Downlink {
@@ -55,61 +62,57 @@ impl Downlink {
 
     /// Takes in the lag of one of this host's standbys.
     pub fn observe_lag(&self, seconds: f64, now: Instant) {
-        if seconds > LATE_SECONDS {
-            let mut reservation = self.reservation.lock();
-            let new = Reservation {
-                until: now,
+        if seconds > LATE_SECONDS && self.bytes_per_second.is_some() {
+            let new = || Reservation {
+                late_at: now,
                 standby_heard_at: None,
+                senders: HashMap::new(),
+                standby_bytes: 0.0,
                 busy_until: now,
-                share_busy_until: now,
             };
-            reservation.get_or_insert(new).until = now + RESERVATION_TIME;
+            self.reservation.lock().get_or_insert_with(new).late_at = now;
         }
     }
 
-    /// Returns whether streams must report what they receive to the two methods below.
+    /// Returns whether streams must report what they receive to [`Downlink::count`].
     pub fn is_reserved(&self, now: Instant) -> bool {
         let mut reservation = self.reservation.lock();
-        reservation.take_if(|reservation| now >= reservation.until);
-        reservation.is_some() && self.bytes_per_second.is_some()
+        reservation.take_if(|reservation| now >= reservation.late_at + RESERVATION_TIME);
+        reservation.is_some()
     }
 
-    /// Counts data that a standby has received. A standby is never delayed.
-    pub fn count_standby(&self, bytes: u64, now: Instant) {
-        if let Some(reservation) = &mut *self.reservation.lock() {
-            reservation.standby_heard_at = Some(now);
-            if reservation.share_busy_until <= now + PAUSE_MAX {
-                let in_share = self.time(bytes, STANDBY_SHARE);
-                occupy(&mut reservation.share_busy_until, in_share, now);
-                let on_link = self.time(bytes, USABLE_SHARE);
-                occupy(&mut reservation.busy_until, on_link, now);
-            }
-        }
-    }
-
-    /// Counts data that any other stream has received, and returns how long that stream must pause.
-    pub fn count_copy(&self, bytes: u64, now: Instant) -> Duration {
+    /// Counts data that has come `from` a host, and returns how long its stream must pause. The stream
+    /// of a standby that has a recovery point never pauses.
+    pub fn count(&self, from: &HostName, is_standby: bool, bytes: u64, now: Instant) -> Duration {
         let mut reservation = self.reservation.lock();
-        let is_used = |reservation: &&mut Reservation| {
-            (reservation.standby_heard_at).is_some_and(|at| now < at + IDLE_TIME)
-        };
-        let Some(Reservation { busy_until, .. }) = reservation.as_mut().filter(is_used) else {
+        let Some((reservation, rate)) = reservation.as_mut().zip(self.bytes_per_second) else {
             return Duration::ZERO;
         };
-        occupy(busy_until, self.time(bytes, USABLE_SHARE), now);
-        *busy_until = (*busy_until).min(now + PAUSE_MAX);
-        busy_until.saturating_duration_since(now)
+        let (bytes, rate) = (bytes as f64, rate.max(1) as f64);
+        let is_recent = |at: Instant| now < at + RECENT;
+        reservation.senders.insert(from.clone(), now);
+        reservation.senders.retain(|_, at| is_recent(*at));
+        if is_standby {
+            reservation.standby_heard_at = Some(now);
+            let most = rate * PAUSE_MAX.as_secs_f64();
+            reservation.standby_bytes = (reservation.standby_bytes + bytes).min(most);
+            return Duration::ZERO;
+        }
+        if reservation.senders.len() < SENDERS_MIN
+            || !reservation.standby_heard_at.is_some_and(is_recent)
+        {
+            return Duration::ZERO;
+        }
+        let mut room = bytes * (USABLE_SHARE / COPIES_SHARE_MIN - 1.0);
+        if !is_recent(reservation.late_at) {
+            room = room.min(reservation.standby_bytes);
+        }
+        reservation.standby_bytes = (reservation.standby_bytes - room).max(0.0);
+        let time = Duration::from_secs_f64((bytes + room) / (rate * USABLE_SHARE));
+        let start = (reservation.busy_until).max(now.checked_sub(BURST_TIME).unwrap_or(now));
+        reservation.busy_until = (start + time).min(now + PAUSE_MAX);
+        reservation.busy_until.saturating_duration_since(now)
     }
-
-    /// How long `bytes` take at `share` of the link's rate.
-    fn time(&self, bytes: u64, share: f64) -> Duration {
-        let rate = self.bytes_per_second.unwrap_or(u64::MAX).max(1);
-        Duration::from_secs_f64(bytes as f64 / (rate as f64 * share))
-    }
-}
-
-fn occupy(busy_until: &mut Instant, time: Duration, now: Instant) {
-    *busy_until = (*busy_until).max(now.checked_sub(BURST_TIME).unwrap_or(now)) + time;
 }
 
 #[cfg(test)]
@@ -118,21 +121,24 @@ mod tests {
 
     const RATE: u64 = 100_000_000;
 
-    /// The share of the link that four moves get together in 20 s, if each could fill it, while a
-    /// standby with this lag receives `standby_percent` of the link.
-    fn moves_share(lag_seconds: f64, standby_percent: u64) -> f64 {
+    /// The share of the link that the moves of `senders` get together in 20 s, if each could fill it.
+    /// Meanwhile a standby receives `standby_percent` of the link. It was late at the start, or `is_late`
+    /// throughout.
+    fn moves_share(senders: &[&str], standby_percent: u64, is_late: bool) -> f64 {
         let link = Downlink::new(Some(RATE));
-        let start = Instant::now();
-        link.observe_lag(lag_seconds, start);
-        let mut paused_until = [start; 4];
+        let start = Instant::now() + RECENT;
+        link.observe_lag(2.0, start - RECENT);
+        let mut moves = Vec::from_iter(senders.iter().map(|host| (host.parse().unwrap(), start)));
+        let owner = "owner".parse().unwrap();
         let mut received = 0;
         for tick in 0..20_000 {
             let now = start + Duration::from_millis(tick);
+            link.observe_lag(if is_late { 2.0 } else { 0.3 }, now);
             if standby_percent > 0 {
-                link.count_standby(RATE / 1000 * standby_percent / 100, now);
+                link.count(&owner, true, RATE / 1000 * standby_percent / 100, now);
             }
-            for until in paused_until.iter_mut().filter(|until| **until <= now) {
-                *until = now + link.count_copy(RATE / 1000, now);
+            for (host, until) in moves.iter_mut().filter(|(_, until)| *until <= now) {
+                *until = now + link.count(host, false, RATE / 1000, now);
                 received += RATE / 1000;
             }
         }
@@ -140,21 +146,24 @@ mod tests {
     }
 
     #[test]
-    fn moves_leave_a_late_standby_what_it_uses_up_to_half_of_the_link() {
-        assert_eq!(moves_share(2.0, 30), 0.6);
-        assert_eq!(moves_share(2.0, 90), 0.4);
+    fn moves_leave_a_late_standby_its_whole_share_and_afterwards_what_it_uses() {
+        assert_eq!(moves_share(&["a", "b", "c"], 10, true), 0.3);
+        assert_eq!(moves_share(&["a", "b", "c"], 20, false), 0.7);
+        assert_eq!(moves_share(&["a", "b", "c"], 90, false), 0.3);
     }
 
     #[test]
-    fn moves_are_not_slowed_for_a_standby_that_is_current_or_is_sent_nothing() {
-        assert_eq!(moves_share(0.5, 30), 4.0);
-        assert_eq!(moves_share(60.0, 0), 4.0);
+    fn moves_are_not_slowed_for_a_standby_that_they_cannot_be_holding_up() {
+        assert_eq!(moves_share(&["a", "b", "c"], 0, true), 3.0);
+        assert_eq!(moves_share(&["a"], 30, true), 1.0);
     }
 
     #[test]
-    fn the_reservation_ends_once_no_standby_has_been_late_for_a_while() {
+    fn the_reservation_lasts_only_for_a_while_after_a_standby_was_late() {
         let link = Downlink::new(Some(RATE));
         let now = Instant::now();
+        link.observe_lag(0.3, now);
+        assert!(!link.is_reserved(now));
         link.observe_lag(2.0, now);
         assert!(link.is_reserved(now + RESERVATION_TIME / 2));
         assert!(!link.is_reserved(now + RESERVATION_TIME));
