@@ -351,6 +351,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         attachments: Default::default(),
         cannot_open: false,
         is_unreadable: false,
+        is_image_apart: false,
         is_retiring: false,
         error: None,
     }
