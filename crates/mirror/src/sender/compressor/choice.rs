@@ -2,7 +2,8 @@
 //!
 //! A batch is compressed only if all of these hold:
 //!
-//! - A shared link has lately kept the stream waiting.
+//! - A shared link is full at this moment. So if compressing cannot keep up with the link, raw batches
+//!   fill the rest of it.
 //! - Compression *pays*: the time that it saves on the link is at least the time for which the link
 //!   stands idle. The stream then carries at least as much data as the link could without compression.
 //!   Otherwise a CPU or a drive at either end is the limit, and compression pauses.
@@ -29,6 +30,9 @@ const CODECS: [(Codec, u64); 5] = [
     (Codec::Zstd(6), 300 * MBIT),
 ];
 
+/// A link counts as full for this long after the stream has had to wait for it. It is about the time for
+/// which a link's token bucket keeps unused tokens, so little of the link is lost meanwhile.
+const FULL_TIME: Duration = Duration::from_millis(10);
 /// How often the stream judges whether compression pays.
 pub(crate) const PERIOD: Duration = Duration::from_millis(100);
 /// How much time a stream may lose before its first pause. It covers a slow start.
@@ -46,6 +50,15 @@ const SKIPPED_BATCHES_MAX: u32 = 63;
 /// A stream counts as compressing for this many batches after one that has shrunk.
 const RECENT_BATCHES: u32 = 8;
 
+/// The shared links that a stream crosses, at one moment.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LinkState {
+    /// The rate of the slowest.
+    pub bytes_per_second: u64,
+    /// How long the next copy batch must wait for them.
+    pub wait: Duration,
+}
+
 /// What became of a link's time during one [`PERIOD`].
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LinkUse {
@@ -59,6 +72,8 @@ pub(crate) struct LinkUse {
 pub(super) struct Choice {
     /// The strongest codec that the link, the peer and the operator allow.
     strongest: Option<Codec>,
+    /// Until when a link counts as full.
+    full_until: Option<Instant>,
     /// The bytes that compression has saved in this period.
     saved_bytes: u64,
     /// The link's time that compression has saved, less the time for which the link was idle meanwhile.
@@ -75,6 +90,7 @@ impl Default for Choice {
     fn default() -> Self {
         Self {
             strongest: None,
+            full_until: None,
             saved_bytes: 0,
             balance: FIRST_BALANCE,
             paused_until: None,
@@ -87,16 +103,21 @@ impl Default for Choice {
 }
 
 impl Choice {
-    /// Takes in the rate of the link that has lately kept the stream waiting, if one has. Of the codecs,
-    /// only those for which `is_allowed` holds will be used.
+    /// Takes in the state of the links, if any has a known rate. Of the codecs, only those for which
+    /// `is_allowed` holds will be used.
     pub(super) fn update(
         &mut self,
-        limiting_bytes_per_second: Option<u64>,
+        link: Option<LinkState>,
         is_allowed: impl Fn(Codec) -> bool,
         now: Instant,
     ) {
         self.paused_until.take_if(|until| now >= *until);
-        let rate = limiting_bytes_per_second.filter(|_| self.paused_until.is_none());
+        self.full_until.take_if(|until| now >= *until);
+        if let Some(link) = link.filter(|link| !link.wait.is_zero()) {
+            self.full_until = Some(now + link.wait + FULL_TIME);
+        }
+        let is_wanted = self.full_until.is_some() && self.paused_until.is_none();
+        let rate = link.filter(|_| is_wanted).map(|link| link.bytes_per_second);
         let suits = |&(codec, rate_max): &(Codec, u64)| {
             is_allowed(codec) && rate.is_some_and(|rate| rate <= rate_max)
         };
@@ -157,7 +178,7 @@ impl Choice {
 
     /// Returns whether the next batches are likely to be compressed.
     pub(super) fn is_compressing(&self) -> bool {
-        self.strongest.is_some() && self.batches_since_gain < RECENT_BATCHES
+        self.batches_since_gain < RECENT_BATCHES
     }
 }
 
@@ -178,9 +199,16 @@ mod tests {
     const RATE: u64 = 2500 * MBIT;
     const BATCH_BYTES: u64 = 512 << 10;
 
+    fn full(bytes_per_second: u64) -> Option<LinkState> {
+        Some(LinkState {
+            bytes_per_second,
+            wait: Duration::from_millis(1),
+        })
+    }
+
     fn limited_by(mbit: u64) -> Choice {
         let mut choice = Choice::default();
-        choice.update(Some(mbit * MBIT), |_| true, Instant::now());
+        choice.update(full(mbit * MBIT), |_| true, Instant::now());
         choice
     }
 
@@ -191,7 +219,7 @@ mod tests {
         let start = Instant::now();
         let mut total_percent = 0;
         for period in 0..periods {
-            choice.update(Some(RATE), |_| true, start + period * PERIOD);
+            choice.update(full(RATE), |_| true, start + period * PERIOD);
             let mut idle = Duration::ZERO;
             if choice.next_batch().is_some() {
                 let percent = percent(period).min(300);
@@ -212,10 +240,24 @@ mod tests {
     }
 
     #[test]
-    fn nothing_is_compressed_unless_a_link_is_the_limit() {
-        let mut choice = limited_by(2500);
-        choice.update(None, |_| true, Instant::now());
-        assert_eq!(choice.next_batch(), None);
+    fn raw_batches_follow_as_soon_as_the_link_has_room() {
+        let mut choice = Choice::default();
+        let start = Instant::now();
+        let mut is_compressed = |wait_millis, at_millis| {
+            let link = LinkState {
+                bytes_per_second: RATE,
+                wait: Duration::from_millis(wait_millis),
+            };
+            choice.update(
+                Some(link),
+                |_| true,
+                start + Duration::from_millis(at_millis),
+            );
+            choice.next_batch().is_some()
+        };
+        assert!(!is_compressed(0, 0));
+        assert!(is_compressed(30, 1) && is_compressed(0, 40));
+        assert!(!is_compressed(0, 41));
     }
 
     #[test]
@@ -233,7 +275,7 @@ mod tests {
     #[test]
     fn a_peer_without_zstd_gets_lz4() {
         let mut choice = Choice::default();
-        choice.update(Some(RATE), |codec| codec == Codec::Lz4, Instant::now());
+        choice.update(full(RATE), |codec| codec == Codec::Lz4, Instant::now());
         assert_eq!(choice.next_batch(), Some(Codec::Lz4));
     }
 
@@ -267,7 +309,7 @@ mod tests {
         let now = Instant::now();
         choice.peer_is_short_of_cpu(now);
         for (later, is_compressed) in [(PERIOD, false), (PEER_PAUSE, true)] {
-            choice.update(Some(RATE), |_| true, now + later);
+            choice.update(full(RATE), |_| true, now + later);
             assert_eq!(choice.next_batch().is_some(), is_compressed);
         }
     }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tidewater_volume::WriteOp;
 
 use self::choice::{Choice, affordable};
-pub(crate) use self::choice::{LinkUse, PERIOD};
+pub(crate) use self::choice::{LinkState, LinkUse, PERIOD};
 use crate::pacing::cpu::CpuShare;
 use crate::protocol::compression::Codec;
 use crate::protocol::message::Blocks;
@@ -37,12 +37,12 @@ struct State {
 }
 
 impl Compressor {
-    /// Takes in the host's settings, and the rate of the link that has lately kept the stream waiting.
+    /// Takes in the host's settings, and the state of the links if any has a known rate.
     pub(crate) fn update(
         &self,
         compression: Option<&Compression>,
         peer_has_zstd: bool,
-        limiting_bytes_per_second: Option<u64>,
+        link: Option<LinkState>,
         now: Instant,
     ) {
         let is_allowed = |codec| {
@@ -50,7 +50,7 @@ impl Compressor {
                 .is_some_and(|host| codec == Codec::Lz4 || (host.allows_zstd && peer_has_zstd))
         };
         let mut state = self.0.lock();
-        (state.choice).update(limiting_bytes_per_second, is_allowed, now);
+        (state.choice).update(link, is_allowed, now);
         state.cpu = compression.map(|host| Arc::clone(&host.cpu));
     }
 
@@ -109,7 +109,11 @@ mod tests {
         let cpu = Arc::new(CpuShare::new(Some(cpus)));
         let compressor = Compressor::default();
         let host = Compression { cpu, allows_zstd };
-        compressor.update(Some(&host), peer_has_zstd, Some(1 << 20), Instant::now());
+        let link = LinkState {
+            bytes_per_second: 1 << 20,
+            wait: PERIOD,
+        };
+        compressor.update(Some(&host), peer_has_zstd, Some(link), Instant::now());
         let data = vec![7; 4096].into();
         let blocks = compressor.encode(vec![WriteOp::Data { offset: 0, data }]);
         match Frame::from(blocks).message {

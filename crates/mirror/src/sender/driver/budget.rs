@@ -13,7 +13,7 @@ use crate::pacing::bandwidth::{SocketCounters, SocketSampler};
 use crate::pacing::bytes_in;
 use crate::pacing::precedence::Bottleneck;
 use crate::pacing::token_bucket::{Class, MemberCount, PriorityTokenBucket, Rank};
-use crate::sender::compressor::{Compressor, LinkUse, PERIOD};
+use crate::sender::compressor::{Compressor, LinkState, LinkUse, PERIOD};
 use crate::sender::handle::{Mirror, MirrorConfig, Purpose};
 use crate::sender::planner::SendAllowance;
 
@@ -141,52 +141,53 @@ impl<'a> Budget<'a> {
         standbys.count() - u64::from(is_busy_standby)
     }
 
-    /// Returns whether copying has lately waited for a shared link, so that compression would help.
+    /// Returns whether copying has lately waited for a shared link.
     pub(super) fn is_link_bound(&self, now: Instant) -> bool {
         self.waited_at
             .get()
             .is_some_and(|at| now < at + LINK_BOUND_TIME)
     }
 
-    /// Tells `compressor` whether a link is the limit, and after each period how well the links were used.
+    /// Tells `compressor` how long copying must now wait for the links, and after each period how well
+    /// they were used. Call it after paying for the batches that were planned.
     pub(super) fn steer(&self, compressor: &Compressor, now: Instant) {
-        let MirrorConfig {
-            links, compression, ..
-        } = &*self.mirror.mirror_config.borrow();
-        let period = &mut *self.period.borrow_mut();
-        if period
-            .as_ref()
-            .is_none_or(|(began, _)| now >= *began + PERIOD)
-        {
-            let idle_times: Vec<_> = links.iter().map(|link| link.idle_time(now)).collect();
-            let earlier = period
-                .take()
-                .map(|(_, earlier)| earlier)
-                .unwrap_or_default();
-            let uses =
-                links
-                    .iter()
-                    .zip(&idle_times)
-                    .zip(earlier)
-                    .filter_map(|((link, idle), earlier)| {
-                        Some(LinkUse {
-                            bytes_per_second: link.rate()?,
-                            idle: idle.saturating_sub(earlier),
-                        })
-                    });
-            if let Some(fullest) = uses.min_by_key(|link| link.idle) {
-                compressor.end_period(fullest, now);
-            }
-            *period = Some((now, idle_times));
+        let class = self.copy_class();
+        let mirror_config = self.mirror.mirror_config.borrow();
+        let links = &mirror_config.links;
+        if let Some(fullest) = self.end_period_if_due(links, now) {
+            compressor.end_period(fullest, now);
         }
+        let waits = links.iter().map(|link| link.delay(class, now));
         let rates = links.iter().filter_map(|link| link.rate());
-        let limiting_rate = self.is_link_bound(now).then(|| rates.min()).flatten();
-        compressor.update(
-            compression.as_ref(),
-            self.route.version() >= Version::ZSTD,
-            limiting_rate,
-            now,
-        );
+        let link = rates.min().map(|bytes_per_second| LinkState {
+            bytes_per_second,
+            wait: waits.max().unwrap_or_default(),
+        });
+        let peer_has_zstd = self.route.version() >= Version::ZSTD;
+        compressor.update(mirror_config.compression.as_ref(), peer_has_zstd, link, now);
+    }
+
+    /// If a period of the compressor is over, begins the next and returns how the fullest link was used.
+    fn end_period_if_due(
+        &self,
+        links: &[Arc<PriorityTokenBucket>],
+        now: Instant,
+    ) -> Option<LinkUse> {
+        let mut period = self.period.borrow_mut();
+        if matches!(*period, Some((began, _)) if now < began + PERIOD) {
+            return None;
+        }
+        let idle_times: Vec<_> = links.iter().map(|link| link.idle_time(now)).collect();
+        let (_, earlier) = period.replace((now, idle_times.clone()))?;
+        let link_use =
+            |(link, (idle, earlier)): (&Arc<PriorityTokenBucket>, (Duration, Duration))| {
+                Some(LinkUse {
+                    bytes_per_second: link.rate()?,
+                    idle: idle.saturating_sub(earlier),
+                })
+            };
+        let uses = links.iter().zip(idle_times.into_iter().zip(earlier));
+        uses.filter_map(link_use).min_by_key(|link| link.idle)
     }
 
     /// Returns how long the next copy batch must wait for the links, and for copies that go first.

@@ -151,7 +151,6 @@ impl<'a> ControlLoop<'a> {
         (self.stream.mirror.drive.queue).note_staged_wait(staged_wait, now);
         let allowance = budget.allowance(now);
         outbound.share_memory_with(budget.other_busy_standbys(outbound.is_busy_standby()));
-        budget.steer(&outbound.reader().compressor, now);
         match command {
             None => {}
             // The cutover message is a stream's last. A handoff that is retried needs a new stream.
@@ -194,6 +193,7 @@ impl<'a> ControlLoop<'a> {
             budget.claim_drive(self.stream.reads.has_waiting(), progressed_at);
         }
         self.dispatch_items(outbound, &allowance, now)?;
+        budget.steer(&outbound.reader().compressor, now);
 
         // The guest's pause includes a sync on this host too. So the handoff waits, for a limited
         // time, while staged writes are being applied late.
