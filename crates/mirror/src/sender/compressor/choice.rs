@@ -84,8 +84,6 @@ pub(super) struct Choice {
     /// How many batches are skipped after the next attempt, unless that succeeds.
     next_skip: u32,
     batches_since_gain: u32,
-    /// What compression has saved of the recent batches, as a moving average in thousandths.
-    saved_permille: u64,
 }
 
 impl Default for Choice {
@@ -100,7 +98,6 @@ impl Default for Choice {
             batches_to_skip: 0,
             next_skip: 0,
             batches_since_gain: RECENT_BATCHES,
-            saved_permille: 0,
         }
     }
 }
@@ -157,7 +154,6 @@ impl Choice {
     /// Returns the strongest codec for the next batch, or `None` if it is to be sent as it is.
     pub(super) fn next_batch(&mut self) -> Option<Codec> {
         self.batches_since_gain = self.batches_since_gain.saturating_add(1);
-        self.saved_permille -= self.saved_permille.div_ceil(RECENT_BATCHES.into());
         let strongest = self.strongest?;
         if self.batches_to_skip > 0 {
             self.batches_to_skip -= 1;
@@ -171,7 +167,6 @@ impl Choice {
     /// Records that compressing a batch of `bytes` has saved `saved_bytes`.
     pub(super) fn attempted(&mut self, bytes: u64, saved_bytes: u64) {
         self.saved_bytes += saved_bytes;
-        self.saved_permille += 1000 * saved_bytes / bytes / u64::from(RECENT_BATCHES);
         if saved_bytes > bytes / 32 {
             self.batches_to_skip = 0;
             self.next_skip = 0;
@@ -179,13 +174,6 @@ impl Choice {
         } else {
             self.next_skip = SKIPPED_BATCHES_MAX.min(2 * self.next_skip + 1);
         }
-    }
-
-    /// Returns how much of a batch of `bytes` is likely to be sent. Results can arrive in bursts, which
-    /// make the average too high for a moment, so it is never less than an eighth.
-    pub(super) fn expected_bytes(&self, bytes: u64) -> u64 {
-        let saved_permille = self.strongest.map_or(0, |_| self.saved_permille.min(875));
-        bytes - bytes * saved_permille / 1000
     }
 
     /// Returns whether the next batches are likely to be compressed.
@@ -338,19 +326,6 @@ mod tests {
             assert!(!choice.is_compressing());
         }
         assert!((100..110).contains(&attempts), "{attempts}");
-    }
-
-    #[test]
-    fn the_expected_size_follows_the_recent_batches() {
-        let mut choice = limited_by(2500);
-        for (saved_bytes, expected_bytes) in [(0, 1000..1001), (700, 280..340), (0, 1000..1001)] {
-            for _ in 0..64 {
-                if choice.next_batch().is_some() {
-                    choice.attempted(1000, saved_bytes);
-                }
-            }
-            assert!(expected_bytes.contains(&choice.expected_bytes(1000)));
-        }
     }
 
     #[test]

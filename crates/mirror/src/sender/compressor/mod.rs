@@ -64,11 +64,6 @@ impl Compressor {
         self.0.lock().choice.peer_is_short_of_cpu(now);
     }
 
-    /// Returns how much of a batch of `bytes` is likely to be sent.
-    pub(crate) fn expected_bytes(&self, bytes: u64) -> u64 {
-        self.0.lock().choice.expected_bytes(bytes)
-    }
-
     /// Returns whether the next batches are likely to be compressed.
     pub(crate) fn is_compressing(&self) -> bool {
         self.0.lock().choice.is_compressing()

@@ -259,7 +259,7 @@ impl<'a> ControlLoop<'a> {
                     let bytes = if copy_batch.compare {
                         0
                     } else {
-                        (outbound.reader().compressor).expected_bytes(copy_batch.data_bytes())
+                        copy_batch.data_bytes()
                     };
                     let prepaid = may_prepay.then_some(bytes);
                     if may_prepay {

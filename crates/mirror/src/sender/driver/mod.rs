@@ -195,9 +195,7 @@ impl Stream<'_> {
                     self.reading_since.set(Some(Instant::now()));
                     let frame = reading.await.map_err(io::Error::other)??;
                     self.reading_since.set(None);
-                    // A batch that has shrunk less than expected must not run the link into debt.
-                    if charged.is_none_or(|charged| 0 < charged && charged < frame.payload_bytes())
-                    {
+                    if charged.is_none() {
                         self.budget.wait_to_send().await;
                     }
                     self.budget.wait_for_short_queue().await;
