@@ -44,6 +44,10 @@ pub trait Disk: 'static {
     /// From then on the server gives the guest nothing but errors, until it reboots.
     fn open(&self, write_session: WriteSessionId) -> Self::Device;
 
+    /// Lets the device submit its I/O and take what has finished, without blocking. A busy server calls
+    /// this, so that neither has to wait for a turn of the runtime.
+    fn poll_drive(&self) {}
+
     /// Tells the disk of a change in the guest's state. The disk learns that a guest has stopped
     /// before the hypervisor does, and so before the guest can continue on another host.
     fn guest_changed(&self, _state: GuestState) {}

@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, OptionFuture};
@@ -40,6 +40,9 @@ const COMPLETIONS_PER_INTERRUPT_MAX: usize = 16;
 /// this many bytes, so that the drive works while more are copied (see `journal/serving.md`).
 const BATCH_REQUESTS: usize = 16;
 const BATCH_BYTES: usize = 128 << 10;
+/// A polling thread returns to its runtime this often. A turn of the runtime takes about 3 µs, in
+/// which nothing is noticed, and the thread's other connections wait for as long as this.
+const POLL_SLICE: Duration = Duration::from_micros(15);
 
 /// Serves one hypervisor until it disconnects, and then waits for its running requests to finish.
 ///
@@ -105,8 +108,7 @@ impl<'a, D: Disk> Session<'a, D> {
         loop {
             tokio::task::coop::consume_budget().await;
             let needs_write_session = self.needs_write_session();
-            let has_taken = self.take_requests();
-            let stays_awake = has_taken || self.should_stay_awake();
+            let stays_awake = self.poll_for_a_slice() || self.setup().resume_kicks();
             self.check_memory()?;
             let setup = self.setup;
             self.set_guest_state(lock(setup).guest_state());
@@ -183,11 +185,36 @@ impl<'a, D: Disk> Session<'a, D> {
             && (setup.has_requests() || setup.has_inherited())
     }
 
-    /// Decides whether a thread that has taken no request looks at the rings again without waiting
-    /// for a kick. If it does not, the guest has been told to kick.
-    fn should_stay_awake(&mut self) -> bool {
-        let has_running = !self.running.is_empty();
-        self.polling.should_poll(Instant::now(), has_running) || self.setup().resume_kicks()
+    /// Takes, runs and completes requests without the runtime's help, for up to [`POLL_SLICE`] or one
+    /// batch. Returns whether the thread should look again without waiting for a kick.
+    fn poll_for_a_slice(&mut self) -> bool {
+        let mut now = Instant::now();
+        let end = now + POLL_SLICE;
+        loop {
+            if self.take_requests() {
+                let state = self.setup().guest_state();
+                self.set_guest_state(state);
+            } else if !self.polling.should_poll(now, !self.running.is_empty()) {
+                return false;
+            }
+            // The first look starts the new requests, which gives the drive something to do.
+            let ended = self.next_finished().or_else(|| {
+                self.disk.poll_drive();
+                self.next_finished()
+            });
+            if let Some(ended) = ended {
+                self.complete_finished(ended);
+            }
+            now = Instant::now();
+            if now >= end {
+                return true;
+            }
+        }
+    }
+
+    /// Returns a request that has finished. The caller must poll `running` again before it sleeps.
+    fn next_finished(&mut self) -> Option<(Job, Result<Outcome, WritesLost>)> {
+        self.running.next().now_or_never().flatten()
     }
 
     /// Takes and starts a batch of requests from each ring in turn. Returns whether there were any.

@@ -256,6 +256,10 @@ impl tidewater_vhost::Disk for Hypervisor {
         device
     }
 
+    fn poll_drive(&self) {
+        tidewater_volume::storage::poll_ring();
+    }
+
     fn guest_changed(&self, state: GuestState) {
         *self.guest.lock() = match state {
             GuestState::Stopped => GuestActivity::Unknown,

@@ -32,7 +32,7 @@ use crate::units::{BLOCK_BYTES, ByteRange};
 
 pub use limits::Limits;
 pub use local::{ImportedFile, LocalDirectory, OtherUsers};
-pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, unblock};
+pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ring, unblock};
 pub(crate) use queue::{Worker, on_blocking_thread};
 pub(crate) use range_lock::Access;
 pub use records::{Reader, Writer};

@@ -48,6 +48,14 @@ pub fn has_io_uring() -> bool {
     io_uring::IoUring::new(1).is_ok()
 }
 
+/// Submits this thread's transfers and wakes those that have ended, ahead of the task that would. It
+/// makes no system call unless there is something to do.
+pub fn poll_ring() {
+    if let Some(ring) = Ring::existing() {
+        ring.lock().turn();
+    }
+}
+
 /// Runs `work` to its end on this thread, together with the I/O that it submits.
 pub fn block_on<T>(work: impl Future<Output = T>) -> T {
     struct Unpark {

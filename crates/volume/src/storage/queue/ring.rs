@@ -90,8 +90,11 @@ impl Ring {
 
     fn new() -> io::Result<Self> {
         // Linux 5.19 can leave completions until the thread's next system call, and not interrupt it.
-        let ring = (IoUring::builder().setup_coop_taskrun().build(DEPTH_MAX))
-            .or_else(|_| IoUring::new(DEPTH_MAX))?;
+        let ring = (IoUring::builder()
+            .setup_coop_taskrun()
+            .setup_taskrun_flag()
+            .build(DEPTH_MAX))
+        .or_else(|_| IoUring::new(DEPTH_MAX))?;
         let submitter = ring.submitter();
         let workers_max = if super::is_blocking() {
             WORKERS_OF_BLOCKING_MAX
@@ -167,6 +170,10 @@ impl Ring {
 
     /// Submits what is queued, and takes the completions.
     pub(super) fn turn(&mut self) {
+        // The kernel has completions that it posts at the thread's next system call.
+        if self.ring.submission().taskrun() {
+            self.enter(0);
+        }
         self.take_completions();
         while self.has_unsubmitted() {
             self.enter(0);
