@@ -23,8 +23,9 @@ use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory};
 use crate::write_op::{WriteOp, net_effect};
 
 /// How many of one group's writes the device is given at once. An idle drive needs about 32 small
-/// writes to reach its rate. Beside a move's reads each takes 0.5 ms, so 75,000 a second need more.
-const WRITE_DEPTH: usize = 64;
+/// writes to reach its rate. Beside a move's reads each takes about 1 ms, so 75,000 a second need more.
+/// See `journal/device.md`.
+const WRITE_DEPTH: usize = 128;
 /// How many of one group's reads the device is given at once. A drive needs about this many.
 const READ_DEPTH: usize = 32;
 /// The most data that is in flight for one group of writes, which is what a read may queue behind.

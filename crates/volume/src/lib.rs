@@ -38,7 +38,7 @@ mod units;
 mod volume;
 mod write_op;
 
-pub use drive_queue::{CopyQueue, DriveQueue, GuestQueue, GuestRequest};
+pub use drive_queue::{CopyQueue, DriveQueue, GuestRequest};
 pub use error::{Corruption, VolumeError};
 pub use gate::Gate;
 pub use image::Image;

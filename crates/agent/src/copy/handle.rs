@@ -11,7 +11,7 @@ use tidewater_mirror::{DriveShare, LaneTable, Mirror, StandbySeed};
 use tidewater_ownership::{
     CopyId, CopyLocation, DiskRecord, Epoch, Event, HandoffAbort, MoveId, MoveStats, Requester,
 };
-use tidewater_volume::{GuestQueue, MoveBaseline, Volume};
+use tidewater_volume::{MoveBaseline, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -38,8 +38,6 @@ pub(crate) struct LocalCopy {
     pub drive: Arc<Drive>,
     /// The limit on copying for the device that holds the image. An imported image need not be on `drive`.
     pub(super) drive_share: Arc<DriveShare>,
-    /// Tells that limit how many requests the guest has on the device.
-    pub(super) guest_queue: GuestQueue,
     pub(super) commands: mpsc::Sender<Command>,
     pub(super) status: watch::Sender<CopyStatus>,
     /// The inbound stream's thread writes this for every frame, so it is kept out of the status.
@@ -194,7 +192,7 @@ impl LocalCopy {
     ) -> Result<Reply, Error> {
         let is_staged =
             matches!(request, Request::Write { fua: false, .. }) && self.volume.is_tracked();
-        let _on_drive = (!is_staged).then(|| self.guest_queue.begin());
+        let _on_drive = (!is_staged).then(|| self.drive_share.queue.begin_guest_request());
         let is_replaced = |record: &DiskRecord| {
             record.owner.copy != self.id() && record.epoch > self.volume.epochs().won
         };

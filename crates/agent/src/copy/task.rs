@@ -9,7 +9,7 @@ use tidewater_ownership::{
     OwnershipMachine, Role, Situation, Timing, Validity,
 };
 use tidewater_transport::Connection;
-use tidewater_volume::{GuestQueue, Volume, unblock};
+use tidewater_volume::{Volume, unblock};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -112,14 +112,12 @@ pub(crate) fn start(
         volume.lost_writes(),
     );
     let (sender, commands) = mpsc::channel(QUEUED_COMMANDS_MAX);
-    let drive_share = context.drives.share_of(image_device);
     let copy = Arc::new(LocalCopy {
         context: Arc::clone(context),
         record_cache: record_cache.clone(),
         volume: Arc::new(volume),
         drive,
-        guest_queue: GuestQueue::new(&drive_share.queue),
-        drive_share,
+        drive_share: context.drives.share_of(image_device),
         commands: sender,
         status: watch::Sender::default(),
         lanes: LaneTable::default(),

@@ -3,7 +3,6 @@
 //! Guests only say what they have on the drive, and never wait here. Each request of a copy waits for
 //! its turn, as the [`rule`] decides.
 
-mod guest_waits;
 mod rule;
 
 use std::sync::Arc;
@@ -13,8 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use self::guest_waits::Waits;
-use self::rule::{Rule, Verdict};
+use self::rule::Rule;
 use crate::storage::Access;
 
 /// A smaller request counts as this large, because it takes the drive about as long.
@@ -46,16 +44,9 @@ struct State {
     last_guest_peak: u64,
 }
 
-/// The requests of one disk's guests on a drive.
-#[derive(Debug)]
-pub struct GuestQueue {
-    drive: Arc<DriveQueue>,
-    waits: Mutex<Waits>,
-}
-
 /// Counts as one request of a guest until it is dropped.
 #[derive(Debug)]
-pub struct GuestRequest<'a>(&'a GuestQueue);
+pub struct GuestRequest<'a>(&'a DriveQueue);
 
 /// The requests of one copying thread, which take turns on a drive in their order of arrival.
 ///
@@ -77,6 +68,15 @@ struct Turn<'a> {
 }
 
 impl DriveQueue {
+    /// Records that a guest waits for the drive.
+    pub fn begin_guest_request(&self) -> GuestRequest<'_> {
+        let requests = self.guest_requests.fetch_add(1, Relaxed) + 1;
+        if requests > self.guest_peak.load(Relaxed) {
+            self.guest_peak.fetch_max(requests, Relaxed);
+        }
+        GuestRequest(self)
+    }
+
     /// Records that the oldest staged write of a disk on this drive has `waited` this long.
     pub fn note_staged_wait(&self, waited: Duration, now: Instant) {
         self.state.lock().rule.note_staged_wait(waited, now);
@@ -100,34 +100,9 @@ impl DriveQueue {
     }
 }
 
-impl GuestQueue {
-    /// Creates the queue of a disk whose image is on `drive`.
-    pub fn new(drive: &Arc<DriveQueue>) -> Self {
-        Self {
-            drive: Arc::clone(drive),
-            waits: Mutex::default(),
-        }
-    }
-
-    /// Records that a guest waits for the drive.
-    pub fn begin(&self) -> GuestRequest<'_> {
-        self.waits.lock().begin(Instant::now);
-        let requests = self.drive.guest_requests.fetch_add(1, Relaxed) + 1;
-        if requests > self.drive.guest_peak.load(Relaxed) {
-            self.drive.guest_peak.fetch_max(requests, Relaxed);
-        }
-        GuestRequest(self)
-    }
-}
-
 impl Drop for GuestRequest<'_> {
     fn drop(&mut self) {
-        let GuestQueue { drive, waits } = self.0;
-        drive.guest_requests.fetch_sub(1, Relaxed);
-        let serial_at = waits.lock().end(Instant::now);
-        if let Some(now) = serial_at {
-            drive.state.lock().rule.note_serial_guest(now);
-        }
+        self.0.guest_requests.fetch_sub(1, Relaxed);
     }
 }
 
@@ -148,8 +123,7 @@ impl CopyQueue {
         1 << bytes.ilog2()
     }
 
-    /// Waits until the drive has room for a request of `bytes`, and then makes it with `submit`. It
-    /// may block, but only while this queue has nothing on the drive.
+    /// Waits until the drive has room for a request of `bytes`, and then makes it with `submit`.
     pub(crate) async fn in_turn<T>(
         &self,
         access: Access,
@@ -162,12 +136,10 @@ impl CopyQueue {
             let request_ended = self.request_ended.notified();
             let has_requests = self.requests.load(Relaxed) > 0;
             let now = Instant::now();
-            let verdict = (self.drive.state(now).rule).begin(cost_bytes, has_requests, now);
-            match verdict {
-                Verdict::Go => break,
-                Verdict::Wait => request_ended.await,
-                Verdict::RestUntil(end) => std::thread::sleep(end - now),
+            if (self.drive.state(now).rule).try_begin(cost_bytes, has_requests, now) {
+                break;
             }
+            request_ended.await;
         }
         self.requests.fetch_add(1, Relaxed);
         let _turn = Turn {
@@ -182,7 +154,7 @@ impl CopyQueue {
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         let Self { queue, cost_bytes } = *self;
-        (queue.drive.state.lock().rule).end(cost_bytes, Instant::now());
+        queue.drive.state.lock().rule.end(cost_bytes);
         queue.requests.fetch_sub(1, Relaxed);
         queue.request_ended.notify_waiters();
     }
