@@ -36,8 +36,7 @@ stall from 54 or 75 ms to 21 ms.
 
 ## Compression
 
-LZ4, on copied blocks, only while the stream has lately waited for a shared link, and with a rest of 31 pieces after one that doesn't
-yield. A move's own `--limit` doesn't turn it on.
+[compression.md](compression.md) has replaced the first rule, which was to use LZ4 whenever a stream had lately waited for a shared link.
 
 ## Huge pages, io_uring and wake-ups
 

@@ -24,6 +24,7 @@ pub(crate) static FORWARDED: ThreadPool = ThreadPool::new("forwarded", 8, HELPER
 /// Sends streams to replicas. A stream that hashes or compresses uses eight helpers.
 pub(crate) static SEND: ThreadPool = ThreadPool::new("send", 8, 12);
 /// Receives streams from owners. These threads sync standbys' journals themselves, so there are more.
+/// A stream that decompresses uses four helpers.
 pub(crate) static RECEIVE: ThreadPool = ThreadPool::new("receive", 16, 8);
 /// Sends a standby's data to an owner that is being rebuilt from it, which is rare.
 pub(crate) static LEND: ThreadPool = ThreadPool::new("lend", 8, 8);
