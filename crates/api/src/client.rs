@@ -481,7 +481,7 @@ impl Client {
         let body = self.0.call(policy, method, path, fill).await?;
         serde_json::from_slice(&body).map_err(|error| {
             ClientError::Unknown(format!(
-                "cannot read the controller's answer ({error}). Upgrade this program if it is older than the controller"
+                "cannot read the controller's answer ({error}). Use the command line of the controller's version"
             ))
         })
     }

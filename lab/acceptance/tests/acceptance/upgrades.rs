@@ -213,7 +213,13 @@ fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
             ensure!(admitted.count() == 6, "{moves:?}");
             Ok(moves)
         })?;
-        let early = cluster.node(held[1].to.as_deref().context("it goes nowhere")?);
+        let moves_to = |host| held.iter().filter(move |job| job.to == host).count();
+        let least_used = held.iter().min_by_key(|job| moves_to(job.to.clone()));
+        let early = cluster.node(
+            least_used
+                .and_then(|job| job.to.as_deref())
+                .context("none moves")?,
+        );
         let (to_early, to_others): (Vec<_>, Vec<_>) =
             (held.iter()).partition(|job| job.to.as_deref() == Some(early.name()));
         let (mut to_early, mut to_others) = (to_early.into_iter(), to_others.into_iter());
@@ -303,6 +309,9 @@ fn an_old_agent_refuses_files_that_a_new_one_has_used_and_changes_none() -> Resu
         let ash = cluster.node("ash");
         let guest = cluster.small_disk("db", "ash")?;
         cluster.cli().standby_add("db", &["--to", "cedar"])?;
+        cluster.small_disk("other", "cedar")?;
+        cluster.cli().standby_add("other", &["--to", "ash"])?;
+        (cluster.cli()).wait_for_standby("other", StandbyState::Current)?;
         let mut writing = guest.start_reconnecting(&ash.follow_uri("db"), Pattern::Overlapping)?;
         ash.kill();
         run_as(cluster, ash, NEW)?;
@@ -315,7 +324,27 @@ fn an_old_agent_refuses_files_that_a_new_one_has_used_and_changes_none() -> Resu
         ensure!(refusal.contains("run that version again"), "{refusal}");
         ensure!(describe_files(&ash.data_dir())? == before);
 
+        // Without the file that marks the whole directory, each copy is still refused by itself.
+        let copies = ash.data_dir().join("copies");
+        let before = describe_files(&copies)?;
+        fs::remove_file(ash.data_dir().join("host"))?;
+        run_as(cluster, ash, OLD)?;
+        wait_for("both copies to be refused", TIMEOUT, || {
+            let alerts = cluster.cli().alerts()?;
+            let is_refused = |disk: &str| {
+                let mut of_disk = alerts.iter().filter(|it| it.disk.as_deref() == Some(disk));
+                of_disk.any(|alert| alert.message.contains("run that version again"))
+            };
+            ensure!(is_refused("db") && is_refused("other"), "{alerts:?}");
+            Ok(())
+        })?;
+        ash.stop()?;
+        let after = describe_files(&copies)?;
+        ensure!(after == before, "{before:#?} became {after:#?}");
+
         run_as(cluster, ash, NEW)?;
+        (cluster.cli()).wait_for_standby("other", StandbyState::Current)?;
+        cluster.cli().disk_verify("other")?;
         cluster.ensure_owner("db", "ash", &guest)
     })
 }
