@@ -39,6 +39,9 @@ enum Command {
         /// operators do not retire drives.
         #[arg(long)]
         second_drives: bool,
+        /// Start the daemons with this older binary, and upgrade them one by one as faults restart them.
+        #[arg(long, value_name = "BINARY")]
+        upgrade_from: Option<PathBuf>,
         /// Where to keep the nodes' devices, and the logs. Many clusters need a fast one.
         #[arg(long, value_name = "DIR", default_value_os_t = env::temp_dir())]
         under: PathBuf,
@@ -107,6 +110,7 @@ fn main() -> Result<ExitCode> {
             registry,
             tls,
             second_drives,
+            upgrade_from,
             under,
             mix,
             faults,
@@ -115,6 +119,7 @@ fn main() -> Result<ExitCode> {
             until,
         } => run(&Plan {
             binary: load.binary()?,
+            upgrade_from: upgrade_from.map(fs::canonicalize).transpose()?,
             seed: load.seed,
             clusters,
             registries: registry,

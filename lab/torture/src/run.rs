@@ -14,7 +14,7 @@ use std::{
 use anyhow::Result;
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tidewater_rig::{Cluster, FileSystem, Role, Store, wait_for, wait_until};
+use tidewater_rig::{Cluster, FileSystem, Node, Role, Store, wait_for, wait_until};
 
 use crate::{
     check::{Counts, Violation, check},
@@ -30,6 +30,9 @@ use crate::{
 /// small writes on the stream's own, and at the third they keep opening and closing.
 const LANES_ABOVE: [(&str, &str); 3] = [("ash", "1KB"), ("cedar", "200KB"), ("dogwood", "3MB")];
 
+/// In a run that upgrades, one more daemon gets the new binary after this many rounds.
+const ROUNDS_PER_UPGRADE: usize = 3;
+
 /// Where a cluster keeps its registry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Registry {
@@ -44,6 +47,8 @@ pub enum Registry {
 pub struct Plan {
     /// The `tidewater` binary to test.
     pub binary: PathBuf,
+    /// An older binary that the daemons start with. They then change to `binary` one by one.
+    pub upgrade_from: Option<PathBuf>,
     /// Where the nodes' devices and logs are kept.
     pub under: PathBuf,
     /// Fixes every choice, but not the timing: a failure may take several runs to come back.
@@ -198,7 +203,8 @@ fn torture(
         .map(|agent| (agent.name().into(), agent.nbd_address()))
         .collect();
     let issuer = |disk: &str| plan.tls.then(|| cluster.issue("guest", disk)).transpose();
-    let harness = Harness::new(cluster.cli(), hosts, &issuer);
+    let cli = cluster.cli().with_binary(&plan.binary);
+    let harness = Harness::new(&cli, hosts, &issuer);
     harness.history.lock().registry_hosts = registry_hosts(&cluster);
     let nemesis = Nemesis::new(
         &cluster,
@@ -208,8 +214,12 @@ fn torture(
         &plan.crash_points,
     );
 
+    let mut upgrades = upgrade_schedule(plan, &cluster, &mut random);
     let performed = with_operators(&harness, "disk", plan.disks, random.fork(), || {
         loop {
+            if let Some(node) = upgrades.next().flatten() {
+                node.install(&plan.binary);
+            }
             let start = harness.now();
             sleep_ms(random.u64(1000..3000));
             harness.history.lock().calms.push(harness.since(start));
@@ -242,6 +252,20 @@ fn torture(
     Ok(report)
 }
 
+/// Returns, for each round, the daemon that gets the new binary then, if any does. That daemon starts
+/// the binary only after a later fault, so the new version recovers what the old one has left.
+fn upgrade_schedule<'a>(
+    plan: &Plan,
+    cluster: &'a Cluster,
+    random: &mut Rng,
+) -> impl Iterator<Item = Option<&'a Node>> + use<'a> {
+    let is_upgraded = |node: &&Node| plan.upgrade_from.is_some() && node.role() != Role::Etcd;
+    let mut daemons = Vec::from_iter(cluster.nodes().iter().filter(is_upgraded));
+    random.shuffle(&mut daemons);
+    let rounds = |node| std::iter::repeat_n(None, ROUNDS_PER_UPGRADE - 1).chain([Some(node)]);
+    daemons.into_iter().flat_map(rounds)
+}
+
 fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster> {
     let (store, controllers) = match plan.registries[index % plan.registries.len()] {
         Registry::Embedded => (Store::Embedded, 1),
@@ -252,7 +276,7 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
     } else {
         FileSystem::Xfs
     };
-    let mut builder = Cluster::builder(&plan.binary)
+    let mut builder = Cluster::builder(plan.upgrade_from.as_ref().unwrap_or(&plan.binary))
         .under(&plan.under)
         .host("ash", "north")
         .host("birch", "north")

@@ -28,6 +28,7 @@ fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> 
     };
     let report = run(&Plan {
         binary: built_binary()?,
+        upgrade_from: None,
         seed,
         clusters: 1,
         registries: vec![registry],
