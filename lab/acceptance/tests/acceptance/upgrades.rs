@@ -303,6 +303,7 @@ fn describe_files(directory: &Path) -> Result<BTreeMap<PathBuf, String>> {
     Ok(files)
 }
 
+/// This needs a previous version whose file format is older.
 #[test]
 fn an_old_agent_refuses_files_that_a_new_one_has_used_and_changes_none() -> Result<()> {
     run_scenario(old_cluster()?, |cluster| {

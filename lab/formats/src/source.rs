@@ -1,0 +1,218 @@
+//! Finds the serialized types in the product's source code.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use quote::ToTokens;
+use syn::{Attribute, Field, Fields, Item};
+
+use crate::schema::{Schema, Shape};
+
+/// The beginnings of the names of the types that agents send each other. These are encoded by position,
+/// and so is every type that they contain.
+const SENT: [&str; 2] = ["agent::", "mirror::"];
+/// Likewise for the types that only a host's files hold.
+const STORED: [&str; 2] = ["volume::", "agent::Label"];
+/// A type of the protocol that is also the whole value of a file.
+const ALSO_STORED: &str = "ownership::Attachments";
+/// The command line's own types are only printed.
+const UNSHARED_CRATE: &str = "tidewater";
+
+/// Which of the two builds of a checkout is described.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Build {
+    /// The build that ships.
+    Current,
+    /// The build with the feature `previous-version`. It lacks every member whose attributes name that.
+    Previous,
+}
+
+/// The types of one build. A type that is both sent and stored in a host's files is in both schemas.
+#[derive(Debug)]
+pub struct Schemas {
+    /// What programs send each other and what the registry stores, with its keys.
+    pub protocol: Schema,
+    /// What a host stores in its files.
+    pub files: Schema,
+}
+
+impl Schemas {
+    /// Reads this checkout's source code.
+    pub fn read(build: Build) -> Self {
+        let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates");
+        let shared = list(&crates).filter(|folder| !folder.ends_with(UNSHARED_CRATE));
+        let all = BTreeMap::from_iter(shared.flat_map(|folder| read_crate(&folder, build)));
+        let is_local = |name: &str| STORED.iter().any(|it| name.starts_with(it));
+        let is_sent = |name: &str| SENT.iter().any(|it| name.starts_with(it)) && !is_local(name);
+        let sent = with_contents(&all, is_sent);
+        let stored = with_contents(&all, |name| is_local(name) || name == ALSO_STORED);
+
+        let (mut protocol, mut files) = (Schema::default(), Schema::default());
+        for (name, shape) in all {
+            let positional = |is_positional| Shape {
+                is_positional,
+                ..shape.clone()
+            };
+            if stored.contains(&name) {
+                files.0.insert(name.clone(), positional(true));
+            }
+            if sent.contains(&name) || !is_local(&name) {
+                let shape = positional(sent.contains(&name));
+                protocol.0.insert(name, shape);
+            }
+        }
+        let keys = registry_keys(&crates.join("controller/src/store/entries.rs"));
+        protocol.0.insert("controller::keys".to_owned(), keys);
+        Self { protocol, files }
+    }
+}
+
+fn list(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(folder).expect("the checkout is readable");
+    let paths = entries.map(|entry| entry.expect("the checkout is readable").path());
+    BTreeSet::from_iter(paths).into_iter()
+}
+
+fn read(file: &Path) -> String {
+    fs::read_to_string(file).expect("the checkout is readable")
+}
+
+/// Returns the serialized types of one crate. Only a name that occurs twice there has its file's name
+/// too, so that most types can move without changing the golden files.
+fn read_crate(folder: &Path, build: Build) -> Vec<(String, Shape)> {
+    let stem = |path: &Path| path.file_stem().unwrap_or_default().display().to_string();
+    let mut types = Vec::new();
+    for path in files_under(folder.join("src")) {
+        let file = syn::parse_file(&read(&path)).expect("the source code compiles");
+        let found = file.items.iter().filter_map(|item| describe(item, build));
+        types.extend(found.map(|(name, shape)| (name, stem(&path), shape)));
+    }
+    let qualify = |(name, file, shape): &(String, String, Shape)| {
+        let name = match types.iter().filter(|(other, ..)| other == name).count() {
+            1 => format!("{}::{name}", stem(folder)),
+            _ => format!("{}::{file}::{name}", stem(folder)),
+        };
+        (name, shape.clone())
+    };
+    types.iter().map(qualify).collect()
+}
+
+fn files_under(path: PathBuf) -> Vec<PathBuf> {
+    match path.is_dir() {
+        true => list(&path).flat_map(files_under).collect(),
+        false => vec![path],
+    }
+}
+
+/// Returns the name and the shape of `item`, if it is a type that derives either of serde's traits.
+fn describe(item: &Item, build: Build) -> Option<(String, Shape)> {
+    let (name, attributes, members) = match item {
+        Item::Struct(it) => (&it.ident, &it.attrs, describe_fields(&it.fields, build)),
+        Item::Enum(it) => {
+            let variants = (it.variants.iter()).filter(|variant| is_in(build, &variant.attrs));
+            let describe = |variant: &syn::Variant| {
+                let fields = match describe_fields(&variant.fields, build).join(", ") {
+                    fields if fields.is_empty() => fields,
+                    fields => format!("({fields})"),
+                };
+                annotate(format!("{}{fields}", variant.ident), &variant.attrs)
+            };
+            (&it.ident, &it.attrs, variants.map(describe).collect())
+        }
+        _ => return None,
+    };
+    let derives = arguments_of("derive", attributes);
+    let shape = Shape {
+        is_positional: false,
+        is_enum: matches!(item, Item::Enum(_)),
+        attributes: annotate(String::new(), attributes),
+        members,
+    };
+    let is_serialized = derives.contains("Serialize") || derives.contains("Deserialize");
+    is_serialized.then(|| (name.to_string(), shape))
+}
+
+fn describe_fields(fields: &Fields, build: Build) -> Vec<String> {
+    let describe = |field: &Field| {
+        let name = field.ident.as_ref().map(|name| format!("{name}: "));
+        annotate(name.unwrap_or_default() + &tidy(&field.ty), &field.attrs)
+    };
+    let present = fields.iter().filter(|field| is_in(build, &field.attrs));
+    present.map(describe).collect()
+}
+
+fn is_in(build: Build, attributes: &[Attribute]) -> bool {
+    build == Build::Current || !arguments_of("cfg_attr", attributes).contains("previous-version")
+}
+
+/// Appends the `serde` attributes, if there are any, to `text`.
+fn annotate(text: String, attributes: &[Attribute]) -> String {
+    match arguments_of("serde", attributes) {
+        serde if serde.is_empty() => text,
+        serde => format!("{text} #[{serde}]").trim_start().to_owned(),
+    }
+}
+
+/// Returns the arguments of all attributes that are called `name`.
+fn arguments_of(name: &str, attributes: &[Attribute]) -> String {
+    let lists = (attributes.iter()).filter_map(|attribute| attribute.meta.require_list().ok());
+    let named = lists.filter(|list| list.path.is_ident(name));
+    Vec::from_iter(named.map(|list| tidy(&list.tokens))).join(", ")
+}
+
+/// Prints tokens with the usual spacing.
+fn tidy(tokens: &impl ToTokens) -> String {
+    let text = tokens.to_token_stream().to_string().replace(' ', "");
+    (text.replace(',', ", ").replace(';', "; ")).replace('=', " = ")
+}
+
+/// Returns the types that `is_chosen` accepts, and every type that they contain other than as JSON.
+fn with_contents(
+    all: &BTreeMap<String, Shape>,
+    is_chosen: impl Fn(&str) -> bool,
+) -> BTreeSet<String> {
+    let mut pending = Vec::from_iter(all.keys().filter(|name| is_chosen(name)).cloned());
+    let mut found = BTreeSet::new();
+    while let Some(name) = pending.pop() {
+        if !found.insert(name.clone()) {
+            continue;
+        }
+        let (own_crate, _) = name.split_once("::").expect("a name begins with its crate");
+        let members = all[&name]
+            .members
+            .iter()
+            .filter(|it| !it.contains("as_json"));
+        // A variant's own name comes before its parenthesis, and is not that of a type.
+        let types = members.map(|member| match all[&name].is_enum {
+            true => member.split_once('(').unwrap_or_default().1,
+            false => member,
+        });
+        for word in types.flat_map(|text| text.split(|it: char| !it.is_alphanumeric())) {
+            let crates = [
+                own_crate,
+                "ownership",
+                "volume",
+                "mirror",
+                "transport",
+                "api",
+            ];
+            let mut candidates = crates.iter().map(|it| format!("{it}::{word}"));
+            pending.extend(candidates.find(|it| all.contains_key(it)));
+        }
+    }
+    found
+}
+
+/// Lists the registry's key prefixes and their types, as if they were the variants of an enum.
+fn registry_keys(entries: &Path) -> Shape {
+    let source = read(entries);
+    let (_, table) = source.split_once("\nentries! {\n").expect("it has a table");
+    let rows = table.lines().take_while(|line| *line != "}");
+    Shape {
+        is_positional: false,
+        is_enum: true,
+        attributes: String::new(),
+        members: rows.map(|row| row.trim().to_owned()).collect(),
+    }
+}

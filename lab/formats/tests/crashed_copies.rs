@@ -1,0 +1,156 @@
+//! The files that crashes have left in each format are recovered as they were by the version that
+//! wrote them.
+//!
+//! The copies come from the simulation, because its crashes can strike between any two operations.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use tidewater_formats::{ADVICE, bless, golden_path};
+use tidewater_simulation::{Disk, Fault, Peer, World};
+use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN};
+use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
+use tidewater_volume::{Volume, WriteOp};
+
+const COPIES: &str = "crashed-copies.lz4";
+const SECTORS: u64 = 256;
+/// The beginnings of the names of the logs. Recovery tolerates a log that it cannot read, so the test
+/// makes sure that each of these makes a difference to some copy.
+const LOGS: [&str; 5] = ["stage", "intents", "commits", "journal", "spill"];
+
+/// The contents of a copy's files, by name.
+type Files = BTreeMap<PathBuf, Vec<u8>>;
+
+/// Runs a short history, crashes the owner and the standby, and returns the files of both.
+fn crash_copies(seed: u64) -> [Files; 2] {
+    fastrand::seed(seed);
+    let limits = Limits {
+        commit_log_bytes: 128 << 10,
+        log_step_bytes: 4 << 10,
+        mirror_queue_bytes: 32 << 10,
+        catch_up_slack_bytes: 0,
+        ..Limits::default()
+    };
+    let mut world = World::new(SECTORS, 0..0, limits);
+    world.converge(Peer::Standby);
+    let flushes_often = fastrand::bool();
+    for _ in 0..fastrand::u32(10..60) {
+        let start = fastrand::u64(..SECTORS - 16);
+        world.write(start..start + fastrand::u64(1..16));
+        if flushes_often || fastrand::u8(..10) == 0 {
+            world.flush();
+        }
+        match fastrand::u8(..10) {
+            0 => world.disconnect(Peer::Standby),
+            1 => world.converge(Peer::Standby),
+            2..6 => {
+                world.connect(Peer::Standby);
+                world.exchange(Peer::Standby);
+            }
+            _ => {}
+        }
+    }
+    if fastrand::u8(..4) == 0 {
+        begin_spilling(world.volume(Some(Peer::Standby))).unwrap();
+    }
+    [None, Some(Peer::Standby)].map(|host| {
+        let disk = world.disk(host);
+        disk.crash([Fault::Kill, Fault::PowerCut][fastrand::usize(..2)]);
+        disk.restart();
+        let read = |(name, length): (PathBuf, u64)| {
+            let mut contents = vec![0; length.try_into().unwrap()];
+            let file = disk.open(&name).unwrap().unwrap();
+            file.read_at(&mut contents, 0).unwrap();
+            (name, contents)
+        };
+        let files = disk.list().into_iter();
+        (files
+            .filter(|(name, _)| name != Path::new(RESERVE_FILE))
+            .map(read))
+        .collect()
+    })
+}
+
+/// Gives a standby a catch-up that keeps rewriting one block, and so moves to the spill.
+fn begin_spilling(standby: &Volume) -> io::Result<()> {
+    let replica = standby.replica();
+    replica.begin_catch_up()?;
+    for byte in 1..8 {
+        let data = vec![byte; 4096].into();
+        replica.apply(WriteOp::Data { offset: 0, data })?;
+    }
+    let mut checkpoint = replica.checkpoint().expect("the standby was seeded");
+    checkpoint.number += 1;
+    replica.save(checkpoint)
+}
+
+/// Opens a copy, and describes its data and what its replicas lack.
+fn recover(files: &Files) -> io::Result<String> {
+    let disk = Disk::default();
+    for (name, contents) in files {
+        disk.create(name)?.write_at(&[contents], 0)?;
+    }
+    let volume = Volume::open(Arc::new(disk))?.expect("it has an identity");
+    let whole = 0..volume.size_bytes();
+    let data = match volume.replica().open_snapshot(1 << 20)? {
+        Some(point) => point.read(whole).map_err(io::Error::other)?,
+        None => volume.image().read(whole)?,
+    };
+    let mut found = format!("data {}", blake3::hash(&data));
+    found += &format!(", durable at {}", volume.durable_position());
+    found += &format!(", epoch {}", volume.epochs().won);
+    if let Some(checkpoint) = volume.replica().checkpoint() {
+        found += &format!(", checkpoint {}", checkpoint.number);
+    }
+    for peer in volume.tracker().iter().flat_map(|it| it.peer_trackers()) {
+        let backlog = peer.backlog();
+        found += &format!(", {} lacks {} bytes", peer.peer(), backlog.dirty_bytes());
+    }
+    Ok(found)
+}
+
+/// Returns whether a copy is recovered differently if the files of `log` hold only zeroes.
+fn depends_on(files: &Files, log: &str) -> bool {
+    let mut blanked = files.clone();
+    for (name, contents) in &mut blanked {
+        if name.to_string_lossy().starts_with(log) {
+            contents.fill(0);
+        }
+    }
+    recover(&blanked).ok() != recover(files).ok()
+}
+
+/// Finds two copies that depend on each log, and encodes them with what this version recovers.
+fn make_golden() -> Vec<u8> {
+    let for_log = |log| {
+        let copies = (0..500).flat_map(crash_copies);
+        copies.filter(move |files| depends_on(files, log)).take(2)
+    };
+    let copies = LOGS.into_iter().flat_map(for_log);
+    let copies = Vec::from_iter(copies.map(|files| (recover(&files).unwrap(), files)));
+    lz4_flex::block::compress_prepend_size(&postcard::to_stdvec(&copies).unwrap())
+}
+
+#[test]
+fn the_crashed_copies_of_every_format_that_is_still_read_are_recovered() {
+    let present = golden_path("files", FILE_FORMAT, COPIES);
+    bless(&present, make_golden);
+    assert!(present.exists(), "{ADVICE}");
+    for format in FILE_FORMAT_MIN..=FILE_FORMAT {
+        let Ok(golden) = fs::read(golden_path("files", format, COPIES)) else {
+            continue;
+        };
+        let golden = lz4_flex::block::decompress_size_prepended(&golden).unwrap();
+        let copies: Vec<(String, Files)> = postcard::from_bytes(&golden).unwrap();
+        for (expected, files) in &copies {
+            let found = recover(files).unwrap_or_else(|error| error.to_string());
+            assert_eq!(found, *expected, "format {format}. {ADVICE}");
+        }
+        for log in LOGS {
+            let is_covered = copies.iter().any(|(_, files)| depends_on(files, log));
+            assert!(is_covered, "no copy of format {format} depends on {log}");
+        }
+    }
+}
