@@ -11,6 +11,7 @@ on_both_registries! {
     a_disk_is_made_grown_and_deleted_and_its_name_is_free_again,
     bad_input_is_refused_and_changes_nothing,
     a_disk_that_its_host_cannot_make_leaves_no_trace,
+    a_creation_is_confirmed_only_once_its_host_has_stored_its_epoch,
     of_racing_compare_and_swaps_exactly_one_wins,
     a_host_can_compare_and_swap_only_for_its_own_copies,
     lists_are_paged_and_filtered,
@@ -133,6 +134,24 @@ async fn a_disk_that_its_host_cannot_make_leaves_no_trace(cluster: Cluster) {
         cluster.client.disks(&DiskFilter::default()).await.unwrap(),
         []
     );
+}
+
+async fn a_creation_is_confirmed_only_once_its_host_has_stored_its_epoch(cluster: Cluster) {
+    // This is how a host reports if it crashed between winning its first epoch and storing that.
+    let ash = &cluster.agents["ash"];
+    ash.script(|report| {
+        for copy in &mut report.copies {
+            copy.epochs.won = Epoch::UNINITIALIZED;
+        }
+    });
+    let create = cluster.request(reqwest::Method::POST, "/v1/disks");
+    let create = create.header(wire::REQUEST_ID_HEADER, uuid::Uuid::new_v4().to_string());
+    let create = create.json(&request("db", 1 << 30, "ash"));
+    let first = create.try_clone().unwrap().send().await.unwrap();
+    assert_eq!(first.status(), reqwest::StatusCode::SERVICE_UNAVAILABLE);
+
+    ash.script(|_| {});
+    assert!(create.send().await.unwrap().status().is_success());
 }
 
 async fn of_racing_compare_and_swaps_exactly_one_wins(cluster: Cluster) {

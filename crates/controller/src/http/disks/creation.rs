@@ -18,7 +18,7 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::decide;
 use crate::failure::{ApiError, ApiResult};
-use crate::http::reply::{Reply, Routes, Shared};
+use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::store::RegistryUpdate;
 
 const SECTOR_BYTES: u64 = 512;
@@ -164,7 +164,8 @@ pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<Reg
         }))
 }
 
-/// Waits until the owner has claimed the disk, or the leader has given up on creating it.
+/// Waits until the owner has claimed the disk and stored its epoch, or the leader has given up on
+/// creating the disk.
 pub(super) async fn await_created(
     controller: &Controller,
     id: DiskId,
@@ -184,6 +185,23 @@ pub(super) async fn await_created(
         }
     });
     outcome.await?;
+    // A registry that was lost is rebuilt only from copies that have stored an epoch. Until its owner
+    // has, the disk could still be forgotten.
+    let has_stored_epoch = |cluster: &Cluster| {
+        let record = cluster.catalog.disks.get(&id).filter(|it| !it.deleted);
+        record.is_none_or(|record| {
+            let report = cluster.copy_report(&record.owner);
+            report.is_some_and(|copy| copy.epochs.won > Epoch::UNINITIALIZED)
+        })
+    };
+    if !controller
+        .wait_at_most(REPORT_TIMEOUT, has_stored_epoch)
+        .await
+    {
+        return Err(ApiError::unavailable(format!(
+            "disk {name} is recorded, but its host has not yet confirmed that it has the disk"
+        )));
+    }
     once_serving(controller, name).await
 }
 
