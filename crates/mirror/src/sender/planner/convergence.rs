@@ -70,9 +70,18 @@ impl Convergence {
 
     /// Returns the mode that a background move is to use from now on. It makes passes until little is
     /// left, and then mirrors for as long as the link has room. It never applies backpressure.
-    pub(crate) fn observe_in_background(&mut self, observation: Observation) -> Mode {
-        let is_near = observation.bytes_remaining <= observation.negligible_bytes;
-        let may_mirror = observation.is_scanned && is_near && !observation.is_window_full;
+    ///
+    /// Mirroring begins only while the stream `has_tokens`. On a full link its writes would only wait in
+    /// memory.
+    pub(crate) fn observe_in_background(
+        &mut self,
+        observation: Observation,
+        has_tokens: bool,
+    ) -> Mode {
+        let is_near =
+            observation.is_scanned && observation.bytes_remaining <= observation.negligible_bytes;
+        let has_room = !observation.is_window_full && (has_tokens || self.mode == Mode::Eager);
+        let may_mirror = is_near && has_room;
         self.mode = if may_mirror {
             Mode::Eager
         } else {
@@ -163,6 +172,32 @@ mod tests {
             modes(steps),
             [Passes, Passes, Passes, Passes, Converging, Converging]
         );
+    }
+
+    #[test]
+    fn a_background_move_mirrors_from_when_it_is_near_and_has_tokens_until_its_window_is_full() {
+        let mut convergence = Convergence::default();
+        let steps = [
+            (1 << 30, true, false),
+            (0, false, false),
+            (0, true, false),
+            (0, false, false),
+            (0, true, true),
+        ];
+        let modes = steps.map(|(bytes_remaining, has_tokens, is_window_full)| {
+            let observation = Observation {
+                pass: 2,
+                bytes_remaining,
+                is_scanned: true,
+                added_bytes: 0,
+                deferred_bytes: 0,
+                negligible_bytes: 32 << 20,
+                rewrites: 1.0,
+                is_window_full,
+            };
+            convergence.observe_in_background(observation, has_tokens)
+        });
+        assert_eq!(modes, [Passes, Passes, Eager, Eager, Passes]);
     }
 
     #[test]

@@ -123,7 +123,9 @@ impl Outbound {
             is_window_full,
         };
         let mode = match allowance.is_background {
-            true => self.convergence.observe_in_background(observation),
+            true => self
+                .convergence
+                .observe_in_background(observation, allowance.may_copy),
             false => self.convergence.observe(observation, now),
         };
         // A guest that is far ahead of a stalled peer would have to wait for all of that lag once
