@@ -25,6 +25,7 @@ mod protocol;
 mod receiver;
 mod sender;
 
+pub use pacing::arrivals::Arrivals;
 pub use pacing::bandwidth::SocketCounters;
 pub use pacing::cpu::CpuShare;
 pub use pacing::downlink::Downlink;

@@ -26,7 +26,7 @@ pub(crate) use record_cache::{CachedRecord, RecordCache};
 pub(crate) use registry::CasOutcome;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
-use tidewater_mirror::{Compression, CpuShare, Downlink, MoveQueue, PriorityTokenBucket};
+use tidewater_mirror::{Arrivals, Compression, CpuShare, Downlink, MoveQueue, PriorityTokenBucket};
 use tidewater_ownership::HostName;
 use tidewater_transport::Security;
 use tidewater_volume::storage::Reserve;
@@ -60,6 +60,8 @@ pub(crate) struct Context {
     pub downlink: Downlink,
     /// Keeps each move from costing anything until the moves ahead of it leave it room.
     pub moves: Arc<MoveQueue>,
+    /// Puts the background streams that arrive at this host after the moves.
+    pub arrivals: Arrivals,
     pub handoff_turns: HandoffTurns,
     pub forwarding: Forwarding,
     pub guests: Guests,
@@ -89,6 +91,7 @@ impl Context {
             cpu: Arc::new(CpuShare::new(config.compression_cpus)),
             downlink: Downlink::new(config.uplink),
             moves: Arc::default(),
+            arrivals: Arrivals::new(config.uplink),
             handoff_turns: HandoffTurns::default(),
             forwarding: Forwarding::default(),
             guests: Guests::default(),

@@ -286,12 +286,24 @@ impl HandoffTarget for Receiver {
     }
 
     fn pause_after(&self, bytes: u64) -> Duration {
-        let (link, now) = (&self.0.context.downlink, Instant::now());
-        let record = link.is_reserved(now).then(|| self.0.record_cache.record());
-        record.flatten().map_or(Duration::ZERO, |record| {
-            let is_standby = self.0.volume.replica().point().is_some();
-            link.count(&record.owner.host, is_standby, bytes, now)
-        })
+        let (context, now) = (&self.0.context, Instant::now());
+        let Some(record) = self.0.record_cache.record() else {
+            return Duration::ZERO;
+        };
+        let mut own = record.replicas().filter(|at| at.copy == self.0.id());
+        let is_background = own.any(|own| record.is_background(own));
+        let is_standby = !is_background && self.0.volume.replica().point().is_some();
+        let mut pause = Duration::ZERO;
+        if is_background {
+            pause = context.arrivals.background_pause(bytes, now);
+        } else if !is_standby {
+            context.arrivals.count_move(bytes, now);
+        }
+        if context.downlink.is_reserved(now) {
+            let from = &record.owner.host;
+            pause = pause.max(context.downlink.count(from, is_standby, bytes, now));
+        }
+        pause
     }
 
     fn bytes_received(&self) -> u64 {

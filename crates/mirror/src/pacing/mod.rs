@@ -5,9 +5,11 @@
 //! have on a host's drive at once, and [`precedence`] says which copy goes first there. [`turns`] says
 //! when a move that is behind others opens its stream. [`downlink`] keeps a share of what the host
 //! receives for its standbys. Nothing here does I/O.
+//! [`arrivals`] puts background streams last at their destination.
 //!
 //! `docs/pacing.md` relates these to the mechanisms that slow a guest.
 
+pub(crate) mod arrivals;
 pub(crate) mod awake;
 pub(crate) mod bandwidth;
 pub(crate) mod burst_limit;

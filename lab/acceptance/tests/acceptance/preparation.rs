@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_rig::{
     Builder, Cluster, CopyRole, Evacuation, FileSystem, MoveState, PowerLoss, Role, StandbyState,
-    TIMEOUT, have_root, wait_for, wait_until,
+    TIMEOUT, have_root, image, wait_for, wait_until,
 };
 
 use crate::evacuation::host;
@@ -183,6 +183,32 @@ fn a_later_move_and_a_later_standby_go_ahead_of_a_preparation() -> Result<()> {
         let meanwhile = sent()? - before;
         assert!(meanwhile < filled_bytes / 3, "it sent {meanwhile} bytes");
         (cluster.cli()).wait_for_standby("protected", StandbyState::Current)?;
+        Ok(())
+    })
+}
+
+#[test]
+fn a_move_from_another_host_goes_ahead_of_a_preparation_at_its_destination() -> Result<()> {
+    let hosts = three_hosts()?.args(Role::Agent, &["--uplink", "8MB"]);
+    run_scenario(hosts, |cluster| {
+        cluster.disk_with("large", "ash", Layout::scattered(GIB, 128 * MIB))?;
+        let moved = cluster.disk_with("moved", "birch", Layout::scattered(GIB, 64 * MIB))?;
+        cluster.operate("host cordon birch")?;
+        cluster.cli().evacuate(&["--host", "ash", "--prepare"])?;
+        let image = wait_for("the prepared copy", TIMEOUT, || {
+            cluster.image("large", "cedar")
+        })?;
+        wait_until("it to receive data", TIMEOUT, || {
+            Ok(image::allocated_bytes(&image)? > MIB)
+        })?;
+
+        let before = image::allocated_bytes(&image)?;
+        cluster.move_to("moved", "cedar")?;
+        let meanwhile = image::allocated_bytes(&image)? - before;
+        assert!(
+            meanwhile < moved.layout.filled_bytes() / 2,
+            "it got {meanwhile} bytes"
+        );
         Ok(())
     })
 }
