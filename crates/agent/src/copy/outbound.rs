@@ -185,7 +185,10 @@ impl Streams {
             }
             // `select_all` panics on an empty list, so it is built only if this branch is polled.
             _ = async { select_all(statuses).await }, if has_streams => {
-                if self.copy.status.borrow().outgoing_move.is_some() {
+                // An evacuation is waiting for a move, or for a standby's replacement to catch up.
+                let is_rehoming = (self.copy.record_cache.record())
+                    .is_some_and(|record| record.standby_locations().count() > 1);
+                if is_rehoming || self.copy.status.borrow().outgoing_move.is_some() {
                     self.copy.context.report_due.notify_one();
                 }
                 // The sync standby may be back, which lets the other streams start.

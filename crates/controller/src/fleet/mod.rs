@@ -290,6 +290,12 @@ impl Fleet {
             let before = previous.and_then(|previous| previous.moves.get(&report.id));
             before.is_none_or(|before| before.phase != report.phase)
         });
+        let has_seeded_replacement = report.standbys.iter().any(|standby| {
+            let before = previous.and_then(|previous| previous.standbys.get(&standby.copy));
+            catalog.index.rehoming.contains(&standby.disk)
+                && standby.caught_up
+                && before.is_none_or(|before| !before.caught_up)
+        });
         let has_retired_copy = report.copies.iter().any(|copy| {
             let before = previous.and_then(|previous| previous.copies.get(&copy.copy));
             let has_retired = |it: &CopyReport| it.state == CopyState::Stale && !it.is_retiring;
@@ -308,7 +314,7 @@ impl Fleet {
         self.apply_lag_bounds(catalog, host, &status, lag_bounds);
         self.apply_move_reports(catalog, host, &status);
         self.hosts.insert(host.clone(), status);
-        changed_phase || has_failed_creation || has_retired_copy
+        changed_phase || has_failed_creation || has_retired_copy || has_seeded_replacement
     }
 
     /// Raises the high-water marks of the host's live copies, and notes which standbys are seeded.
