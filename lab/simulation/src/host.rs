@@ -1,12 +1,11 @@
 //! One host, and the copy that it holds.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DiskId, Position};
-use tidewater_volume::storage::{Directory, Reserve, WithReserve};
-use tidewater_volume::{Identity, SnapshotReader, Volume};
+use tidewater_volume::storage::{Reserve, WithReserve};
+use tidewater_volume::{Identity, SnapshotReader, Succession, Volume};
 
 use crate::agent::Agent;
 use crate::disk::{Disk, Fault, Files, IMAGE};
@@ -106,13 +105,51 @@ fn boot(
     }
 }
 
+fn erase_identity(disk: &Disk) {
+    disk.restart();
+    Volume::erase_identity(disk).expect("the disk is sound");
+}
+
 impl Host {
     /// Creates a new copy on `disk`, over whatever bytes the image holds.
     pub(crate) fn install(disk: Disk, copy: CopyId, size_bytes: u64, has_faults: bool) -> Self {
-        disk.restart();
-        disk.remove(Path::new("identity"))
-            .and_then(|()| disk.sync())
-            .expect("the disk is sound");
+        erase_identity(&disk);
+        Self::start(disk, copy, size_bytes, has_faults)
+    }
+
+    /// Creates the standby that takes over the image of a former owner on `disk`. The power fails at
+    /// random moments meanwhile, and the copy must have its recovery point all the same.
+    pub(crate) fn succeed(
+        disk: Disk,
+        copy: CopyId,
+        size_bytes: u64,
+        succession: &Succession,
+    ) -> Self {
+        erase_identity(&disk);
+        succession.store(&disk).expect("the disk is sound");
+        while Volume::identify(&disk)
+            .expect("the disk is sound")
+            .is_none()
+        {
+            let stored = Succession::load(&disk).expect("the disk is sound");
+            let stored = stored.expect("a succession lasts until its copy exists");
+            disk.arm(Fault::PowerCut, fastrand::u32(..60));
+            Volume::create_successor(
+                Arc::new(disk.clone()),
+                &new_identity(copy),
+                size_bytes,
+                &stored,
+            )
+            .ok();
+            disk.heal();
+            disk.restart();
+        }
+        let host = Self::start(disk, copy, size_bytes, false);
+        assert_eq!(host.volume.replica().point(), succession.point);
+        host
+    }
+
+    fn start(disk: Disk, copy: CopyId, size_bytes: u64, has_faults: bool) -> Self {
         let (volume, reserve, _) = boot(&disk, &new_identity(copy), size_bytes, has_faults, |_| {
             Ok(())
         });

@@ -1,6 +1,7 @@
 //! Which host plays the owner's part: how that changes after a handoff, and the owner's restart.
 
 use tidewater_ownership::{CopyId, Epoch, Event, Position};
+use tidewater_volume::Succession;
 
 use super::{Peer, World, new_copy};
 use crate::agent::Agent;
@@ -75,13 +76,19 @@ impl World {
             .agent
             .standby_seed
             .filter(|_| old.volume.close().is_ok() && !old.disk.is_down());
-        *old = Host::install(old.disk.clone(), successor, old.volume.size_bytes(), false);
-        if let Some(seed) = standby_seed {
-            old.volume
-                .replica()
-                .become_standby(seed.checkpoint, seed.point)
-                .expect("the disk is sound");
-        }
+        let (disk, size_bytes) = (old.disk.clone(), old.volume.size_bytes());
+        *old = match standby_seed {
+            Some(seed) => {
+                let succession = Succession {
+                    predecessor: old.copy(),
+                    image: old.volume.identity().image.clone(),
+                    point: Some(seed.point),
+                    checkpoint: Some(seed.checkpoint),
+                };
+                Host::succeed(disk, successor, size_bytes, &succession)
+            }
+            None => Host::install(disk, successor, size_bytes, false),
+        };
     }
 
     fn open_new_owner(&mut self) {

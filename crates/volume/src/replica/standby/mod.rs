@@ -427,14 +427,6 @@ impl Replica {
         Ok(())
     }
 
-    /// Makes a new copy a standby at `point`. Its image must be known to equal that point, as a
-    /// former owner's does after a handoff.
-    pub fn become_standby(&self, checkpoint: Checkpoint, point: RecoveryPoint) -> io::Result<()> {
-        self.state
-            .update(|state| state.checkpoint = Some(checkpoint))?;
-        self.store_point(point, Staging::Nothing)
-    }
-
     /// Fails if writes of the running stream have been lost to damage.
     fn expect_no_damage(&self) -> io::Result<()> {
         match self.has_dropped_damage.load(SeqCst) {
