@@ -204,7 +204,9 @@ fn candidates<'a>(
 fn is_occupied(disk: &Disk, host: &HostName, purpose: Purpose) -> bool {
     let is_standby = disk.standby.as_ref() == Some(host);
     let is_destination = disk.job.as_ref().is_some_and(|job| job.to == *host);
-    disk.replacement.as_ref() == Some(host)
+    // A standby that returns supersedes any replacement that was prepared for it.
+    let is_returning = purpose == Purpose::Standby && disk.standby_home.is_some();
+    (disk.replacement.as_ref() == Some(host) && !is_returning)
         || match purpose {
             Purpose::Standby => is_standby || is_destination,
             Purpose::Move if disk.standby_differs => is_standby,

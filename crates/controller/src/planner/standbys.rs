@@ -4,7 +4,7 @@
 //! A *promotion* hands it to its standby, which has the data already. The source's image is then the
 //! standby, and is replaced like any other that must leave. Both ways copy the disk once, but a
 //! promotion has the standby's host send it. So each disk takes the way whose links are free sooner.
-//! journal/protected-disks.md has the reasoning and the figures.
+//! journal/protected-disks.md has the reasoning.
 
 use std::collections::BTreeMap;
 
@@ -173,9 +173,12 @@ impl Round {
                 .replacement
                 .as_ref()
                 .and_then(|host| self.sites.hosts.get(host));
-            let is_under_way = replacement.is_some_and(|site| site.up && !site.evacuating);
-            let is_preparing =
-                (disk.standby.as_ref()).is_some_and(|host| self.sites.is_preparing(host));
+            // A return does not wait for a replacement that is only prepared.
+            let is_returning = disk.standby_home.is_some();
+            let is_under_way = replacement.is_some_and(|site| site.up && !site.evacuating)
+                && !(is_returning && disk.background_replacement);
+            let is_preparing = !is_returning
+                && (disk.standby.as_ref()).is_some_and(|host| self.sites.is_preparing(host));
             // A move that is only prepared may not start for hours.
             let moves_first = disk
                 .order
@@ -185,7 +188,7 @@ impl Round {
             }
             let beside_siblings = (disk.vm.as_ref())
                 .and_then(|vm| hosts_of_vms.get(vm))
-                .filter(|host| self.suits_standby(disk, host));
+                .filter(|host| !is_returning && self.suits_standby(disk, host));
             let choice = match beside_siblings {
                 Some(host) => Ok(host.clone()),
                 None => place_together(&self.sites, &[disk], Purpose::Standby, &self.links),

@@ -111,3 +111,21 @@ fn a_prepared_copy_leaves_a_destination_that_is_to_be_emptied() {
     let step = first_step(preparing(["s", "a"]), true);
     assert!(matches!(step, Some(Step::Withdraw(_))), "{step:?}");
 }
+
+#[test]
+fn a_standby_returns_at_once_although_its_host_is_being_prepared() {
+    for prepared_on in [None, Some("home"), Some("other")] {
+        let mut all = disks("a", 0..1);
+        all[0] = Disk {
+            order: None,
+            standby: Some(host("s")),
+            standby_must_leave: true,
+            standby_home: Some(host("home")),
+            replacement: prepared_on.map(host),
+            background_replacement: prepared_on.is_some(),
+            ..all[0].clone()
+        };
+        let decisions = plan(preparing(["a", "s", "home", "other"]), all).decisions;
+        assert_eq!(decisions[0][0].steps, [Step::RehomeStandby(host("home"))]);
+    }
+}

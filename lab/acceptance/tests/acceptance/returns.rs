@@ -451,3 +451,30 @@ fn a_standby_that_takes_over_from_a_dead_owner_has_no_record() -> Result<()> {
         ensure_returned(cluster, &guest, 0)
     })
 }
+
+#[test]
+fn a_return_goes_ahead_of_a_preparation_of_the_host_that_it_leaves() -> Result<()> {
+    for is_standby in [false, true] {
+        run_scenario(three_hosts()?.host("dogwood", "south"), |cluster| {
+            let first_owner = if is_standby { "cedar" } else { "ash" };
+            let guest = cluster.disk_with("db", first_owner, layout())?;
+            if is_standby {
+                cluster.cli().standby_add("db", &["--to", "ash"])?;
+                (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+            }
+            let copys_host = if is_standby { standby_host } else { owner };
+            let id = evacuate(cluster, &guest)?;
+            let away = copys_host(cluster)?;
+            cluster.operate(&format!("evacuate --host {away} --prepare --wait"))?;
+            change(cluster, &guest)?;
+
+            return_and_wait(cluster, &id)?;
+            assert_eq!(copys_host(cluster)?, "ash");
+            if is_standby {
+                cluster.operate("standby promote db")?;
+            }
+            ensure_returned(cluster, &guest, 1)
+        })?;
+    }
+    Ok(())
+}
