@@ -288,6 +288,39 @@ fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
     })
 }
 
+#[test]
+fn each_host_may_be_evacuated_upgraded_and_given_its_disks_back() -> Result<()> {
+    run_scenario(old_cluster()?, |cluster| {
+        let mut guests = Guests {
+            cluster,
+            running: BTreeMap::new(),
+        };
+        guests.start("plain", "ash", "dogwood", Pattern::Overlapping)?;
+        guests.start("protected", "ash", "dogwood", Pattern::FlushHeavy)?;
+        guests.start("other", "birch", "dogwood", Pattern::Random)?;
+        cluster.cli().standby_add("protected", &["--to", "cedar"])?;
+        (cluster.cli()).wait_for_standby("protected", StandbyState::Current)?;
+        let placement = || -> Result<Vec<_>> {
+            let disks = cluster.cli().disks()?.into_iter();
+            Ok(Vec::from_iter(disks.map(|disk| {
+                (disk.name, disk.owner, disk.standby.map(|it| it.host))
+            })))
+        };
+        let before = placement()?;
+
+        run_as(cluster, leader(cluster)?, NEW)?;
+        for host in ["ash", "birch", "cedar", "dogwood"] {
+            let id = cluster.cli().evacuate(&["--host", host, "--wait"])?.id;
+            run_as(cluster, cluster.node(host), NEW)?;
+            cluster.operate(&format!("evacuation return {id} --wait"))?;
+            assert_eq!(placement()?, before, "after {host} was upgraded");
+            guests.ensure_all_is_well()?;
+        }
+        cluster.operate("upgrade finish")?;
+        guests.stop_and_verify()
+    })
+}
+
 /// Returns the size of everything under `directory`, and when it was last written.
 fn describe_files(directory: &Path) -> Result<BTreeMap<PathBuf, String>> {
     let mut files = BTreeMap::new();

@@ -60,7 +60,9 @@ impl Tracker {
             return Ok(Some(own).filter(fits));
         }
         let mut unused = (self.peer_trackers().into_iter()).filter(|other| !other.has_stream());
-        let Some(record) = unused.find(fits) else {
+        // The previous file format has no entry for a transfer.
+        let can_transfer = !cfg!(feature = "previous-version");
+        let Some(record) = unused.find(fits).filter(|_| can_transfer) else {
             return Ok(None);
         };
         let mut logs = block_on(self.lock_logs_between_batches())?;
