@@ -357,6 +357,10 @@ pub enum Order {
     Prepare(String),
     /// `evacuation cancel`.
     Cancel(String),
+    /// `evacuation return`, for an evacuation of this host.
+    Return(String),
+    /// `host wait --safe`, for this host.
+    AwaitSafe(String),
     /// Any other command, described by its words.
     Other(String),
 }

@@ -117,6 +117,10 @@ impl Counts {
             );
         }
         self.add(
+            "handoffs:evacuated-to-standby",
+            evacuations_to_standby(disk),
+        );
+        self.add(
             "lag-alerts",
             disk.lag_alerts.iter().filter(|seen| seen.value).count() as u64,
         );
@@ -145,6 +149,8 @@ impl Counts {
                 }
                 Order::Verify => self.add("verifies", 1),
                 Order::Other(what) if what.starts_with("evacuate") => self.add("evacuations", 1),
+                Order::Return(_) => self.add("returns", 1),
+                Order::AwaitSafe(_) => self.add("safe-hosts", 1),
                 Order::Prepare(_) => self.add("preparations", 1),
                 Order::ForceStart => self.add("forced-starts", 1),
                 Order::Waive => self.add("waivers", 1),
@@ -257,6 +263,24 @@ impl Counts {
         };
         targets.0.iter().filter_map(shortfall).collect()
     }
+}
+
+/// Counts the completed moves of evacuations that went to the host on which the disk's standby was
+/// last seen while their source was the owner.
+fn evacuations_to_standby(disk: &DiskHistory) -> u64 {
+    let mut counted = BTreeSet::new();
+    let completed = disk.moves.iter().filter(|seen| {
+        seen.value.state == MoveState::Completed
+            && (seen.value.other.get("evacuation")).is_some_and(|id| id.is_string())
+            && counted.insert(&seen.value.id)
+    });
+    let to_standby = completed.filter(|seen| {
+        let mut earlier = (disk.views.iter()).filter(|view| view.span.end < seen.span.start);
+        let last = earlier.rfind(|view| view.value.owner == seen.value.from);
+        let standby = last.and_then(|view| view.value.standby.as_ref());
+        standby.map(|standby| &standby.host) == seen.value.to.as_ref()
+    });
+    to_standby.count() as u64
 }
 
 /// `NAME=N,...`

@@ -7,12 +7,12 @@
 mod activity;
 mod attachments;
 mod counts;
+mod evacuations;
 mod fences;
 mod handoffs;
 mod ledger;
 mod moves;
 mod ownership;
-mod preparations;
 mod reads;
 mod restores;
 mod stalls;
@@ -57,6 +57,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         let ledger = Ledger::new(disk, &history.faults, &owners);
         ownership::check(disk, &owners, &handoffs, &mut findings);
         moves::check(disk, history, &owners, &handoffs, &mut findings);
+        evacuations::check_safe_hosts(history, &owners, &restores, &mut findings);
         let points = standby::check(disk, &history.faults, &restores, &ledger, &mut findings);
         reads::check(disk, &ledger, points, &mut findings);
         let attachments = Attachments::new(disk, &restores);

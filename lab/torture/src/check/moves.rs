@@ -6,9 +6,9 @@ use std::collections::HashMap;
 use tidewater_rig::{CopyRole, Move, MoveState, StandbyMode, StandbyState};
 
 use super::{
+    evacuations::{has_given_way, is_only_prepared},
     handoffs::{Handoffs, decision},
     ownership::Owners,
-    preparations::{has_given_way, is_only_prepared},
     restores::Restores,
     verdict::{Breach, Findings},
 };

@@ -50,7 +50,7 @@ impl<'a> Owners<'a> {
     }
 
     /// Returns the first view that began after `span` had ended.
-    fn after(&self, span: Span) -> Option<&'a Seen<Disk>> {
+    pub(super) fn after(&self, span: Span) -> Option<&'a Seen<Disk>> {
         let count = self
             .by_start
             .partition_point(|view| view.span.start <= span.end);

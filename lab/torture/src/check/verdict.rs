@@ -39,6 +39,8 @@ pub enum Breach {
     PromotionRefused,
     /// `disk verify` found copies that differ.
     VerifyFailed,
+    /// `host wait --safe` exited 0 for a host that owned a disk all the while.
+    UnsafeHost,
     /// `disk attach` with no flag succeeded while the disk was attached to another host.
     SecondAttachment,
     /// A plain export's write was acknowledged, or landed, while the disk was attached.

@@ -1,10 +1,13 @@
-//! An operator's evacuations, of which some are prepared first.
+//! An operator's evacuations, of which some are prepared first, and some are returned.
+
+use std::time::Duration;
 
 use anyhow::Result;
+use tidewater_rig::{Cli, Evacuation, wait_until};
 
-use super::{Operator, outcome, uncordon};
+use super::{Operator, TIMEOUT, outcome, uncordon};
 use crate::{
-    harness::{may_fail, sleep_ms},
+    harness::{Aim, may_fail, sleep_ms},
     history::{Command, Order, Seen},
 };
 
@@ -12,6 +15,18 @@ impl Operator<'_> {
     /// Orders `host` emptied, which starts its preparation if it has one.
     pub(super) fn evacuate(&mut self, host: &str) -> Result<()> {
         self.empty(host, &["evacuate", "--host", host])
+    }
+
+    /// Orders the `owner` of this protected disk emptied, and offers the handoff to its `standby` as a
+    /// target for faults.
+    pub(super) fn evacuate_to_standby(&mut self, owner: &str, standby: &str) -> Result<()> {
+        uncordon(self.harness, standby);
+        self.harness.offer(Aim::Handoff {
+            disk: self.subject.name.clone(),
+            from: owner.into(),
+            to: standby.into(),
+        });
+        self.evacuate(owner)
     }
 
     /// Prepares the evacuation of `host`. A little later it usually starts that evacuation, and otherwise
@@ -39,6 +54,37 @@ impl Operator<'_> {
             }),
             _ => self.empty(host, &["evacuation", "start", id]),
         }
+    }
+
+    /// Empties `host`, waits a little for it to be safe to power off, and brings everything back to it.
+    pub(super) fn evacuate_and_return(&mut self, host: &str) -> Result<()> {
+        let order = Order::Other(format!("evacuate {host}"));
+        let evacuation = self.order(order, |cli| cli.evacuate(&["--host", host]));
+        if let Ok(Evacuation { id, .. }) = evacuation {
+            let patience = Duration::from_millis(self.random.u64(200..2000));
+            may_fail(self.order(Order::AwaitSafe(host.into()), |cli| {
+                (cli.with_timeout(patience)).run(&["host", "wait", host, "--safe"])
+            }));
+            self.watch_evacuation(&id);
+            let returned = self.order(Order::Return(host.into()), |cli| {
+                cli.json(&["evacuation", "return", &id])
+            });
+            if let Ok(Evacuation { id, .. }) = returned {
+                self.watch_evacuation(&id);
+                may_fail(self.audit());
+            }
+        }
+        uncordon(self.harness, host);
+        self.list_moves()
+    }
+
+    /// Leaves an evacuation's moves alone for a few seconds, or until it has ended.
+    fn watch_evacuation(&self, id: &str) {
+        may_fail(wait_until("the evacuation to end", TIMEOUT, || {
+            self.harness.view(&self.subject.name)?;
+            let show = |cli: &Cli| cli.json::<Evacuation>(&["evacuation", "show", id]);
+            Ok(!self.harness.ask(show).value?.other["ended_at"].is_null())
+        }));
     }
 
     /// Gives a `command` that empties `host`, and soon tries to let that host take disks again.

@@ -191,10 +191,12 @@ impl Operator<'_> {
                 self.order(Order::Promote, |cli| cli.standby_promote(name))?;
                 self.audit()
             }
+            (30..36, Some(standby)) => self.evacuate_to_standby(&view.owner, &standby.host),
             (40..48, _) => self.order(Order::Verify, |cli| cli.disk_verify(name)),
             (48..54, _) => self.recover(&view),
             (54, _) => self.evacuate(&view.owner),
             (55..58, _) => self.prepare_evacuation(&view.owner),
+            (58..61, _) => self.evacuate_and_return(&view.owner),
             _ => self.start_move(Some(host).filter(|host| *host != view.owner)),
         }
     }

@@ -1,10 +1,10 @@
 //! Each promise is broken by one short history, and kept by its nearest honest neighbour.
 
 mod destroyed_replicas;
+mod evacuations;
 mod excuses;
 mod fences;
 mod forced_starts;
-mod preparations;
 mod scenario;
 mod unreadable;
 

@@ -1,9 +1,14 @@
-//! What a prepared evacuation may do to its moves: it hands no disk over until it is started, and its
-//! moves end early only if something has asked for that.
+//! Checks evacuations. One that is prepared hands no disk over until it is started, and moves end early
+//! only if something has asked for that. A host that owns a disk is never called safe to power off.
 
 use tidewater_rig::Move;
 
-use super::handoffs::Handoffs;
+use super::{
+    handoffs::Handoffs,
+    ownership::Owners,
+    restores::Restores,
+    verdict::{Breach, Findings},
+};
 use crate::history::{Command, DiskHistory, History, Order, Outcome, SECOND, Seen, Span};
 
 /// Every operator's commands that may have taken effect. An evacuation concerns every disk, but is
@@ -11,6 +16,27 @@ use crate::history::{Command, DiskHistory, History, Order, Outcome, SECOND, Seen
 fn commands(history: &History) -> impl Iterator<Item = &Command> {
     let all = history.disks.values().flat_map(|disk| &disk.commands);
     all.filter(|command| !matches!(command.outcome, Outcome::Refused(_)))
+}
+
+/// Checks that `host wait --safe` never exited 0 between two views of one epoch on that host.
+pub(super) fn check_safe_hosts(
+    history: &History,
+    owners: &Owners,
+    restores: &Restores,
+    findings: &mut Findings,
+) {
+    for command in commands(history).filter(|it| it.outcome == Outcome::Done) {
+        let span = command.span;
+        if let Order::AwaitSafe(host) = &command.order
+            && let Some((before, after)) = owners.before(span).zip(owners.after(span))
+            && before.value.owner == *host
+            && before.value.epoch == after.value.epoch
+            && !restores.overlap(span)
+        {
+            let evidence = || format!("{command:?}: {}", owners.describe(span));
+            findings.add(Breach::UnsafeHost, span.end, evidence);
+        }
+    }
 }
 
 fn evacuation_id(job: &Move) -> Option<String> {
@@ -33,7 +59,8 @@ pub(super) fn is_only_prepared(end: &Seen<Move>, history: &History, handoffs: &H
 }
 
 /// Whether a move that was aborted during `life` names a cause that an operator has given. Any move may
-/// end with its evacuation, but only a background move gives way to other commands.
+/// end with its evacuation, and a return's move ends if its destination is evacuated again. Only a
+/// background move gives way to other commands.
 pub(super) fn has_given_way(
     end: &Seen<Move>,
     life: Span,
@@ -62,12 +89,25 @@ pub(super) fn has_given_way(
         })
     };
     let until_end = Span { start: 0, ..life };
+    let returns = commands(history).filter_map(|command| match &command.order {
+        Order::Return(host) if command.span.start < life.end => Some((host, command.span.start)),
+        _ => None,
+    });
+    let returns = Vec::from_iter(returns);
     let is_evacuated = |to: &String| {
         says(&format!("{to} is being evacuated"))
             && handoffs.first_evacuation(to, until_end).is_some()
     };
-    job.other.get("background").is_some_and(|it| it == true)
-        && (says("took its place") && was_ordered("move start")
-            || says("was chosen for the disk's standby") && was_ordered("standby add")
-            || job.to.as_ref().is_some_and(is_evacuated))
+    let is_emptied_again = |&(host, start): &(&String, _)| {
+        job.to.as_ref() == Some(host)
+            && says(&format!("{host} is no longer to be filled"))
+            && (handoffs.first_evacuation(host, Span { start, ..life })).is_some()
+    };
+    if job.other.get("background").is_none_or(|it| it != true) {
+        return evacuation_id(job).is_some() && returns.iter().any(is_emptied_again);
+    }
+    let is_returning = returns.iter().any(|(host, _)| **host != job.from);
+    says("took its place") && (was_ordered("move start") || is_returning)
+        || says("was chosen for the disk's standby") && was_ordered("standby add")
+        || job.to.as_ref().is_some_and(is_evacuated)
 }

@@ -1,7 +1,7 @@
-//! Histories with a prepared evacuation of ash.
+//! Histories with evacuations, of a disk that starts on ash.
 
 use super::scenario::{Scenario, breaches};
-use crate::check::Breach::MoveFaked;
+use crate::check::Breach::{MoveFaked, UnsafeHost};
 use crate::history::{Order, Outcome};
 
 /// Shows the evacuation's move to birch.
@@ -59,4 +59,47 @@ fn a_move_gives_way_only_to_a_command_that_was_given() {
         let found = abort(order, Outcome::Done, own_error, false);
         assert_eq!(found.is_empty(), matches!(order, Order::Cancel(_)));
     }
+}
+
+#[test]
+fn a_returns_move_ends_only_if_its_destination_is_evacuated_after_the_return() {
+    let abort = |before: &str, returned: &str, after: &str| {
+        breaches(|scenario| {
+            scenario.evacuate(before);
+            scenario.order(Order::Return(returned.into()), Outcome::Done);
+            show_prepared(scenario, "copying", None, false);
+            scenario.evacuate(after);
+            let error = Some("birch is no longer to be filled");
+            show_prepared(scenario, "aborted", error, false);
+        })
+    };
+    assert_eq!(abort("birch", "birch", "birch"), []);
+    assert_eq!(abort("birch", "birch", "cedar"), [MoveFaked]);
+    assert_eq!(abort("cedar", "cedar", "birch"), [MoveFaked]);
+}
+
+#[test]
+fn a_return_replaces_only_a_prepared_move() {
+    let abort = |background| {
+        breaches(|scenario| {
+            show_prepared(scenario, "ready", None, background);
+            scenario.order(Order::Return("cedar".into()), Outcome::Done);
+            let error = Some("move 7 took its place");
+            show_prepared(scenario, "aborted", error, background);
+        })
+    };
+    assert_eq!(abort(true), []);
+    assert_eq!(abort(false), [MoveFaked]);
+}
+
+#[test]
+fn a_host_that_owns_a_disk_is_never_called_safe() {
+    let wait_for = |host: &str| {
+        breaches(|scenario| {
+            scenario.order(Order::AwaitSafe(host.into()), Outcome::Done);
+            scenario.show(1, "ash", 0.0);
+        })
+    };
+    assert_eq!(wait_for("birch"), []);
+    assert_eq!(wait_for("ash"), [UnsafeHost]);
 }
