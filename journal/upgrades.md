@@ -66,6 +66,9 @@ never replaces the real executable, and it is not optimised. It took 38 s on two
 Version 8 and file format 3 were never released. They are defined as version 9 without zstd and prepared evacuations, and format 4 without one kind
 of log entry, so that the first release already runs its code for older peers. Later, a test holds the old build to the previous release's golden file.
 
+A second test follows the way in which most operators will upgrade: each host in turn is evacuated, upgraded, and given its disks back. The old build cannot log the transfer of a
+[change record](returns.md), so it compares hashes.
+
 The mutant `zstd-to-old-peer` makes the old agent log that a frame cannot be decoded, and `feature-before-upgrade` stores a record too early. The test catches both.
 
 ## Golden files
