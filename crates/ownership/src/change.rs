@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::attachments::{AttachMode, AttachmentNumber, NewcomerStep};
-use crate::ids::{CopyId, Epoch, HostName, MoveId, Position};
+use crate::ids::{CopyId, DiskId, Epoch, HostName, MoveId, Position};
 use crate::record::{CopyLocation, Difference, KeepReason, Mode, Move, MoveStats};
 
 /// One change to a [`crate::DiskRecord`], which [`crate::DiskRecord::apply`] carries out or
@@ -185,6 +185,9 @@ pub enum Change {
     PrepareReplacement(CopyLocation),
     /// Turns a background replacement into an ordinary one.
     ActivateReplacement,
+    /// Sets [`crate::DiskRecord::protected_with`]. An empty list takes the disk out of its unit.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    ProtectWith(Vec<DiskId>),
 }
 
 impl Change {

@@ -86,6 +86,12 @@ pub struct DiskRecord {
     /// disk is known to have had. See [`DiskRecord::last_known_owner`].
     #[serde(default)]
     pub known_owner: Option<(Epoch, HostName)>,
+    /// If the disk's VM is protected as a unit, these are the disks of that unit, including this one.
+    /// Their standbys belong on one host, and have points in common. The list outlasts a standby that
+    /// is lost.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub protected_with: Vec<DiskId>,
 }
 
 /// The data that a disk's first copy starts with.
@@ -360,6 +366,7 @@ impl DiskRecord {
             attachments: Attachments::default(),
             deleted: false,
             known_owner: None,
+            protected_with: Vec::new(),
         }
     }
 
@@ -469,6 +476,11 @@ impl DiskRecord {
         self.standby
             .iter()
             .flat_map(|standby| std::iter::once(&standby.location).chain(&standby.replacement))
+    }
+
+    /// Returns whether the standby must keep a point in common with the standbys of other disks.
+    pub fn needs_common_point(&self) -> bool {
+        self.protected_with.len() > 1
     }
 
     /// Returns the copies that the owner mirrors its writes to.

@@ -27,6 +27,7 @@ impl DiskRecord {
             retired.discard |= retired.kept.is_none();
         }
         self.differences.clear();
+        self.protected_with.clear();
         self.deleted = true;
         ended
     }

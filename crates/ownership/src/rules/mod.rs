@@ -124,6 +124,7 @@ impl DiskRecord {
             }
             Change::ActivateReplacement => self.standby_mut()?.background_replacement = false,
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
+            Change::ProtectWith(disks) => self.protected_with.clone_from(disks),
 
             Change::Verified { equal, found } => self.store_verification(equal, found),
             Change::Discard { copy } => self.discard(*copy)?,
