@@ -2,8 +2,10 @@
 //!
 //! QEMU emulates the processor, so they need neither KVM nor root.
 
+mod boot;
 mod files;
 mod machine;
 
+pub use boot::{make_boot_files, repository};
 pub use files::{Files, check_file_system, make_file_system};
-pub use machine::{Machine, repository};
+pub use machine::Machine;

@@ -4,37 +4,17 @@ use std::cell::Cell;
 use std::fs;
 use std::io::Write;
 use std::os::unix::net::UnixStream;
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_rig::{Place, Process, Run, Sandbox, TIMEOUT, wait_for};
+use tidewater_rig::{Place, Process, Sandbox, TIMEOUT, wait_for};
 
+use crate::boot::{make_boot_files, unpacked_packages};
 use crate::files::Files;
-
-/// `$1` has Debian's packages, unpacked, and `$2` has the guest's init. The modules are numbered in
-/// the order in which they load.
-const MAKE_INITRD: &str = r#"
-set -e
-cd "$2"
-mkdir bin dev mnt modules proc sys tmp
-chmod +x init
-cp "$1"/bin/busybox bin
-for module in _ring '' _pci_modern_dev _pci_legacy_dev _pci _blk; do
-  cp "$(find "$1"/lib/modules -name "virtio$module.ko")" modules/$((number += 1)).ko
-done
-find . | bin/busybox cpio -o -H newc >../initrd
-cp "$1"/boot/vmlinuz-* ../kernel
-"#;
 
 /// Not a multiple of 64 pages. With one, QEMU 7.2 now and then leaves an emulated processor's last
 /// writes out of a migration, whatever the disk is. `journal/guests.md` has the counts.
 const MEMORY: &str = "262152K";
-
-/// The root of this checkout.
-pub fn repository() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
-}
 
 /// A Linux guest that takes shell commands on a serial port.
 ///
@@ -55,15 +35,8 @@ pub struct Machine<'a> {
 impl<'a> Machine<'a> {
     /// Prepares the guest's kernel and initial file system, but does not boot it.
     pub fn new(sandbox: &'a Sandbox, name: &str, host: &str) -> Result<Self> {
-        Command::new(repository().join("scripts/fetch-guest")).run()?;
-        let tools = repository().join(".cache/guest").canonicalize()?;
-        let root = sandbox.path(name).join("root");
-        fs::create_dir_all(&root)?;
-        fs::write(root.join("init"), include_str!("init.sh"))?;
-        Command::new("sh")
-            .args(["-c", MAKE_INITRD, "sh"])
-            .args([&tools, &root])
-            .run()?;
+        let tools = unpacked_packages()?;
+        make_boot_files(&sandbox.path(name), include_str!("init.sh"))?;
         let name = name.into();
         let host = host.into();
         Ok(Self {

@@ -1,0 +1,247 @@
+//! The hosts, and what an operator does to the VMs on them.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+use std::{env, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::Value;
+use tidewater_guests::{make_boot_files, repository};
+use tidewater_rig::{
+    Authority, Cli, Container, Containers, Run, TIMEOUT, built_binary, have_root, wait_until,
+};
+
+use crate::console::Vm;
+use crate::domain::{self, Storage};
+
+/// The hosts' names. Each has an agent, a controller, a member of etcd and libvirtd.
+pub const HOSTS: [&str; 3] = ["ash", "birch", "cedar"];
+
+/// Each host has a rack to itself, so that etcd keeps its majority while a rack is down.
+const RACKS: [&str; 3] = ["north", "east", "south"];
+
+/// The size of each test VM's disks.
+const DISK_SIZE: &str = "64M";
+
+/// One command may wait for several emulated VMs to migrate, on a machine that is busy.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Makes a key with which root on any host may log in to the others.
+const MAKE_SSH_KEY: &str = "
+mkdir ssh
+ssh-keygen -q -t ed25519 -N '' -f ssh/id_ed25519
+cp ssh/id_ed25519.pub ssh/authorized_keys
+printf '%s\\n' 'StrictHostKeyChecking no' 'LogLevel ERROR' 'ConnectTimeout 5' >ssh/config
+";
+
+/// A running cluster of three hosts.
+#[derive(Debug)]
+pub struct Site {
+    hosts: Vec<Container>,
+    cli: Cli,
+    authority: Authority,
+    containers: Containers,
+}
+
+impl Site {
+    /// Starts the hosts, runs `scenario`, and keeps the logs if it fails. Without root the scenario
+    /// is skipped.
+    ///
+    /// `TIDEWATER_LIBVIRT_ROOT=libvirt-stock` selects the Debian release's own libvirt and QEMU.
+    pub fn run(scenario: impl FnOnce(&Self) -> Result<()>) -> Result<()> {
+        if !have_root() {
+            return Ok(());
+        }
+        let root = env::var("TIDEWATER_LIBVIRT_ROOT");
+        let containers = Containers::with_root(root.as_deref().unwrap_or("libvirt"))?;
+        let started = start(&containers);
+        let (hosts, cli, authority) = containers.sandbox().explain(started)?;
+        let site = Self {
+            hosts,
+            cli,
+            authority,
+            containers,
+        };
+        let result = site.await_hosts().and_then(|()| scenario(&site));
+        site.containers.sandbox().explain(result)
+    }
+
+    /// The operator's command line, on a workstation that is none of the hosts.
+    pub fn cli(&self) -> &Cli {
+        &self.cli
+    }
+
+    /// The cluster's certificate authority. What it issues has the same path on every host.
+    pub fn authority(&self) -> &Authority {
+        &self.authority
+    }
+
+    /// The hosts' network, power supply, logs and shared directory.
+    pub fn containers(&self) -> &Containers {
+        &self.containers
+    }
+
+    /// One of [`HOSTS`], on which a test can run `virsh` and `systemctl`.
+    ///
+    /// # Panics
+    /// If there is no such host.
+    pub fn host(&self, name: &str) -> &Container {
+        let found = self.hosts.iter().find(|host| host.name() == name);
+        found.unwrap_or_else(|| panic!("{name} is not one of {HOSTS:?}"))
+    }
+
+    /// Waits until the controllers count every host as up.
+    pub fn await_hosts(&self) -> Result<()> {
+        wait_until("every host to be up", TIMEOUT, || {
+            Ok(self.cli.hosts()?.iter().filter(|host| host.up).count() == HOSTS.len())
+        })
+    }
+
+    /// Creates Tidewater disks with empty file systems on `host`, and boots a VM that uses them. The
+    /// domain starts with its host, as a production VM would.
+    pub fn start_vm(&self, name: &str, host: &str, disks: &[&str]) -> Result<Vm> {
+        let create = |disk: &&str| {
+            let path = self.make_image(host, disk, "raw")?;
+            self.host(host).shell(&format!("chown tidewater {path}"))?;
+            self.cli.run(&[
+                "disk", "import", disk, "--path", &path, "--host", host, "--vm", name,
+            ])?;
+            let attachment: Value = self.cli.json(&["disk", "attach", disk, "--host", host])?;
+            let socket = attachment["socket"].as_str().context("no socket")?;
+            Ok(Storage::Socket(socket.into()))
+        };
+        let disks: Vec<_> = disks.iter().map(create).collect::<Result<_>>()?;
+        self.start_domain(name, host, &disks)
+    }
+
+    /// Makes an image on `host` that holds an empty ext4, and returns its path. `format` is `raw` or
+    /// `qcow2`.
+    pub fn make_image(&self, host: &str, name: &str, format: &str) -> Result<String> {
+        let path = format!("/srv/images/{name}.{format}");
+        self.host(host).shell(&format!(
+            "mkfs.ext4 -q -b 4096 {path}.new {DISK_SIZE}
+             qemu-img convert -f raw -O {format} {path}.new {path}
+             rm {path}.new; sync {path} /srv/images"
+        ))?;
+        Ok(path)
+    }
+
+    /// Defines a domain on `host` with `disks`, boots it, and waits until it writes.
+    pub fn start_domain(&self, name: &str, host: &str, disks: &[Storage]) -> Result<Vm> {
+        let log = self.containers.sandbox().log_path(&format!("vm-{name}"));
+        fs::write(&log, "")?;
+        let definition = self.definition_path(name);
+        let boot_files = self.containers.shared_directory().join("boot");
+        fs::write(&definition, domain::xml(name, disks, &boot_files))?;
+        self.host(host).shell(&format!(
+            "virsh define {}; virsh autostart {name}; sync -f /srv; virsh start {name}",
+            definition.display()
+        ))?;
+        let vm = Vm {
+            name: name.into(),
+            log,
+            disk_count: disks.len(),
+        };
+        vm.wait_for_boot(1)?;
+        Ok(vm)
+    }
+
+    /// The file from which a domain was first defined. It has the same path on every host.
+    pub fn definition_path(&self, name: &str) -> PathBuf {
+        let shared = self.containers.shared_directory();
+        shared.join(format!("{name}.xml"))
+    }
+
+    /// The hosts on which libvirt has a QEMU for the VM. Hosts without power are left out.
+    pub fn hosts_running(&self, vm: &Vm) -> Result<Vec<&str>> {
+        let mut found = Vec::new();
+        for host in self.hosts.iter().filter(|host| host.has_power()) {
+            let domains = host.shell("virsh list --name")?;
+            if domains.lines().any(|domain| domain == vm.name()) {
+                found.push(host.name());
+            }
+        }
+        Ok(found)
+    }
+
+    /// The one host that runs the VM.
+    pub fn host_of(&self, vm: &Vm) -> Result<&str> {
+        match self.hosts_running(vm)?[..] {
+            [host] => Ok(host),
+            ref hosts => bail!("{} runs on {hosts:?}", vm.name()),
+        }
+    }
+
+    /// Kills the VM and boots it from its stored definition. The guest then checks all its files
+    /// against the disks alone, and must find every version that it had synced.
+    pub fn check_after_cold_boot(&self, vm: &Vm) -> Result<()> {
+        let (name, boots) = (vm.name(), vm.boots()?);
+        let host = self.host(self.host_of(vm)?);
+        host.shell(&format!("virsh destroy {name}; virsh start {name}"))?;
+        vm.wait_for_boot(boots + 1)
+    }
+}
+
+/// Boots the hosts while the package is built, and then installs it on all of them.
+fn start(containers: &Containers) -> Result<(Vec<Container>, Cli, Authority)> {
+    let binary = built_binary()?;
+    let shared = containers.shared_directory();
+    let mut package = Command::new(repository().join("scripts/package"));
+    package.arg(&binary).arg(shared.join("tidewater.deb"));
+    let mut package = containers.sandbox().spawn("package", &mut package)?;
+    make_boot_files(&shared.join("boot"), include_str!("init.sh"))?;
+    let hosts = on_each(&HOSTS, |name| containers.boot(name))?;
+    ensure!(package.wait()?.success(), "the package was not built");
+
+    let list = |separator, entry: fn(&str, String) -> String| {
+        let entry = |host: &Container| entry(host.name(), host.place().address().to_string());
+        hosts.iter().map(entry).collect::<Vec<_>>().join(separator)
+    };
+    let names = list("\n", |name, address| format!("{address} {name}"));
+    fs::write(
+        shared.join("hosts"),
+        format!("127.0.0.1 localhost\n{names}\n"),
+    )?;
+    let members = list(",", |name, address| {
+        format!("{name}=https://{address}:2380")
+    });
+    let stores = list(",", |_, address| format!("{address}:2379"));
+    let controllers = list(",", |_, address| format!("{address}:7400"));
+
+    Command::new(&binary)
+        .args(["tls", "init"])
+        .arg(shared.join("ca"))
+        .run()?;
+    hosts[0].shell(&format!("cd {}; {MAKE_SSH_KEY}", shared.display()))?;
+    let placed: Vec<_> = hosts.iter().zip(RACKS).collect();
+    on_each(&placed, |(host, rack)| {
+        host.shell(&format!(
+            "name={} address={} rack={rack} shared={}
+             members={members} stores={stores} controllers={controllers}
+             {}",
+            host.name(),
+            host.place().address(),
+            shared.display(),
+            include_str!("install.sh")
+        ))
+    })?;
+
+    let authority = Authority::adopt(&binary, &shared.join("ca"), shared.join("tls"))?;
+    let cli = Cli::outside(binary, &controllers, Some(&authority))?
+        .from(&containers.add_client()?)
+        .with_timeout(COMMAND_TIMEOUT);
+    Ok((hosts, cli, authority))
+}
+
+/// Runs `work` on all `items` at once.
+fn on_each<I: Sync, T: Send>(items: &[I], work: impl Fn(&I) -> Result<T> + Sync) -> Result<Vec<T>> {
+    let work = &work;
+    thread::scope(|scope| {
+        let spawn = |item| scope.spawn(move || work(item));
+        let threads: Vec<_> = items.iter().map(spawn).collect();
+        let join = |thread: thread::ScopedJoinHandle<_>| thread.join().expect("it has panicked");
+        threads.into_iter().map(join).collect()
+    })
+}

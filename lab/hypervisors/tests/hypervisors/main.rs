@@ -1,0 +1,3 @@
+//! What an operator does with VMs under libvirt, on three hosts that run the real package.
+
+mod restarts;
