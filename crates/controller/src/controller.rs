@@ -46,6 +46,10 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 /// The shortest time between two polls. Without it, every waiting request would take the lock after
 /// every transaction.
 const LOOK_INTERVAL_MIN: Duration = Duration::from_millis(1);
+/// That time is added once more for this many requests that are polling, so that all together poll no
+/// more often than these would. It rises to at most the next value. Both are judgements.
+const POLLERS_AT_FULL_RATE: usize = 8;
+const CROWDED_LOOK_INTERVAL_MAX: Duration = Duration::from_millis(500);
 /// How often a request is decided again after a conflict before its client is told to try again.
 /// The value is only a bound, and was not tuned.
 pub(crate) const CONFLICTS_MAX: usize = 32;
@@ -84,6 +88,8 @@ pub(crate) struct Controller {
     pub incompatible: watch::Sender<Option<Incompatible>>,
     /// For each host, a channel that is notified when its orders may have changed.
     order_watchers: Mutex<HashMap<HostName, watch::Sender<()>>>,
+    /// Each call of [`Controller::until`] holds a clone, so that they can be counted.
+    pollers: Arc<()>,
     /// Makes the registry watch check at once whether the store has started cold.
     pub suspect_restart: Notify,
     /// Starts the next round of planning early.
@@ -157,6 +163,7 @@ impl Controller {
             followers: Followers::default(),
             incompatible: watch::Sender::new(None),
             order_watchers: Mutex::default(),
+            pollers: Arc::default(),
             suspect_restart: Notify::new(),
             replan: Notify::new(),
             planning: tokio::sync::Mutex::new(()),
@@ -347,14 +354,15 @@ impl Controller {
     /// Polls the cluster until `look` returns something. The caller must bound the wait.
     pub(crate) async fn until<T>(&self, mut look: impl FnMut(&Cluster) -> Option<T>) -> T {
         let mut cached = self.cached_revision.subscribe();
+        let pollers = Arc::clone(&self.pollers);
         loop {
             if let Some(found) = self.read(&mut look) {
                 return found;
             }
-            tokio::select! {
-                _ = cached.changed() => sleep(LOOK_INTERVAL_MIN).await,
-                () = sleep(LOOK_INTERVAL) => {}
-            }
+            let crowd = Arc::strong_count(&pollers) / POLLERS_AT_FULL_RATE;
+            let pause = LOOK_INTERVAL_MIN * u32::try_from(crowd + 1).unwrap_or(u32::MAX);
+            sleep(pause.min(CROWDED_LOOK_INTERVAL_MAX)).await;
+            timeout(LOOK_INTERVAL, cached.changed()).await.ok();
         }
     }
 

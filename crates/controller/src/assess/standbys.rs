@@ -194,15 +194,31 @@ pub(crate) fn measured_lag(
 
 /// Whether this leader has had reports from the hosts that can tell it the lag of the record's
 /// standby. That is the owner, and the standby's host too if the owner has no measurement.
+///
+/// A measurement from before the election is as old as the election was long. If it is too old to
+/// show that the standby is current, an owner that is still connecting gets time to make a new one.
 pub(crate) fn is_lag_reported(cluster: &Cluster, record: &DiskRecord) -> bool {
     let has_reported = |location: &CopyLocation| {
         cluster.has_reported_since(&location.host, cluster.fleet.listening_since)
     };
     has_reported(&record.owner)
         && record.standby.as_ref().is_none_or(|standby| {
-            has_reported(&standby.location)
-                || measured_lag(cluster, record, &standby.location).is_some()
+            let lag = measured_lag(cluster, record, &standby.location);
+            lag.is_some_and(|lag| lag <= LAG_SECONDS_MAX)
+                || ((lag.is_some() || has_reported(&standby.location))
+                    && !is_connecting(cluster, record, &standby.location))
         })
+}
+
+/// Whether the owner has just started or just won the disk, and has neither reached the standby nor
+/// failed to.
+fn is_connecting(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
+    match standby_report(cluster, record, standby) {
+        Some(report) => {
+            report.lag_seconds.is_none() && report.error.is_none() && report.seeded != Some(false)
+        }
+        None => !cluster.is_owner_lost(record),
+    }
 }
 
 /// Whether the standby is known to have a recovery point, and the registry does not say so yet.

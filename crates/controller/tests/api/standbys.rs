@@ -1,5 +1,6 @@
 //! Tests of adding, watching and promoting standbys.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use tidewater_api::*;
@@ -11,6 +12,8 @@ on_both_registries! {
     a_standby_goes_to_another_rack_and_exchanges_roles_on_promotion,
     lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clears,
     a_lag_alert_outlasts_a_report_of_unknown_age,
+    a_new_leader_gives_an_owner_that_is_connecting_time_to_measure_the_lag,
+    a_new_leader_alerts_on_an_owner_that_never_reaches_its_standby,
     no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_still_reports,
     a_standby_that_lost_its_point_is_seeding_and_offers_nothing,
     a_standby_that_fell_silent_while_seeding_stays_seeded_when_its_owner_forgets_it,
@@ -89,6 +92,36 @@ async fn lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clear
             .then_some(())
     })
     .await;
+}
+
+/// Replaces the leader. The owner's first `reports` to the new one have no lag, as after a handoff, and
+/// the standby's host has only an old measurement. Returns whether a lag alert is firing.
+async fn alerts_on_connecting_owner(mut cluster: Cluster, reports: u64) -> bool {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.kill_controllers().await;
+    cluster.agents["birch"].script(|report| {
+        (report.lag_bounds.values_mut()).for_each(|bound| bound.seconds += 6.0);
+    });
+    cluster.agent("ash").stop().await;
+    let answered = AtomicU64::new(0);
+    cluster.agents["ash"].script(move |report| {
+        if answered.fetch_add(report.echo.is_some().into(), Relaxed) < reports {
+            let standby = &mut report.standbys[0];
+            (standby.lag_seconds, standby.seeded, standby.caught_up) = (None, None, false);
+        }
+    });
+    cluster.start_controllers().await;
+    cluster.agent("ash").start();
+    cluster.alert(AlertKind::StandbyLag).await.is_some()
+}
+
+async fn a_new_leader_gives_an_owner_that_is_connecting_time_to_measure_the_lag(cluster: Cluster) {
+    assert!(!alerts_on_connecting_owner(cluster, 10).await);
+}
+
+async fn a_new_leader_alerts_on_an_owner_that_never_reaches_its_standby(cluster: Cluster) {
+    assert!(alerts_on_connecting_owner(cluster, u64::MAX).await);
 }
 
 /// An agent's first report is such a one, and a new leader has no other way to know the lag.
