@@ -460,6 +460,14 @@ fn check_standby(
     standby: &CopyLocation,
     firing: &mut Firing,
 ) {
+    let is_own = cluster
+        .copy_report(standby)
+        .is_some_and(|copy| copy.error.is_some());
+    // Nearly every standby is well, and needs none of the many look-ups below.
+    let measured = assess::measured_lag(cluster, record, standby);
+    if !is_own && measured.is_some_and(|lag| lag <= LAG_SECONDS_MAX) {
+        return;
+    }
     let disk = &record.name;
     let owner = &record.owner.host;
     let host = &standby.host;
@@ -488,7 +496,7 @@ fn check_standby(
     let lag_seconds = lag_seconds(cluster, record, standby);
     let is_late = counts && could_tell && lag_seconds > LAG_SECONDS_MAX;
     if is_late {
-        let how_far = match assess::measured_lag(cluster, record, standby) {
+        let how_far = match measured {
             Some(seconds) => format!("may be {seconds:.1} s behind {owner}"),
             None if is_seeded => format!("is behind {owner} by an unknown time"),
             None => format!("has no point of the disk on {owner}"),
@@ -501,9 +509,6 @@ fn check_standby(
     }
     // A connection that breaks for a moment deserves no alert, but an error of the standby itself
     // does.
-    let is_own = cluster
-        .copy_report(standby)
-        .is_some_and(|copy| copy.error.is_some());
     let is_lasting = is_own || is_late || !(is_seeded || assess::awaits_successor(cluster, record));
     if let Some(error) = assess::standby_error(cluster, record, standby).filter(|_| is_lasting) {
         let message = format!("the standby of {disk} on {host} cannot advance: {error}");

@@ -22,7 +22,7 @@ use super::entries::*;
 ///
 /// The registry watch feeds each changed key to [`Catalog::apply`], a whole transaction at a time.
 /// Nothing else changes the catalog: a controller's own updates reach it through the watch too.
-/// [`Catalog::index`] always agrees with `disks` and `moves`.
+/// [`Catalog::index`] always agrees with `disks`, `moves` and `hosts`.
 #[derive(Debug, Default)]
 pub(crate) struct Catalog {
     /// The version of the [`HEAD`] key. The catalog is the registry as it was at that revision.
@@ -49,6 +49,8 @@ pub(crate) struct Catalog {
 #[derive(Debug, Default)]
 pub(crate) struct Index {
     by_host: HashMap<HostName, BTreeSet<DiskId>>,
+    /// Each host's rack. Finding it among 10,000 sorted names took a third of a check of the alerts.
+    racks: HashMap<HostName, String>,
     by_generation: HashMap<u64, BTreeSet<DiskId>>,
     by_vm: HashMap<String, BTreeSet<DiskId>>,
     /// Disks whose first owner has yet to claim them.
@@ -146,10 +148,12 @@ impl Catalog {
             MoveEntry::PREFIX => return Ok(self.set_move(id.parse()?, decode(change)?)),
             HostEntry::PREFIX => {
                 let before = set(&mut self.hosts, change)?.map(Box::new);
-                return Ok(Some(CatalogChange::Host {
-                    name: id.parse()?,
-                    before,
-                }));
+                let name: HostName = id.parse()?;
+                match self.hosts.get(&name) {
+                    Some(host) => (self.index.racks).insert(name.clone(), host.registration.rack.clone()),
+                    None => self.index.racks.remove(&name),
+                };
+                return Ok(Some(CatalogChange::Host { name, before }));
             }
             EvacuationEntry::PREFIX => {
                 set(&mut self.evacuations, change)?;
@@ -300,7 +304,7 @@ impl Catalog {
     }
 
     pub(crate) fn rack_of(&self, host: &HostName) -> Option<&str> {
-        Some(&self.hosts.get(host)?.registration.rack)
+        Some(self.index.racks.get(host)?)
     }
 
     /// Whether the hosts are in more than one rack.

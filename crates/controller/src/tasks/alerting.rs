@@ -1,6 +1,7 @@
 //! Checks the alerts twice a second, and pushes them to each configured Alertmanager.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -30,11 +31,16 @@ const ALERT_LIFETIME: Duration = Duration::from_secs(90);
 const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs for as long as this controller leads.
-pub(super) async fn run(controller: &Controller) {
+pub(super) async fn run(controller: &Arc<Controller>) {
     let check = async {
         loop {
-            super::events::announce_hosts(controller);
-            refresh_alerts(controller);
+            // A large fleet's check has a thread of its own, so that it and planning do not delay each other.
+            let controller = Arc::clone(controller);
+            let checked = tokio::task::spawn_blocking(move || {
+                super::events::announce_hosts(&controller);
+                refresh_alerts(&controller);
+            });
+            checked.await.ok();
             sleep(CHECK_INTERVAL).await;
         }
     };
@@ -72,7 +78,10 @@ pub(crate) fn refresh_alerts(controller: &Controller) {
     controller.read_in_slices(&controller.protected_disks(), |cluster, disks| {
         render::check_standbys(cluster, disks, &mut firing);
     });
-    super::events::set_alerts(&mut controller.state.write(), firing);
+    let mut state = controller.state.write();
+    if state.leading {
+        super::events::set_alerts(&mut state, firing);
+    }
 }
 
 /// Keeps one Alertmanager up to date. It pushes when the set of alerts changes, and at each
