@@ -69,6 +69,8 @@ enum Command {
         until: Option<Counts>,
     },
     /// Loads a running cluster, whose faults are made from outside and end within `--duration`.
+    // The flattened arguments already have a group of this name.
+    #[group(skip)]
     Outside {
         #[command(flatten)]
         load: Load,
