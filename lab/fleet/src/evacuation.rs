@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use tidewater_api::{Client, EvacuationState, MoveState, StartEvacuation};
 use tidewater_ownership::{DiskName, HostName};
 use tokio::task::JoinSet;
@@ -15,6 +16,7 @@ use tidewater_rig::percentile;
 
 use crate::figures::Figures;
 use crate::guest::{Crowd, Experience};
+use crate::lag_audit::{self, Audited};
 use crate::population::{Population, TIMEOUT, Tenant, for_each, until};
 use crate::watcher::{AlertBaseline, Seen, Watcher};
 
@@ -92,7 +94,7 @@ impl Trial {
         let all_disks = population.tenants.keys().chain(&population.untouched);
         let all_disks = all_disks.cloned().collect();
         let crowd = Arc::new(Crowd::default());
-        let guests = self.start_guests(population, &crowd).await?;
+        let (guests, audited) = self.start_guests(population, &crowd).await?;
         sleep(WARM_UP).await;
         let before = crowd.written_bytes.load(Relaxed);
         let since = Instant::now();
@@ -121,10 +123,18 @@ impl Trial {
             );
             Ok(())
         });
-        let (downed, ()) = tokio::try_join!(meddle(&watcher), ended)?;
+        let evacuated = async {
+            let outcome = tokio::try_join!(meddle(&watcher), ended);
+            crowd.is_stopping.store(true, Relaxed);
+            outcome
+        };
+        let (outcome, ()) = tokio::join!(
+            evacuated,
+            lag_audit::run(&client, &audited, &crowd, figures)
+        );
+        let (downed, ()) = outcome?;
         let writes = client.status().await?.revision - revision;
 
-        crowd.is_stopping.store(true, Relaxed);
         let guests = timeout(TIMEOUT, guests.join_all())
             .await
             .context("a guest hangs")?;
@@ -175,7 +185,7 @@ impl Trial {
         &self,
         population: &mut Population,
         crowd: &Arc<Crowd>,
-    ) -> Result<Guests> {
+    ) -> Result<(Guests, Vec<Audited>)> {
         let link = population.load.link as f64;
         let mut protected = 0_usize;
         let busy = population.tenants.extract_if(.., |_, tenant| {
@@ -193,18 +203,30 @@ impl Trial {
             Ok((name, tenant, uri))
         });
         let mut guests = JoinSet::new();
+        let mut audited = Vec::new();
         for (name, mut tenant, uri) in located.await? {
             let rate = match self.sources.contains(&tenant.home) {
                 true => 2.0 * link / population.load.disks_per_host as f64,
                 false => PROTECTED_GUEST_SHARE * link,
             };
             let crowd = Arc::clone(crowd);
+            let writes = tenant.is_protected.then(Arc::<Mutex<Vec<_>>>::default);
+            audited.extend(writes.clone().map(|writes| Audited {
+                name: name.clone(),
+                guest: tenant.guest.clone(),
+                writes,
+            }));
             guests.spawn(async move {
-                let experience = tenant.guest.work(&uri, rate, &crowd).await;
+                let record = |write| {
+                    if let Some(writes) = &writes {
+                        writes.lock().push(write);
+                    }
+                };
+                let experience = tenant.guest.work(&uri, rate, &crowd, record).await;
                 (name, tenant, experience)
             });
         }
-        Ok(guests)
+        Ok((guests, audited))
     }
 
     fn check(

@@ -20,12 +20,20 @@ const ISLAND_BLOCKS: usize = 64;
 const CATCH_UP_MAX: Duration = Duration::from_millis(200);
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Guest {
     seed: u64,
     size_bytes: u64,
     versions: Vec<u32>,
     security: Security,
+}
+
+/// A write that was acknowledged.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Write {
+    pub block: usize,
+    pub version: u32,
+    pub acknowledged_at: Instant,
 }
 
 /// What all the guests of a trial share.
@@ -85,8 +93,14 @@ impl Guest {
     }
 
     /// Writes to one host's own copy, four times in five to a fifth of its data, until the crowd
-    /// stops or the disk leaves.
-    pub(crate) async fn work(&mut self, uri: &str, rate: f64, crowd: &Crowd) -> Experience {
+    /// stops or the disk leaves. It tells `record` of each write.
+    pub(crate) async fn work(
+        &mut self,
+        uri: &str,
+        rate: f64,
+        crowd: &Crowd,
+        record: impl Fn(Write),
+    ) -> Experience {
         let mut random = Rng::with_seed(self.seed ^ crowd.written_bytes.load(Relaxed));
         let interval = Duration::from_secs_f64(BLOCK_BYTES as f64 / rate);
         let mut due = Instant::now() + interval.mul_f64(random.f64());
@@ -106,6 +120,11 @@ impl Guest {
             if !has_landed {
                 break;
             }
+            record(Write {
+                block,
+                version: self.versions[block],
+                acknowledged_at: Instant::now(),
+            });
             crowd.written_bytes.fetch_add(BLOCK_BYTES as u64, Relaxed);
             due = (due + interval).max(Instant::now() - CATCH_UP_MAX);
         }
@@ -170,6 +189,12 @@ impl Guest {
         Ok(())
     }
 
+    pub(crate) async fn read_block(&self, uri: &str, block: usize) -> Result<Vec<u8>> {
+        let client = self.connect(uri).await?;
+        let found = read(&client, self.offset(block), BLOCK_BYTES).await?;
+        Ok(found.as_ref().to_vec())
+    }
+
     /// Fails unless all the rest of the disk is zeroes.
     pub(crate) async fn verify_holes(&self, uri: &str) -> Result<()> {
         let client = self.connect(uri).await?;
@@ -229,7 +254,7 @@ impl Guest {
     }
 
     /// Incompressible, and unlike any other disk's, block's or version's.
-    fn content(&self, block: usize, version: u32) -> Vec<u8> {
+    pub(crate) fn content(&self, block: usize, version: u32) -> Vec<u8> {
         let mut data = vec![0; BLOCK_BYTES];
         Rng::with_seed(self.seed ^ ((block as u64) << 32 | u64::from(version))).fill(&mut data);
         data

@@ -8,6 +8,7 @@ mod evacuation;
 mod faults;
 mod figures;
 mod guest;
+mod lag_audit;
 mod light;
 mod local;
 mod outside;
