@@ -46,7 +46,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [kept-copies](kept-copies.md) | copies that only an operator may delete |
 | [tallies](tallies.md) | superseded: three hosts kept what a move has sent; now only its source does |
 | [admission](admission.md) | which moves copy, and in what order |
-| [scale](scale.md) | what gave way on the road to 2,000 hosts |
+| [scale](scale.md) | what gave way on the road to 2,000 hosts, and then to 10,000 |
+| [calm](calm.md) | a share of each link for standbys, and restarts that raise no lag alerts |
 | [tls](tls.md) | identity |
 | [authorization](authorization.md) | what one host may make another do |
 | [import](import.md) | what `disk import` refuses, and the locks that keep QEMU out |
