@@ -150,7 +150,9 @@ impl Catalog {
                 let before = set(&mut self.hosts, change)?.map(Box::new);
                 let name: HostName = id.parse()?;
                 match self.hosts.get(&name) {
-                    Some(host) => (self.index.racks).insert(name.clone(), host.registration.rack.clone()),
+                    Some(host) => {
+                        (self.index.racks).insert(name.clone(), host.registration.rack.clone())
+                    }
                     None => self.index.racks.remove(&name),
                 };
                 return Ok(Some(CatalogChange::Host { name, before }));
