@@ -1,5 +1,7 @@
 //! The client, which has one method for each call of the HTTP API.
 
+mod vms;
+
 use std::sync::Arc;
 
 use reqwest::{Method, RequestBuilder};

@@ -188,6 +188,9 @@ pub enum Change {
     /// Sets [`crate::DiskRecord::protected_with`]. An empty list takes the disk out of its unit.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     ProtectWith(Vec<DiskId>),
+    /// Sets or clears the label of the disk's VM. This is refused during any move but a background
+    /// move, because the moves of one VM are planned together.
+    SetVm(Option<String>),
 }
 
 impl Change {

@@ -10,6 +10,7 @@ mod monitoring;
 mod moves;
 mod revocations;
 mod upgrades;
+mod vms;
 
 pub use disks::*;
 pub use evacuations::*;
@@ -18,6 +19,7 @@ pub use monitoring::*;
 pub use moves::*;
 pub use revocations::*;
 pub use upgrades::*;
+pub use vms::*;
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};

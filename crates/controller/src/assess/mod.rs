@@ -11,6 +11,7 @@ mod power_off;
 mod returns;
 mod space;
 mod standbys;
+mod vms;
 
 pub(crate) use drives::{has_drives, may_be_on_missing_drive, missing_drives, reported_drives};
 pub(crate) use evacuations::{RemainingWork, is_prepared, is_spared, remaining_work};
@@ -26,3 +27,4 @@ pub(crate) use standbys::{
     is_lag_reported, is_seeded, is_seeding, measured_lag, point_taken_at, promotable_standby_lacks,
     standby_error, standby_report,
 };
+pub(crate) use vms::vm_host;

@@ -19,7 +19,7 @@ mod upgrades;
 
 pub(crate) use checks::{
     check_disk_filter, check_move_filter, expect_host, expect_rack, expect_settled, expect_up,
-    expect_usable,
+    expect_usable, expect_vm,
 };
 pub(crate) use grants::{rack_grant, rack_grants};
 pub(crate) use kept::{

@@ -250,11 +250,18 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     }
 }
 
-/// Another host that has a disk of the same VM, or is about to get one.
+/// Another host that runs the disk's VM, has a disk of that VM, or is about to get one.
 fn siblings_host(cluster: &Cluster, record: &DiskRecord) -> Option<HostName> {
+    let vm = record.vm.as_ref()?;
+    let stays = |host: &&HostName| {
+        **host != record.owner.host && cluster.catalog.evacuation_of(host).is_none()
+    };
+    if let Some(machines_host) = assess::vm_host(cluster, vm).filter(stays) {
+        return Some(machines_host.clone());
+    }
     let siblings = cluster
         .catalog
-        .of_vm(record.vm.as_ref()?)
+        .of_vm(vm)
         .filter(|sibling| sibling.id != record.id);
     let hosts = siblings.map(|sibling| match &sibling.moving {
         Some(job) if job.admitted => &job.to.host,

@@ -27,6 +27,7 @@ mod revocations;
 mod server;
 mod standbys;
 mod upgrades;
+mod vms;
 
 use std::sync::Arc;
 
@@ -84,6 +85,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(disks::resizing::routes())
         .merge(disks::attachments::routes())
         .merge(standbys::routes())
+        .merge(vms::routes())
         .merge(moves::routes())
         .merge(evacuations::routes())
         .merge(monitoring::routes())

@@ -14,6 +14,7 @@ mod moves;
 mod orders;
 mod standbys;
 mod upgrades;
+mod vms;
 mod waiting;
 
 pub(crate) use alerts::{Firing, check_hosts, check_standbys, firing};
@@ -24,4 +25,5 @@ pub(crate) use moves::show_move;
 pub(crate) use orders::orders;
 pub(crate) use standbys::{standby, standbys};
 pub(crate) use upgrades::upgrade;
+pub(crate) use vms::vm;
 pub(crate) use waiting::{explain_wait, waiting};

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::Hash;
+use std::ops::RangeBounds;
 use std::str::FromStr;
 
 use jiff::Timestamp;
@@ -52,7 +53,7 @@ pub(crate) struct Index {
     /// Each host's rack. Finding it among 10,000 sorted names took a third of a check of the alerts.
     racks: HashMap<HostName, String>,
     by_generation: HashMap<u64, BTreeSet<DiskId>>,
-    by_vm: HashMap<String, BTreeSet<DiskId>>,
+    by_vm: BTreeMap<String, BTreeSet<DiskId>>,
     /// Disks whose first owner has yet to claim them.
     pub uninitialized: BTreeSet<DiskId>,
     /// Deleted disks of which some copy is left.
@@ -301,8 +302,16 @@ impl Catalog {
         self.index.by_host.get(host).map_or(0, BTreeSet::len)
     }
 
-    pub(crate) fn of_vm(&self, vm: &str) -> impl Iterator<Item = &Versioned<DiskRecord>> {
+    pub(crate) fn of_vm(&self, vm: &str) -> impl Iterator<Item = &Versioned<DiskRecord>> + use<'_> {
         self.records(self.index.by_vm.get(vm).into_iter().flatten())
+    }
+
+    /// The labels in `range` that some disk has, in order.
+    pub(crate) fn vm_names(
+        &self,
+        range: impl RangeBounds<String>,
+    ) -> impl Iterator<Item = &String> {
+        self.index.by_vm.range(range).map(|(vm, _)| vm)
     }
 
     pub(crate) fn rack_of(&self, host: &HostName) -> Option<&str> {
@@ -394,7 +403,12 @@ impl Index {
             present,
         );
         if let Some(vm) = record.vm.as_ref().filter(|_| !record.deleted) {
-            enter_under(&mut self.by_vm, vm, record.id, present);
+            let disks = self.by_vm.entry(vm.clone()).or_default();
+            if present {
+                disks.insert(record.id);
+            } else if disks.remove(&record.id) && disks.is_empty() {
+                self.by_vm.remove(vm);
+            }
         }
         let sets = [
             (

@@ -138,6 +138,10 @@ impl DiskRecord {
             Change::Release { copy } => self.release(*copy)?,
 
             Change::Grow { size_bytes } => self.grow(*size_bytes)?,
+            Change::SetVm(vm) => {
+                self.expect_no_foreground_move()?;
+                self.vm.clone_from(vm);
+            }
             Change::Attach(host, mode) => self.attach(host, *mode)?,
             Change::Detach(host) => self.detach(host),
             Change::Newcomer {

@@ -6,7 +6,8 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use tidewater_api::units::parse_size;
 use tidewater_api::{
-    AddStandby, Client, CreateDisk, DiskFilter, ForceStart, ImportDisk, RecoverDisk, VerifyOptions,
+    AddStandby, Client, CreateDisk, DiskFilter, ForceStart, ImportDisk, RecoverDisk, SetVm,
+    VerifyOptions,
 };
 use tidewater_ownership::{AttachMode, DiskName, HostName};
 
@@ -57,6 +58,17 @@ pub(crate) enum DiskCommand {
         /// Only those whose names start with this prefix
         #[arg(long)]
         prefix: Option<String>,
+    },
+    /// Say which VM a disk belongs to
+    Set {
+        /// The disk's name
+        disk: DiskName,
+        /// The disk's VM. Under libvirt, this is the domain's name
+        #[arg(long, value_name = "VM", required_unless_present = "no_vm")]
+        vm: Option<String>,
+        /// Take the disk out of its VM
+        #[arg(long, conflicts_with = "vm")]
+        no_vm: bool,
     },
     /// Make a host's guest the disk's only writer, and print the hypervisor's configuration
     Attach {
@@ -191,6 +203,7 @@ impl DiskCommand {
                     })
                     .await?,
             ),
+            Self::Set { disk, vm, .. } => output.show(&client.set_vm(&disk, &SetVm { vm }).await?),
             Self::Attach {
                 disk,
                 host,

@@ -14,6 +14,7 @@ mod revocation;
 mod tls;
 mod upgrades;
 mod values;
+mod vms;
 
 use clap::Subcommand;
 use tidewater_api::Client;
@@ -38,6 +39,9 @@ pub(crate) enum OperatorCommand {
     /// Create, inspect and delete disks
     #[command(subcommand)]
     Disk(disks::DiskCommand),
+    /// Work with a whole VM: its disks, and the machine that uses them
+    #[command(subcommand)]
+    Vm(vms::VmCommand),
     /// Move a disk to another host, while its guest keeps writing
     #[command(subcommand)]
     Move(moves::MoveCommand),
@@ -65,6 +69,7 @@ impl OperatorCommand {
             Self::Host(command) => command.run(client, output).await,
             Self::Rack(command) => command.run(client, output).await,
             Self::Disk(command) => command.run(client, output).await,
+            Self::Vm(command) => command.run(client, output).await,
             Self::Move(command) => command.run(client, output).await,
             Self::Evacuate(command) => command.run(client, output).await,
             Self::Evacuation(command) => command.run(client, output).await,

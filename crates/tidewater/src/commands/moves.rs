@@ -3,11 +3,11 @@
 use anyhow::{Context, ensure};
 use clap::Subcommand;
 use tidewater_api::units::parse_rate;
-use tidewater_api::{Client, MoveFilter, MoveState, StartMove};
+use tidewater_api::{Client, DiskFilter, Move, MoveFilter, MoveState, StartMove};
 use tidewater_ownership::{DiskName, HostName, MoveId};
 
 use super::values::{Cap, GiveUp, Waiting};
-use crate::output::Output;
+use crate::output::{Output, remark};
 use crate::wait;
 
 #[derive(Debug, Subcommand)]
@@ -94,7 +94,9 @@ impl MoveCommand {
                     hold,
                     give_up_seconds,
                 };
-                (client.start_move(&request).await?, waiting)
+                let job = client.start_move(&request).await?;
+                warn_if_parted(client, &job).await;
+                (job, waiting)
             }
             Self::Show { id, waiting } => (client.show_move(parse_move_id(&id)?).await?, waiting),
             Self::Complete { id, waiting } => {
@@ -143,6 +145,28 @@ impl MoveCommand {
                 .unwrap_or_default(),
         );
         Ok(())
+    }
+}
+
+/// Warns if the move takes a disk away from the rest of its VM. The move has started already, so a
+/// failure to find that out is no error.
+async fn warn_if_parted(client: &Client, job: &Move) {
+    let Some(name) = &job.vm else { return };
+    let Ok(vm) = client.vm(name).await else {
+        return;
+    };
+    let filter = DiskFilter {
+        vm: job.vm.clone(),
+        ..DiskFilter::default()
+    };
+    let disks = client.disks(&filter).await.unwrap_or_default();
+    let leaves_disk = (disks.iter()).any(|disk| disk.name != job.disk && disk.owner != job.to);
+    if leaves_disk || vm.host.is_some_and(|host| host != job.to) {
+        let Move { disk, to, .. } = job;
+        remark(format_args!(
+            "warning: {disk} belongs to the VM {name}, and the rest of that VM is not on {to}. \
+             `tidewater vm move {name}` moves a VM as a whole"
+        ));
     }
 }
 

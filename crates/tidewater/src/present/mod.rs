@@ -8,6 +8,7 @@ mod layout;
 mod monitoring;
 mod moves;
 mod upgrades;
+mod vms;
 
 pub(crate) use certificates::ListedCertificate;
 pub(crate) use layout::table;

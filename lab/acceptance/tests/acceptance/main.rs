@@ -69,5 +69,6 @@ mod timeouts;
 mod upgrades;
 mod verifying;
 mod versions;
+mod vms;
 mod waiting_moves;
 mod waits;
