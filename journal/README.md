@@ -24,10 +24,10 @@ One file for each key decision: the problem, the options with their numbers, and
 | [compression](compression.md) | LZ4 and the levels of zstd on realistic images; a budget of idle CPU time for each host; the rivals are 3d804c2 and c9b753a |
 | [lanes](lanes.md) | one ordered stream over several connections; aws-lc-rs; checkpoints that scale with the link |
 | [direct-io](direct-io.md) | images bypass the page cache, through an io_uring on each thread; a commit log for guests that flush often |
-| [device](device.md) | a fixed rule shares a drive, in place of a feedback loop; the first-ranked copy goes first; direct I/O for guests is c8852cc |
 | [preparation](preparation.md) | copying ahead with background moves, which mirror to stay near; the rival is 816cec3 |
 | [protected-disks](protected-disks.md) | an evacuation hands a disk to its standby, and does not fill the destination from it |
 | [returns](returns.md) | the new owner records what changes, so that a return need not compare hashes |
+| [device](device.md) | copies may queue as much on a drive as its guests do; the first-ranked copy goes first; the rivals are cadbb3a and c8852cc |
 | [standby](standby.md) | cutting and staging points; one that was rolled back |
 | [early-writes](early-writes.md) | a sync standby gets each write before its intent is durable, and lists the blocks that the owner may not know of |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |

@@ -39,6 +39,19 @@ the disk (`random_distribution` of `zoned:90/10:10/90`). One run each.
 A move has no history when it starts, so every volume counts its writes in 512 slices. The first pass marks a slice dirty, and does not send it,
 if it has three times the mean. That needs no new state on disk. The simulation catches a build that forgets the mark.
 
+## The region in front of a sequential writer
+
+A guest that writes sequentially overwrites what the first pass has just sent, and then all of that crosses the link twice. The heat map therefore also finds the guest's main
+sequential stream, and the first pass leaves the quarter of the disk in front of that stream for later. By then the guest has rewritten part of it, and those writes were mirrored.
+In single runs of `life-sequential` at half its size, the bytes sent fell from 1.126 to 1.027 times the data, and the time from 1.20 to 1.09 times the wire limit.
+
+## Guests that outrun the link
+
+When guests write faster than the link, a move can end only by slowing them, and the harder it does so the sooner it ends. We chose to favour the guests: a move slows its own guest only
+once further passes would gain nothing, only to the pace of its stream, and never another disk's guest. `outrun`, whose one guest is faster than its link, takes 3.1 times
+its wire limit in this way, and that guest keeps 0.74 of its rate in its worst 2 s. An evacuation that is slow can be seen and waited for, whereas a starved guest is a customer's outage.
+An operator who needs it sooner can limit the disk's bandwidth.
+
 ## The sync before the pause
 
 The destination must sync at "go", so it syncs beforehand. That was wrong twice, and both times only on a slow disk:

@@ -1,11 +1,51 @@
 # Sharing a device with guests
 
-## A fixed rule
+Date: 2027-01-05. Status: in force.
 
-Date: 2027-01-05. Status: in force. It replaces the feedback loop that the rest of this file describes.
+## The rule
 
-The loop guessed at a queue that the page cache hid, and it took seconds to settle. With direct I/O the queue is known: a guest's request waits
-behind what the copies have given the drive. So `pacing/drive_share.rs` bounds that. These figures are from a prototype with a drive in memory:
+A drive serves requests roughly in their order of arrival, so each side's share of a busy drive is its share of the queue. The copies on a drive may therefore
+queue about as much as its guests do: 512 KiB, and 64 KiB more for each request that guests have lately had at once, up to 2 MiB. That limit shrinks in proportion
+once a staged write has waited for more than 18 ms. The rule is in `volume/drive_queue/rule.rs`. It replaces a fixed limit and, before that, a feedback loop, which are both described below.
+
+## How it was chosen
+
+The fixed limit gave the copies 512 KiB whenever any guest was busy. That suits one small guest, but a crowd of guests then had nearly all of the queue.
+`life-random` took 2.87 times its wire limit, and `life-host` 1.74. All the figures in this section are single runs on a Zen 3 machine, whose drives in memory
+are saturated by these workloads. A Zen 5 machine has room to spare, and shows much smaller differences.
+
+| `life-random` at 0.4 of its size | time over the wire limit | the guest's worst 2 s |
+| --- | --- | --- |
+| yield once a staged write has waited 13 ms; 64 staged writes on the drive at once | 1.76 | |
+| yield after 18 ms; 64 at once | 1.50 | |
+| **yield after 18 ms; 128 at once** | 1.33 | 0.99 |
+| never yield | 1.23 | 0.75 |
+
+Yielding any later would bring a guest's stall close to its limit of 25 ms. The depth matters because a small write takes about 1 ms beside the copy's reads.
+At a depth of 64, the drive then takes at most 64,000 a second, and the guest writes 73,000. So the staged writes were always late, and the copy always yielded.
+A larger window for mirrored writes gained nothing.
+
+**The loser: resting beside a serial guest** (cadbb3a). A guest that flushes each write makes one request after another, so any queue at all slows it. The rival rule
+let the copies use the drive fully for a few milliseconds, and then left it to such a guest for as long.
+
+| `life-commits` | time over the wire limit | the guest's share of the bare drive's commits |
+| --- | --- | --- |
+| bursts of 2 ms | 1.97 | 0.37 |
+| bursts of 5 ms | 1.84, 1.88 | 0.42, 0.47 |
+| bursts of 12 ms | 1.49 | 0.30 |
+| **no rests** | 1.26 | 0.28 |
+
+No length of burst reached the guest's target of 0.6, and each missed the time's target of 1.3. So the simpler rule was kept.
+
+**Wrong guesses.**
+
+- We first counted the guests' requests at the instant of each decision. They come in bursts, so that count was usually zero or one, and `life-host` took 2.02. The highest count of the last 10 to 20 ms gave 1.36 to 1.49.
+- We charged a destination's writes like a source's reads, and `life-host` took 4.6. A write into a hole spends most of its time in the file system and not on the drive, so it now counts as a quarter of its size.
+
+## A fixed limit (superseded)
+
+The feedback loop guessed at a queue that the page cache hid, and it took seconds to settle. With direct I/O the queue is known: a guest's request waits
+behind what the copies have given the drive. So the next rule bounded that. These figures are from a prototype with a drive in memory:
 
 | the copy's requests | copy, GB/s | the share of a guest that reads at depth 1 | its p99 |
 | --- | --- | --- | --- |

@@ -39,6 +39,17 @@ A flush still waits until the owner has logged its writes, and the standby has s
 
 While a guest waits for each round trip, the threads at both ends of the stream poll for up to 400 µs before they sleep (`mirror/pacing/awake.rs`).
 
+## What it gained
+
+These are requests a second with a sync standby, in one run each of `tidewater-bench serving` on an idle machine. The bare drive's figures are from the later run.
+
+| pattern | before (6170c0b) | with early writes and polling | the bare drive |
+| --- | --- | --- | --- |
+| 4 KiB reads, depth 1 | 3,900 | 11,500 | 20,100 |
+| 4 KiB writes, depth 1 | 1,600 | 7,000 | 20,000 |
+| 4 KiB writes, depth 32 | 20,300 | 38,000 | 141,000 |
+| 4 KiB writes, each flushed | 730 | 1,200 | 7,800 |
+
 ## What it costs
 
 The standby's position lags its contents until the next recovery point, which takes up to 200 ms. If the owner's storage is rolled back by so little, the owner is no longer rebuilt

@@ -57,8 +57,14 @@ the machine had more runnable threads than processors. The wire limit here assum
 | `life-commits` | 1.13 (1.15) | 1.01 | 0.64 (0.43) | 2.2 |
 | `life-host` | 1.55 (1.67) | 1.04 | 0.98 (0.97) | 4.7 |
 
+## How many lanes
+
+On a Zen 3 processor the lanes' threads are the bottleneck, at about 8 Gb/s each. In single runs of `life-idle` at 0.4 of its size, three lanes took 1.14 times the wire limit,
+four took 1.10 and five took 1.08. A stream has four, because the fifth gained no more than runs differ by. On Zen 5 the full-size workload takes 1.06.
+
 ## What went wrong
 
+- **The TLS library read its socket in small pieces,** with a system call for each. A connection now reads ahead in large pieces underneath it.
 - **A lag of 4 ms of the link is not small at 25 Gb/s.** The gate closed with up to 12 MB on the way, which may be 3,000 scattered writes. With a cap of
   2 MiB, the pause of `life-random` fell from a median of 27 ms to 10.5 ms, in four runs each.
 - **aws-lc-rs made every command 30 ms slower**, because it seeds its generator from CPU jitter. `.cargo/config.toml` turns that off, and the

@@ -30,7 +30,12 @@ from a pool. Other sizes are still allocated and zeroed. Over NBD, a small write
 Both servers stop taking requests after 16, or after 128 to 256 KiB, and let the drive start on those. Batches of 8 and 16 requests, and
 submitting after 4, 8 and 16, could not be told apart on a busy machine.
 
+A turn of the runtime takes about 3 µs, in which a polling server notices nothing. So the vhost-user server polls the ring and the io_uring itself, for 15 µs at a time. In single runs on an idle
+machine, that raised writes at depth 1 from 13,400 to 16,200 a second, writes at depth 32 from 108,000 to 120,000, and flushed writes from 6,700 to 7,600. Polling for 400 µs in place of 150 gained nothing.
+
 ## What was measured
+
+[docs/performance.md](../docs/performance.md) has the current figures. The ones below are older than the polling that the last paragraph describes.
 
 These are from `tidewater-bench serving --scale 0.25 --seconds 1 --repeat 3`, in a release build without LTO, on a machine that was
 busy with other work. Each ratio is the median of three runs, with the worst in brackets. QEMU is qemu-storage-daemon 10 with native AIO.
