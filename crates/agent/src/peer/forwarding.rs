@@ -136,6 +136,8 @@ impl<D: BlockDevice> BlockDevice for PacedReads<D> {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        // Every reply crosses this host's link, and would wait there behind its copies.
+        self.pacer.note_request();
         if let Request::Read { length, .. } = request {
             let paid = self.pacer.pay(length.into(), READ_DELAY_MAX);
             if self.hung_up.run_until_cancelled(paid).await.is_none() {

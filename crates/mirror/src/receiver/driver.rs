@@ -73,6 +73,18 @@ pub struct ReceivedCutover<C> {
     /// The message. Every write before it is durable.
     pub message: Box<CutoverMessage>,
     replies: FrameWriter<WriteHalf<C>>,
+    _spare_buffers: SpareBuffers,
+}
+
+/// Frees the buffers that a stream has left unused, when it is dropped. After a fast stream that takes
+/// milliseconds, so it must wait until the handoff's pause is over.
+#[derive(Debug)]
+struct SpareBuffers;
+
+impl Drop for SpareBuffers {
+    fn drop(&mut self) {
+        Buffer::free_spare();
+    }
 }
 
 impl<C: AsyncWrite> ReceivedCutover<C> {
@@ -95,6 +107,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
     target: &impl HandoffTarget,
     stop: impl Future<Output = ()>,
 ) -> io::Result<Option<ReceivedCutover<C>>> {
+    let spare_buffers = SpareBuffers;
     let (reader, writer) = tokio::io::split(connection);
     let receiver = Receiver {
         volume,
@@ -117,7 +130,6 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
     // Work on other threads holds these locks, so taking them waits until that work has ended.
     drop(receiver.ordered_work.lock().await);
     drop(receiver.background_work.lock().await);
-    Buffer::free_spare();
     if let Err(error) = &result {
         let failure_reply = receiver.reply(Reply::Failed(error.to_string()));
         // If this reply cannot be sent, the sender still sees the connection close, and the caller
@@ -127,7 +139,11 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
             .ok();
     }
     let replies = receiver.replies.into_inner();
-    Ok(result?.map(|message| ReceivedCutover { message, replies }))
+    Ok(result?.map(|message| ReceivedCutover {
+        message,
+        replies,
+        _spare_buffers: spare_buffers,
+    }))
 }
 
 /// Reads frames into `arrivals`. It never returns, because the loop that applies them ends the

@@ -24,13 +24,13 @@ use crate::sender::verification::{Comparison, VerifyAction, VerifyMode};
 const LOST_AFTER: Duration = Duration::from_millis(1500);
 /// The final throttle has done its work once the writes that the peer lacks would take this long to
 /// send. That time becomes part of the guest's pause. The value is a judgement.
-const SMALL_LAG_TIME: Duration = Duration::from_millis(4);
+const SMALL_LAG_TIME: Duration = Duration::from_millis(2);
 
 /// A lag of this size always counts as small, however slow the link is.
 const SMALL_LAG_BYTES_MIN: u64 = 64 << 10;
 /// A larger lag is never small, however fast the link is. If it is made of scattered blocks, a fast
 /// drive needs about [`SMALL_LAG_TIME`] for this much.
-const SMALL_LAG_BYTES_MAX: u64 = 2 << 20;
+const SMALL_LAG_BYTES_MAX: u64 = 1 << 20;
 /// How many commands may wait. A handoff and a verification each have only one at a time.
 const COMMANDS_MAX: usize = 16;
 
