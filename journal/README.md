@@ -7,6 +7,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [hypervisors](hypervisors.md) | what to take from production systems |
 | [baseline](baseline.md) | the commit that later ones are measured against |
 | [handoff](handoff.md) | one swap on one record |
+| [handoff-pause](handoff-pause.md) | the steps of the pause, and the two that were shortened |
 | [late-cutover](late-cutover.md) | a cutover names the epoch at which the gate was drained |
 | [late-commit-position](late-commit-position.md) | a destination that won a handoff after a new stream had made it forget its position |
 | [copy-task](copy-task.md) | one task owns each copy, and its decisions are one pure state machine |

@@ -58,6 +58,9 @@ The guest's own extra writes take 3.5% of that link, and the spare share 2%. We 
 benchmark's shaper lets a burst of 2 ms through, and a real link does not, so there a request may still wait for about a millisecond. The limit
 needs `--uplink`.
 
+**We had overlooked the replies.** Only the guest's host limited its bursts. Once an evacuation handed disks to their standbys, each new owner filled its own link with a new standby's
+first copy, and the replies to forwarded writes waited there. The worst guest of `protected` kept 0.63 of its rate in its worst 2 s. The owner now limits its bursts too, and that guest keeps 0.98.
+
 ## What is left
 
 A link whose rate was found by trial, without `--uplink`, still holds back only bulk copy, and its debt was already bounded. While no
