@@ -7,6 +7,7 @@
 mod connections;
 mod names;
 mod nbd;
+mod one_disk;
 mod own_copy;
 mod owner_proxy;
 pub(crate) mod snapshot;

@@ -1,4 +1,7 @@
 //! A vhost-user-blk socket for each disk that is attached to this host.
+//!
+//! An NBD socket lies beside it, because a running QEMU can switch a disk to NBD but not to
+//! vhost-user. That is how `vm adopt` takes a disk over.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
@@ -22,6 +25,8 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use super::connections::Ordered;
+use super::nbd::Exports;
+use super::one_disk::OneDisk;
 use super::owner_proxy::OwnerProxy;
 use super::unix::listen_unix;
 use crate::context::{CachedRecord, GuestActivity, GuestEntry, RETURN_TIMEOUT, RecordCache};
@@ -29,19 +34,20 @@ use crate::host::Host;
 use crate::threads;
 
 const EXTENSION: &str = "sock";
+const NBD_EXTENSION: &str = "nbd";
 /// The pause after a socket could not be made, or a connection accepted. It is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// One disk's listening socket. Dropping it closes the listener. The file stays, which tells the
+/// One disk's listening sockets. Dropping it closes the listeners. The files stay, which tells the
 /// agent's next run that a guest may return.
 struct Socket {
     disk: DiskName,
-    listening: AbortHandle,
+    listening: [AbortHandle; 2],
 }
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        self.listening.abort();
+        self.listening.iter().for_each(AbortHandle::abort);
     }
 }
 
@@ -88,7 +94,8 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
             let is_listening = sockets.values().any(|socket| socket.disk == *disk);
             if let Ok(path) = state
                 && !is_listening
-                && let Err(error) = fs::remove_file(path)
+                && let Err(error) =
+                    fs::remove_file(path).and(fs::remove_file(path.with_extension(NBD_EXTENSION)))
             {
                 tracing::debug!(path = %path.display(), %error, "cannot remove a socket");
             }
@@ -108,13 +115,20 @@ fn open(disk: Arc<AttachedDisk>, path: &Path) -> io::Result<Socket> {
     let name = disk.record().name.clone();
     let mut returning = path.exists().then(|| disk.host.count_guest(&name));
     // A full XFS cannot make even a socket, and a guest must be able to reconnect after a restart.
-    let listener = disk.host.context.reserve.spend(0, || {
+    let (listener, nbd_listener) = disk.host.context.reserve.spend(0, || {
         fs::DirBuilder::new()
             .recursive(true)
             .mode(0o750)
             .create(path.with_file_name(""))?;
-        listen_unix(path)
+        let nbd_listener = listen_unix(&path.with_extension(NBD_EXTENSION))?;
+        io::Result::Ok((listen_unix(path)?, nbd_listener))
     })?;
+    let exports = Arc::new(OneDisk {
+        disk: name.clone(),
+        exports: Exports(Arc::clone(&disk.host)),
+    });
+    let security = disk.host.context.security.clone();
+    let serving_nbd = tokio::spawn(tidewater_nbd::serve(nbd_listener, security, exports));
     let listening = tokio::spawn(async move {
         // One hypervisor at a time, so that no write of one lands over a write of the next.
         loop {
@@ -130,7 +144,7 @@ fn open(disk: Arc<AttachedDisk>, path: &Path) -> io::Result<Socket> {
     });
     Ok(Socket {
         disk: name,
-        listening: listening.abort_handle(),
+        listening: [listening.abort_handle(), serving_nbd.abort_handle()],
     })
 }
 

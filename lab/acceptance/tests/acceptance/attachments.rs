@@ -1,5 +1,6 @@
 //! One guest at a time: rival guests on two hosts, and deleting a disk that is in use.
 
+use std::process::Command;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -7,7 +8,7 @@ use serde_json::json;
 use tidewater_acceptance::Connection;
 use tidewater_device::{Error, Request};
 use tidewater_nbd::ClientError;
-use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for};
+use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for, wait_until};
 
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster, words};
 use crate::registries::back_up;
@@ -358,6 +359,31 @@ fn the_printed_uris_work_under_tls() -> Result<()> {
                 .run()?;
         }
         Ok(())
+    })
+}
+
+#[test]
+fn an_attachments_nbd_socket_opens_only_that_attachment_and_goes_with_it() -> Result<()> {
+    run_scenario(three_hosts()?.tls(true), |cluster| {
+        let attach = |disk: &str| {
+            cluster.cli().disk_create(disk, GIB, "ash")?;
+            cluster.operate(&format!("disk attach {disk} --host birch"))
+        };
+        let (db, other) = (attach("db")?, attach("other")?);
+        let text = |value: &serde_json::Value| value.as_str().unwrap_or_default().to_owned();
+        let socket = text(&db["socket"]).replace("db.sock", "db.nbd");
+        let open = |export: &str| {
+            let uri = format!("nbd+unix:///{export}?socket={socket}");
+            Command::new("nbdinfo").args(["--size", &uri]).run()
+        };
+
+        open(&text(&db["nbd_export"]))?;
+        for export in [&text(&other["nbd_export"]), "follow/other", "follow/db"] {
+            ensure!(open(export).is_err(), "it opened {export}");
+        }
+
+        cluster.operate("disk detach db --host birch")?;
+        wait_until("the socket to go", TIMEOUT, || Ok(!fs::exists(&socket)?))
     })
 }
 
