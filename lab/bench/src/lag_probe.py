@@ -1,4 +1,4 @@
-"""Prints a standby's true lag, 20 times a second: lag_probe.py OWNER_URI STANDBY_URI OFFSET
+"""Prints a standby's true lag, 20 times a second: lag_probe.py STANDBY_URI OWNER_URI OFFSET
 
 It writes a counter to the disk, and reads it back from the standby's newest point. Whatever that
 point lacks was acknowledged after the write that it has was issued, so the age of that write is
@@ -18,13 +18,13 @@ def connect(uri):
     return handle
 
 
-owner, offset = connect(sys.argv[1]), int(sys.argv[3])
+owner, offset = connect(sys.argv[2]), int(sys.argv[3])
 issued = [time.monotonic()]
 while True:
     issued.append(time.monotonic())
     owner.pwrite((len(issued) - 1).to_bytes(4096, "little"), offset)
     time.sleep(0.05)
-    standby = connect(sys.argv[2])
+    standby = connect(sys.argv[1])
     asked = time.monotonic()
     seen = int.from_bytes(standby.pread(4096, offset), "little")
     standby.shutdown()

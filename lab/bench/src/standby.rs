@@ -1,6 +1,7 @@
 //! An asynchronous standby's true lag, and what it costs the guest, the link and its own disk.
 
 use std::fs;
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_rig::{Cluster, Process, StandbyState, percentile};
@@ -39,6 +40,9 @@ pub(crate) struct Options {
     /// the rate at which plain fio fills them
     #[arg(long)]
     thin: bool,
+    /// Have a reader hold one of the standby's points open throughout
+    #[arg(long)]
+    reader: bool,
 }
 
 const HOSTS: [&str; 2] = ["owner", "standby"];
@@ -134,6 +138,8 @@ fn with_standby(
         ])
     };
 
+    let reader = options.reader.then(|| start_reader(cluster, &disk));
+    let mut reader = reader.transpose()?;
     let before = counters()?;
     let guest = Guest::recorded(cluster.sandbox(), &disk.following(guests)?, job, content)?;
     let probe = start_probe(cluster, &disk, guests)?;
@@ -189,6 +195,10 @@ fn with_standby(
         let share = timeline.bytes_per_second(&(paused..life.end)) / rate_alone;
         figures.merit("guest_share_from_pause", share);
     }
+    if let Some(reader) = &mut reader {
+        let has_ended = reader.exit_status()?.is_some();
+        figures.cost("reader_disconnected", f64::from(has_ended));
+    }
     figures.cost("wire_over_guest", per_guest_byte(0));
     figures.cost("write_amplification", per_guest_byte(1));
     Ok(figures)
@@ -219,12 +229,23 @@ fn recovery_seconds(cluster: &Cluster, pause_seconds: f64) -> Result<f64> {
     Ok(last_behind - resumed)
 }
 
-fn start_probe(cluster: &Cluster, disk: &Imported, guests: Protocol) -> Result<Process> {
+/// Prepares a Python program whose first argument is the standby's export.
+fn on_standby(cluster: &Cluster, disk: &Imported, program: &str) -> Result<Command> {
     // Debian's own Python, which is the one that has libnbd.
-    let mut probe = cluster.client().command("/usr/bin/python3");
-    probe.args(["-c", include_str!("lag_probe.py")]);
+    let mut python = cluster.client().command("/usr/bin/python3");
+    let export = cluster.node("standby").copy_uri(&disk.name);
+    python.args(["-c", program, &cluster.guest_uri(&export, &disk.name)?]);
+    Ok(python)
+}
+
+fn start_reader(cluster: &Cluster, disk: &Imported) -> Result<Process> {
+    let mut reader = on_standby(cluster, disk, include_str!("point_reader.py"))?;
+    cluster.sandbox().spawn("reader", &mut reader)
+}
+
+fn start_probe(cluster: &Cluster, disk: &Imported, guests: Protocol) -> Result<Process> {
+    let mut probe = on_standby(cluster, disk, include_str!("lag_probe.py"))?;
     probe.arg(disk.uri_beside(guests)?);
-    probe.arg(cluster.guest_uri(&cluster.node("standby").copy_uri(&disk.name), &disk.name)?);
     cluster.sandbox().spawn(
         "probe",
         probe.arg(disk.content.allocated_bytes().to_string()),
