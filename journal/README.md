@@ -34,6 +34,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |
 | [rebuilding](rebuilding.md) | an owner's lost copy, from its sync standby |
 | [resize](resize.md) | growing a disk under its guests |
+| [disk-io](disk-io.md) | the owner enforces a disk's limits, and is asked for its statistics only when somebody wants them |
 | [nbd](nbd.md) | serving NBD |
 | [guests](guests.md) | guests that outlive their agent |
 | [fencing](fencing.md) | one guest at a time, enforced by the owner; when a disk may be deleted |
@@ -51,7 +52,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [calm](calm.md) | a share of each link for standbys, and restarts that raise no lag alerts |
 | [tls](tls.md) | identity |
 | [authorization](authorization.md) | what one host may make another do |
-| [import](import.md) | what `disk import` refuses, and the locks that keep QEMU out |
+| [import](import.md) | what `disk import` refuses, the locks that keep QEMU out, and the reader of qcow2 |
 | [reverted-images](reverted-images.md) | an imported image on a volume of its own carries a counter, so that a revert is noticed |
 | [package](package.md) | testing the package under real systemd; doing without `openat2` |
 | [clocks](clocks.md) | lag without a wall clock, and what else a wrong clock can do |

@@ -55,6 +55,18 @@ imports of one file that run at the same moment, which the comparison of inodes 
 Locks end with the process, so QEMU can open the file while the agent is down. The agent then refuses to serve the disk, and retries every
 two seconds. It cannot know what QEMU wrote; the guide says to run `disk verify`.
 
+## Converting a qcow2 image
+
+| option | why not, or why |
+| --- | --- |
+| run `qemu-img convert` | It opens the files that an image names, so the header would have to be checked first, and could change in between. |
+| a library that can also write qcow2 | A panic ends the agent and pauses all its guests, so all of that code would have to be sound on hostile input. None was tried. |
+| **a reader of our own** | Chosen. It has about 350 lines, is handed one open file, and has no way to open another. Its tests compare it with QEMU. |
+
+Backing files could have been allowed within `--allow-import`, but other tenants' images are there too. An image that points past its own end is
+refused, although QEMU reads zeroes there, because that is what an unfinished download looks like. A small image can describe 64 TiB of data, so the
+conversion stops while the file system still has as much free as its reserve.
+
 ## What went wrong
 
 - The first run of the test for that last case waited in vain for an alert that named QEMU. The agent had reported the reason, but the

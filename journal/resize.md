@@ -21,7 +21,12 @@ keep a sync standby listed throughout, but adds a state to both ends for somethi
 **What it costs.** The stream is restarted, so a sync standby may drop out of sync for a moment, and
 can't be promoted until it is listed again. Growing a 1 GiB disk that held 192 MiB to 2 TiB moved
 221 kB over the owner's link, with the test's own polling and the agent's reports; a reboot of either
-host moved 216 to 223 kB. A guest sees the new size only when it connects again.
+host moved 216 to 223 kB. A guest on NBD sees the new size only when it connects again.
+
+**Telling a running guest.** A hypervisor on vhost-user-blk is sent a configuration change, but only once the owner has grown. The record grows
+first, and a guest that was told then could write where there is no image yet. The message is repeated each time the device starts until the
+hypervisor has read the size on that connection, which covers a resize while the agent was down. The `vhost` crate cannot send this message and
+keeps the socket for it to itself, so the server takes a duplicate by peeking at the message that carries it.
 
 **There is no way back,** and ext4 allows no file of 16 TiB. A record that its owner can't follow would
 leave every new connection waiting. So the controller first has the owner and the standby check the

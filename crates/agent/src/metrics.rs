@@ -2,6 +2,7 @@
 //!
 //! Each scrape is rendered from a fresh report, so the metrics cost nothing between scrapes.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -13,12 +14,14 @@ use hyper::{Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use tidewater_api::agent::{CopyState, MoveReport, Registration, Report};
 use tidewater_api::drives::DriveReport;
-use tidewater_api::metrics::{CONTENT_TYPE, Scrape, count};
+use tidewater_api::metrics::{CONTENT_TYPE, Histogram, Scrape, count};
+use tidewater_api::{LATENCY_BOUNDS_MICROS, RequestStats};
 use tidewater_ownership::DiskId;
 use tidewater_transport::{Connection, HandshakeLimiter, Listener, Role};
 use tidewater_volume::Volume;
 
 use crate::control::report::Reporter;
+use crate::copy::LocalCopy;
 use crate::host::Host;
 
 /// How many scrapes may run at once. This and the next two limits are judgements that bound what a
@@ -178,6 +181,48 @@ fn guests(host: &Host, report: &Report, scrape: &mut Scrape) {
         "How long backpressure has delayed the guest's writes",
         |volume| volume.backpressure().held().as_secs_f64(),
     );
+    requests(&owners, scrape);
+}
+
+fn requests(owners: &[Arc<LocalCopy>], scrape: &mut Scrape) {
+    let sample = |copy: &Arc<LocalCopy>| (copy.volume.identity().name.clone(), copy.io_stats());
+    let samples = BTreeMap::from_iter(owners.iter().map(sample));
+    let series = || {
+        samples.iter().flat_map(|(disk, io)| {
+            let labels = |kind: &str| vec![("disk", disk.to_string()), ("request", kind.into())];
+            io.by_kind().map(|(kind, stats)| (labels(kind), stats))
+        })
+    };
+    scrape.histograms(
+        "disk_request_seconds",
+        "How long this owner took to answer guests' reads, writes and flushes",
+        series().map(|(labels, stats)| (labels, latencies(stats))),
+    );
+    scrape.counters_by(
+        "disk_request_bytes",
+        "The data that those requests carried",
+        series().map(|(labels, stats)| (labels, stats.bytes as f64)),
+    );
+    scrape.counters_by(
+        "disk_request_errors",
+        "Guests' requests that failed because the storage did, or was full",
+        series().map(|(labels, stats)| (labels, stats.errors as f64)),
+    );
+    scrape.counters(
+        "disk_limited_seconds",
+        "How long the disk's limits have kept at least one request waiting",
+        "disk",
+        (samples.iter()).map(|(disk, io)| (disk, io.limited_seconds)),
+    );
+}
+
+fn latencies(stats: &RequestStats) -> Histogram {
+    let bounds = LATENCY_BOUNDS_MICROS.map(|micros| micros as f64 / 1e6);
+    let bounds = bounds.into_iter().chain([f64::INFINITY]);
+    Histogram {
+        sum: stats.seconds,
+        buckets: bounds.zip(stats.latency_buckets).collect(),
+    }
 }
 
 fn mirrors(report: &Report, scrape: &mut Scrape) {

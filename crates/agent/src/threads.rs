@@ -28,6 +28,8 @@ pub(crate) static SEND: ThreadPool = ThreadPool::new("send", 8, 12);
 pub(crate) static RECEIVE: ThreadPool = ThreadPool::new("receive", 16, 8);
 /// Sends a standby's data to an owner that is being rebuilt from it, which is rare.
 pub(crate) static LEND: ThreadPool = ThreadPool::new("lend", 8, 8);
+/// Copies the first contents of new disks. Each has up to eight reads and one write under way.
+pub(crate) static FILL: ThreadPool = ThreadPool::new("fill", 4, 12);
 /// Sends the lanes of fast streams. Two streams can fill theirs at once.
 pub(crate) static SEND_LANE: ThreadPool = ThreadPool::new("send-lane", 6, 1);
 /// Receives the lanes of fast streams.

@@ -90,6 +90,10 @@ pub struct Report {
     /// For each disk in `sockets`, the live attachment to this host that the agent knows of.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,
+    /// The new disks whose first contents this host is copying.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub fillings: BTreeMap<DiskId, crate::Filling>,
     /// The traffic of guests' requests that are forwarded to or from other hosts.
     pub forwarded_bytes_per_second: u64,
     /// The bytes a second that this host wants to send to each host for forwarded guests.
@@ -412,13 +416,20 @@ pub enum HostTask {
         /// The size that it is to have.
         size_bytes: u64,
     },
+    /// Returns the counters of the requests that this copy has served.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    IoStats(CopyId),
 }
 
 /// The result of a [`HostTask`] that succeeded.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Verified {
     /// One entry for each replica that was verified. It is empty for other tasks.
     pub compared: Vec<Comparison>,
+    /// The result of [`HostTask::IoStats`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub io_stats: Option<Box<crate::IoStats>>,
 }
 
 /// The result of comparing one replica with the disk's owner.

@@ -201,7 +201,7 @@ impl Client {
         self.send(Method::POST, "/v1/disks", request).await
     }
 
-    /// Makes a disk of a raw image on a host, without copying the image.
+    /// Makes a disk of an image on a host, and waits until its owner has claimed it.
     pub async fn import_disk(&self, request: &ImportDisk) -> ClientResult<Disk> {
         self.send(Method::POST, "/v1/imports", request).await
     }
@@ -226,6 +226,18 @@ impl Client {
             &ResizeDisk { size_bytes },
         )
         .await
+    }
+
+    /// Changes the limits on a disk's I/O.
+    pub async fn limit_disk(&self, disk: &DiskName, request: &LimitDisk) -> ClientResult<Disk> {
+        self.send(Method::POST, &format!("/v1/disks/{disk}/limits"), request)
+            .await
+    }
+
+    /// The counters of the requests that a disk's owner has served.
+    pub async fn disk_stats(&self, disk: &DiskName) -> ClientResult<DiskStats> {
+        self.send_without_body(Method::GET, &format!("/v1/disks/{disk}/stats"))
+            .await
     }
 
     /// Like [`Client::delete_disk`], but also if the disk is in use.

@@ -5,6 +5,7 @@
 //! it.
 
 use jiff::SignedDuration;
+use tidewater_api::Filling;
 use tidewater_api::Waiting;
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport};
 use tidewater_ownership as ownership;
@@ -151,6 +152,12 @@ impl Cluster<'_> {
     /// Like [`Cluster::is_missing`], but false for a copy that may be on a missing drive.
     pub(crate) fn is_gone(&self, location: &CopyLocation) -> bool {
         self.is_missing(location) && !crate::assess::may_be_on_missing_drive(self, location)
+    }
+
+    /// How far the owner's host has got with the first contents of a new disk, if it is copying them.
+    pub(crate) fn filling(&self, record: &DiskRecord) -> Option<&Filling> {
+        let status = self.host_status(&record.owner.host)?;
+        (status.fillings.get(&record.id)).filter(|_| record.is_being_filled())
     }
 
     /// Whether the owner's host is up, and reports that the owner serves guests.

@@ -172,6 +172,15 @@ impl Request {
         }
     }
 
+    /// Returns how much data this request reads or writes.
+    pub fn data_bytes(&self) -> u64 {
+        match self {
+            Self::Read { length, .. } => u64::from(*length),
+            Self::Write { data, .. } => data.len() as u64,
+            Self::Zero { .. } | Self::Flush | Self::Extents { .. } => 0,
+        }
+    }
+
     /// Returns whether this request changes the disk's contents.
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::Zero { .. })

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attachments::{AttachMode, AttachmentNumber, NewcomerStep};
 use crate::ids::{CopyId, DiskId, Epoch, HostName, MoveId, Position};
+use crate::io_limits::IoLimits;
 use crate::record::{CopyLocation, Difference, KeepReason, Mode, Move, MoveStats};
 
 /// One change to a [`crate::DiskRecord`], which [`crate::DiskRecord::apply`] carries out or
@@ -191,6 +192,9 @@ pub enum Change {
     /// Sets or clears the label of the disk's VM. This is refused during any move but a background
     /// move, because the moves of one VM are planned together.
     SetVm(Option<String>),
+    /// Replaces the limits on guests' I/O.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    SetIoLimits(IoLimits),
 }
 
 impl Change {

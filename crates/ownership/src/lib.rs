@@ -32,6 +32,7 @@ mod connection_order;
 mod gaps;
 mod guest_fence;
 mod ids;
+mod io_limits;
 mod machine;
 mod record;
 mod refusal;
@@ -50,6 +51,7 @@ pub use guest_fence::{Access, Admission, GuestFence, NewcomerRequest, Requester}
 pub use ids::{
     BadName, CopyId, DiskId, DiskName, DriveId, Epoch, HostName, MoveId, Position, Sequence,
 };
+pub use io_limits::IoLimits;
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};
 pub use machine::failover::{FailoverEvent, FailoverOperation};
 pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation};

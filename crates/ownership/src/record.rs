@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::attachments::Attachments;
 use crate::gaps::Gaps;
 use crate::ids::{CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
+use crate::io_limits::IoLimits;
 use crate::roll_call::RecordMark;
 
 /// Wall-clock time, in seconds since 1970. It is shown to people and decides when retired copies
@@ -80,6 +81,10 @@ pub struct DiskRecord {
     pub attached: Vec<HostName>,
     /// Which guests may use the disk, and which have been fenced.
     pub attachments: Attachments,
+    /// The limits on guests' I/O, which every owner enforces.
+    #[serde(default, skip_serializing_if = "IoLimits::is_unlimited")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub io_limits: IoLimits,
     /// The disk's tombstone. The record stays until every host has deleted and released its copy.
     pub deleted: bool,
     /// Set while the owner is written off, if `epoch` and the owner's host are not the last that the
@@ -113,6 +118,12 @@ pub enum Origin {
     Recovery {
         /// The copy to read, which is on the same host.
         from: CopyId,
+    },
+    /// The data is converted from a qcow2 image, which is only read.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Qcow2 {
+        /// The image's path on the first copy's host.
+        path: PathBuf,
     },
 }
 
@@ -364,6 +375,7 @@ impl DiskRecord {
             gaps: Gaps::default(),
             attached: Vec::new(),
             attachments: Attachments::default(),
+            io_limits: IoLimits::default(),
             deleted: false,
             known_owner: None,
             protected_with: Vec::new(),
@@ -552,6 +564,12 @@ impl DiskRecord {
             } if *adopter == copy => Some(path),
             _ => None,
         }
+    }
+
+    /// Returns whether the disk is still being created, from data that takes a while to copy.
+    pub fn is_being_filled(&self) -> bool {
+        let is_copied = matches!(self.origin, Origin::Qcow2 { .. });
+        is_copied && self.epoch == Epoch::UNINITIALIZED && !self.deleted
     }
 
     /// Returns whether the disk is deleted and has no copy left, so that its record can be removed.

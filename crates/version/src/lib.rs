@@ -76,6 +76,12 @@ impl Version {
     /// The first version that can store an evacuation which is only prepared, and its background moves.
     pub const PREPARED_EVACUATIONS: Self = Self(9);
 
+    /// The first version that limits a disk's I/O, and keeps statistics of it.
+    pub const DISK_IO: Self = Self(9);
+
+    /// The first version that can fill a new disk from a qcow2 image or from a template.
+    pub const FILLED_DISKS: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

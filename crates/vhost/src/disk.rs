@@ -31,8 +31,16 @@ pub trait Disk: 'static {
     /// Returns the disk's name. The guest sees the first 20 bytes as the serial number.
     fn name(&self) -> String;
 
-    /// Returns the disk's size. The server asks again before each of the hypervisor's messages.
+    /// Returns the disk's size. The server asks when the hypervisor connects.
     fn size_bytes(&self) -> u64;
+
+    /// Waits until the disk can be used beyond `size_bytes`, and returns its new size.
+    fn grown_beyond(&self, _size_bytes: u64) -> impl Future<Output = u64> {
+        std::future::pending()
+    }
+
+    /// Makes an open device accept requests up to a size that [`Disk::grown_beyond`] has returned.
+    fn grow(&self, _device: &Self::Device, _size_bytes: u64) {}
 
     /// Waits until the disk is being served, and returns its current write session. The server may
     /// drop this future and call again.

@@ -34,6 +34,7 @@ mod block;
 mod disk;
 mod error;
 mod faults;
+mod growth;
 mod inflight;
 mod memory;
 mod message;

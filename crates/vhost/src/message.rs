@@ -3,12 +3,13 @@
 //! The `vhost` crate reads a message and writes its reply with blocking calls. A hypervisor that
 //! stopped halfway through either would stall the other guests of the same thread.
 
-use std::io;
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{ioctl_fionread, retry_on_intr};
-use rustix::net::{RecvFlags, recv};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recv, recvmsg};
 use tokio::io::unix::AsyncFd;
 use vhost::vhost_user::message::MAX_MSG_SIZE;
 
@@ -38,6 +39,25 @@ pub(crate) async fn next_message(socket: &AsyncFd<OwnedFd>) -> io::Result<u32> {
         }
         readable.clear_ready();
     }
+}
+
+/// Returns a duplicate of the descriptor that comes with the next message, and leaves the message in
+/// the socket. This is for a descriptor that the `vhost` crate would keep to itself.
+pub(crate) fn peek_descriptor(socket: &OwnedFd) -> io::Result<Option<OwnedFd>> {
+    let mut header = [0; HEADER_BYTES];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+    recvmsg(
+        socket,
+        &mut [IoSliceMut::new(&mut header)],
+        &mut control,
+        flags,
+    )?;
+    Ok(control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    }))
 }
 
 /// A hypervisor waits for each reply, so the socket is full only if it has stopped reading them.

@@ -7,6 +7,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::os::unix::net::UnixStream;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -22,8 +23,9 @@ use vhost::vhost_user::{BackendReqHandler, Error as ProtocolError};
 use crate::block::{self, Command, Outcome};
 use crate::disk::{Disk, GuestState, WriteSessionId};
 use crate::error::GuestError;
+use crate::growth::SizeNotifier;
 use crate::inflight::SessionState;
-use crate::message::next_message;
+use crate::message::{next_message, peek_descriptor};
 use crate::outstanding::WriteSessionCode;
 use crate::ring::Buffers;
 use crate::setup::{Setup, watch};
@@ -60,6 +62,7 @@ pub async fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
         last_ring: 0,
         polling: Polling::default(),
         guest_state: GuestState::Stopped,
+        size_notifier: SizeNotifier::default(),
     };
     let ended = session.run(socket, Arc::clone(&setup)).await;
     session.set_guest_state(GuestState::Stopped);
@@ -85,6 +88,7 @@ struct Session<'a, D: Disk> {
     polling: Polling,
     /// The state that the disk was last told of.
     guest_state: GuestState,
+    size_notifier: SizeNotifier,
 }
 
 /// What is needed to complete a request once it has finished.
@@ -105,6 +109,9 @@ impl<'a, D: Disk> Session<'a, D> {
     async fn run(&mut self, socket: UnixStream, setup: Arc<Mutex<Setup>>) -> io::Result<()> {
         let watched = watch(socket.try_clone()?.into())?;
         let mut handler = BackendReqHandler::from_stream(socket, setup);
+        let size_bytes = self.disk.size_bytes();
+        self.setup().size_bytes = size_bytes;
+        let mut grown = pin!(self.disk.grown_beyond(size_bytes));
         loop {
             tokio::task::coop::consume_budget().await;
             let needs_write_session = self.needs_write_session();
@@ -112,6 +119,7 @@ impl<'a, D: Disk> Session<'a, D> {
             self.check_memory()?;
             let setup = self.setup;
             self.set_guest_state(lock(setup).guest_state());
+            self.size_notifier.notify_if_due(self.guest_state);
             let unmap_at = lock(setup).memory.unmap_at;
             let kicked = async {
                 if stays_awake {
@@ -124,9 +132,10 @@ impl<'a, D: Disk> Session<'a, D> {
             tokio::select! {
                 biased;
                 message = next_message(&watched) => {
+                    let message = FrontendReq::try_from(message?).ok();
                     // The message handlers cannot wait, so the rings are quiesced here, before the
                     // handler sees the message that stops one.
-                    let is_stopping = message? == u32::from(FrontendReq::GET_VRING_BASE);
+                    let is_stopping = message == Some(FrontendReq::GET_VRING_BASE);
                     let is_quiesced = is_stopping && self.quiesce().await;
                     self.check_memory()?;
                     if is_stopping {
@@ -134,11 +143,21 @@ impl<'a, D: Disk> Session<'a, D> {
                     }
                     self.setup().is_quiesced = is_quiesced;
                     self.setup().is_busy = !self.running.is_empty();
-                    self.setup().size_bytes = self.disk.size_bytes();
+                    match message {
+                        Some(FrontendReq::GET_CONFIG) => self.size_notifier.note_configuration_read(),
+                        Some(FrontendReq::SET_BACKEND_REQ_FD) => {
+                            self.size_notifier.set_channel(peek_descriptor(watched.get_ref())?);
+                        }
+                        _ => {}
+                    }
                     match handler.handle_request() {
                         Err(ProtocolError::Disconnected) => return Ok(()),
                         handled => handled.map_err(io::Error::other)?,
                     }
+                }
+                size_bytes = &mut grown => {
+                    self.grow(size_bytes);
+                    grown.set(self.disk.grown_beyond(size_bytes));
                 }
                 Some(ended) = self.running.next() => {
                     self.complete_finished(ended);
@@ -161,6 +180,15 @@ impl<'a, D: Disk> Session<'a, D> {
                 () = kicked, if !needs_write_session => {}
             }
         }
+    }
+
+    /// Lets the guest use a disk that has grown. The device grows before the hypervisor can hear of it.
+    fn grow(&mut self, size_bytes: u64) {
+        if let Some((_, device)) = &self.device {
+            self.disk.grow(device, size_bytes);
+        }
+        self.setup().size_bytes = size_bytes;
+        self.size_notifier.note_growth();
     }
 
     /// Fails once shared memory has faulted, after which no request can be taken or completed.

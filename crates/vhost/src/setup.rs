@@ -25,7 +25,8 @@ use crate::ring::{Layout, Origin, RING_SIZE_MAX, Ring};
 
 /// Everything that the hypervisor has configured on one connection.
 ///
-/// The session refreshes `size_bytes`, `is_busy` and `is_quiesced` before each message.
+/// The session refreshes `is_busy` and `is_quiesced` before each message, and raises `size_bytes`
+/// when the disk grows.
 #[derive(Default)]
 pub(crate) struct Setup {
     pub size_bytes: u64,
@@ -172,6 +173,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
     fn get_protocol_features(&mut self) -> Result<VhostUserProtocolFeatures> {
         Ok(VhostUserProtocolFeatures::MQ
             | VhostUserProtocolFeatures::CONFIG
+            | VhostUserProtocolFeatures::BACKEND_REQ
             | VhostUserProtocolFeatures::CONFIGURE_MEM_SLOTS
             | VhostUserProtocolFeatures::LOG_SHMFD
             | VhostUserProtocolFeatures::INFLIGHT_SHMFD)

@@ -215,6 +215,7 @@ impl Agent {
             forwarders: Default::default(),
             sockets: Default::default(),
             attachments: Default::default(),
+            fillings: BTreeMap::new(),
             forwarded_bytes_per_second: 0,
             forwarding_demand: Default::default(),
             changed_since: (!is_full).then(|| number - 1),

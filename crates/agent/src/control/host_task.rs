@@ -33,6 +33,7 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
         HostTask::Verify(disk) => verify(&host, disk, VerifyMode::Count).await,
         HostTask::Repair(disk) => verify(&host, disk, VerifyMode::Repair).await,
         HostTask::Fit { copy, size_bytes } => check_fit(&host, copy, size_bytes).await,
+        HostTask::IoStats(copy) => io_stats(&host, copy),
     };
     if let Some(slot) = host.host_tasks.lock().get_mut(&id) {
         *slot = Some(result.map_err(|error| error.to_string()));
@@ -53,4 +54,12 @@ async fn check_fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified,
     let store = CopyStore::new(&host.context, &copy.drive);
     unblock(move || store.check_fit(copy.volume.identity(), size_bytes)).await?;
     Ok(Verified::default())
+}
+
+fn io_stats(host: &Host, id: CopyId) -> Result<Verified, HostTaskError> {
+    let copy = host.copy(id).ok_or(HostTaskError::CopyNotOpen)?;
+    Ok(Verified {
+        io_stats: Some(copy.io_stats().into()),
+        ..Verified::default()
+    })
 }

@@ -3,7 +3,7 @@
 //! A report describes every copy, move and standby on the host. To spare the leader, most reports
 //! leave out the copies that have not changed; `journal/scale.md` has the measurements.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -221,6 +221,7 @@ impl Reporter {
             forwarders: host.sessions.forwarders(),
             sockets: host.sockets.lock().clone(),
             attachments: host.attachment_numbers(),
+            fillings: BTreeMap::new(),
             forwarded_bytes_per_second: self
                 .forwarded
                 .rate(host.forwarded_bytes.load(Ordering::Relaxed), now),
@@ -246,6 +247,11 @@ impl Reporter {
                 }
             }
             report.copies.extend(missing(&disk));
+            if let Some(filling) = disk.filling.lock().clone()
+                && let Some(record) = disk.record_cache.record()
+            {
+                report.fillings.insert(record.id, filling);
+            }
         }
         self.lag_bounds.retain(&report.copies);
         report

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidewater_api::IoStats;
 use tidewater_api::agent::Grant;
 use tidewater_device::{Error, Reply, Request};
 use tidewater_mirror::{DriveShare, LaneTable, Mirror, StandbySeed};
@@ -15,6 +17,8 @@ use tidewater_volume::{MoveBaseline, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::io_counters::IoCounters;
+use super::limiter::Limiter;
 use super::seed::SeedSlot;
 use super::task::Command;
 use crate::context::{Context, RecordCache};
@@ -38,6 +42,8 @@ pub(crate) struct LocalCopy {
     pub drive: Arc<Drive>,
     /// The limit on copying for the device that holds the image. An imported image need not be on `drive`.
     pub(super) drive_share: Arc<DriveShare>,
+    pub(super) limiter: Limiter,
+    pub(super) io_counters: IoCounters,
     pub(super) commands: mpsc::Sender<Command>,
     pub(super) status: watch::Sender<CopyStatus>,
     /// The inbound stream's thread writes this for every frame, so it is kept out of the status.
@@ -190,9 +196,8 @@ impl LocalCopy {
         request: Request,
         hung_up: impl Future<Output = ()>,
     ) -> Result<Reply, Error> {
-        let is_staged =
-            matches!(request, Request::Write { fua: false, .. }) && self.volume.is_tracked();
-        let _on_drive = (!is_staged).then(|| self.drive_share.queue.begin_guest_request());
+        let arrived = Instant::now();
+        let (counters, bytes) = (self.io_counters.of(&request), request.data_bytes());
         let is_replaced = |record: &DiskRecord| {
             record.owner.copy != self.id() && record.epoch > self.volume.epochs().won
         };
@@ -209,11 +214,42 @@ impl LocalCopy {
                 .expect("this handle keeps the cache alive");
             Box::pin(tokio::time::sleep(REPLACED_REQUEST_TIMEOUT)).await;
         };
-        tokio::select! {
+        let reply = tokio::select! {
             biased;
-            reply = self.volume.execute(requester, request, hung_up) => reply,
+            reply = self.execute_within_limits(requester, request, hung_up) => reply,
             () = replaced => Err(Error::MustDisconnect("another copy has taken the disk".into())),
+        };
+        if let Some(counters) = counters {
+            counters.count(bytes, arrived.elapsed(), &reply);
         }
+        reply
+    }
+
+    /// The wait for the disk's limits comes before the gate, so that it never delays a handoff.
+    async fn execute_within_limits(
+        &self,
+        requester: Requester,
+        request: Request,
+        hung_up: impl Future<Output = ()>,
+    ) -> Result<Reply, Error> {
+        let mut hung_up = pin!(hung_up);
+        if self.limiter.applies_to(&request) {
+            // Few disks have limits, so this future is kept out of that of every request.
+            tokio::select! {
+                biased;
+                () = Box::pin(self.limiter.admit(request.data_bytes())) => {}
+                () = &mut hung_up => return Err(Error::MustDisconnect("the guest has gone".into())),
+            }
+        }
+        let is_staged =
+            matches!(request, Request::Write { fua: false, .. }) && self.volume.is_tracked();
+        let _on_drive = (!is_staged).then(|| self.drive_share.queue.begin_guest_request());
+        self.volume.execute(requester, request, hung_up).await
+    }
+
+    /// Returns the counters of the requests that this copy has served since it was opened.
+    pub(crate) fn io_stats(&self) -> IoStats {
+        self.io_counters.sample(self.limiter.waited())
     }
 
     /// Returns what a standby that takes over this image may assume, if the last cutover succeeded.

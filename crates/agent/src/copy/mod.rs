@@ -25,6 +25,8 @@ mod error;
 mod handle;
 mod handoff;
 mod inbound;
+mod io_counters;
+mod limiter;
 mod notes;
 mod operation;
 mod outbound;

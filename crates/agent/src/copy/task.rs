@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_mirror::LaneTable;
 use tidewater_ownership::{
     Change, CopyMachine, DiskRecord, Effect, EnrollmentEvent, Epoch, Event, FailoverEvent, Input,
-    OwnershipMachine, Role, Situation, Timing, Validity,
+    IoLimits, OwnershipMachine, Role, Situation, Timing, Validity,
 };
 use tidewater_transport::Connection;
 use tidewater_volume::{Volume, unblock};
@@ -20,6 +20,8 @@ use super::error::CopyError;
 use super::handle::{LocalCopy, LocalRole};
 use super::handoff::{HandoffResult, ThrottleGuard};
 use super::inbound::{InboundSlot, Refused};
+use super::io_counters::IoCounters;
+use super::limiter::Limiter;
 use super::operation::Operation;
 use super::outbound::Streams;
 use super::seed::SeedSlot;
@@ -118,6 +120,8 @@ pub(crate) fn start(
         volume: Arc::new(volume),
         drive,
         drive_share: context.drives.share_of(image_device),
+        limiter: Limiter::default(),
+        io_counters: IoCounters::new(),
         commands: sender,
         status: watch::Sender::default(),
         lanes: LaneTable::default(),
@@ -189,6 +193,7 @@ impl CopyTask {
     async fn shut_down(self) {
         let volume = Arc::clone(&self.copy.volume);
         volume.gate().close();
+        self.copy.limiter.set(IoLimits::default());
         // Dropping the operations first keeps any of them from acting while the streams end.
         let (mut inbound, outgoing) = self.into_streams();
         if timeout(STOP_DRAIN_TIMEOUT, volume.gate().drained())
@@ -286,6 +291,7 @@ impl CopyTask {
                 .volume
                 .gate()
                 .learn_attachments(&record.attachments);
+            self.set_limits(record);
         }
         let no_loss_since = record.map(|record| record.no_loss_since);
         let names_another_owner =
@@ -295,6 +301,15 @@ impl CopyTask {
         if names_another_owner && self.machine.ownership().is_idle_replica() {
             self.set_local_role(LocalRole::Replica);
         }
+    }
+
+    /// Applies the disk's limits, also to a replica, which may open its gate at any moment. A copy that
+    /// no longer has a role has none, so that its waiting requests are refused and go to the next owner.
+    fn set_limits(&self, record: &DiskRecord) {
+        self.copy.limiter.set(match record.role(self.copy.id()) {
+            Some(Role::Owner | Role::Incoming | Role::Standby) => record.io_limits,
+            Some(Role::Retired | Role::Discarded) | None => IoLimits::default(),
+        });
     }
 
     async fn step(&mut self, input: Input) {

@@ -36,7 +36,10 @@ pub(crate) async fn verify(copy: &LocalCopy, mode: VerifyMode) -> Result<Verifie
             compared.push(compare(copy, replica, mode).await?);
         }
     }
-    Ok(Verified { compared })
+    Ok(Verified {
+        compared,
+        ..Verified::default()
+    })
 }
 
 async fn compare(

@@ -137,6 +137,10 @@ impl Exports {
         let cached_record = self.locate(name).await?;
         let host = context.name().as_str();
         let record = Arc::clone(&cached_record.record);
+        if record.is_being_filled() {
+            let refusal = format!("{name} is still being created");
+            return Err(Refusal::Unavailable(refusal));
+        }
         let requester = match attachment {
             Some(number) => self
                 .check_attachment(&record, number)

@@ -6,7 +6,7 @@
 //! for a write whose guest has gone. Second, the guest is disconnected if the owner may have lost
 //! acknowledged writes, so no flush hides that loss.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
@@ -42,7 +42,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(8);
 pub(super) struct OwnerProxy {
     host: Arc<Host>,
     record_cache: RecordCache,
-    size_bytes: u64,
+    /// The size that the guest may have been told.
+    size_bytes: AtomicU64,
     /// The period without lost writes that the guest relies on. It is the one that was current when
     /// the guest connected, unless a reconnecting guest named an earlier one.
     write_session: WriteSession,
@@ -108,7 +109,7 @@ impl OwnerProxy {
         Self {
             host: Arc::clone(host),
             record_cache,
-            size_bytes,
+            size_bytes: size_bytes.into(),
             write_session,
             requester,
             group,
@@ -122,6 +123,11 @@ impl OwnerProxy {
 
     pub(super) fn requester(&self) -> Requester {
         self.requester
+    }
+
+    /// Accepts requests up to a larger size, which the owner must have reached.
+    pub(super) fn grow(&self, size_bytes: u64) {
+        self.size_bytes.fetch_max(size_bytes, Ordering::Relaxed);
     }
 
     /// Adds proof that the guest showed a valid certificate. The owner then accepts its requests
@@ -142,9 +148,9 @@ impl OwnerProxy {
         }
     }
 
-    /// Waits until the owner serves, and returns the current write session. An owner that is
-    /// starting may be about to admit a loss of writes, and that should not disconnect a guest
-    /// which has written nothing.
+    /// Waits until the owner serves at the record's size, and returns the current write session. An
+    /// owner that is starting may be about to admit a loss of writes, and that should not disconnect
+    /// a guest which has written nothing.
     pub(super) async fn await_write_session(
         host: &Arc<Host>,
         cached_record: CachedRecord,
@@ -251,7 +257,7 @@ impl OwnerProxy {
         if owner.host == *context.name() {
             let copy = self.host.disk(record.id)?.copy(owner.copy)?;
             let since = copy.ownership().await?;
-            return (copy.volume.size_bytes() >= self.size_bytes)
+            return (copy.volume.size_bytes() >= self.size_bytes())
                 .then_some(Route::Local(copy, since));
         }
         let session_number = self.group.session_number();
@@ -276,7 +282,7 @@ impl OwnerProxy {
                     no_loss_since,
                     size_bytes,
                 },
-            )) if size_bytes >= self.size_bytes => (connection, no_loss_since),
+            )) if size_bytes >= self.size_bytes() => (connection, no_loss_since),
             // The guest waits. An operator can still let it through, but could not undo an error.
             Err(error) if error.is_forbidden() => {
                 self.forbidden_warning
@@ -364,7 +370,7 @@ impl OwnerProxy {
 
 impl BlockDevice for OwnerProxy {
     fn size_bytes(&self) -> u64 {
-        self.size_bytes
+        self.size_bytes.load(Ordering::Relaxed)
     }
 
     fn is_read_only(&self) -> bool {
@@ -385,7 +391,7 @@ impl BlockDevice for OwnerProxy {
                 }
                 Some(Route::Local(copy, _)) => {
                     // The record may be larger than the copy, which would not track such a write.
-                    if copy.volume.size_bytes() < self.size_bytes {
+                    if copy.volume.size_bytes() < self.size_bytes() {
                         request.check(&OwnCopy::new(Arc::clone(copy), requester))?;
                     }
                     Some(

@@ -234,6 +234,23 @@ impl tidewater_vhost::Disk for Hypervisor {
         self.disk.record().size_bytes
     }
 
+    async fn grown_beyond(&self, size_bytes: u64) -> u64 {
+        let mut orders = self.disk.host.has_orders.subscribe();
+        while self.size_bytes() <= size_bytes {
+            let changed = orders.changed().await;
+            changed.expect("the host keeps the sender alive");
+        }
+        // The record grows first. A guest that was told now could write where the owner has no image.
+        let cached_record = self.disk.cached_record();
+        let grown_bytes = cached_record.record.size_bytes;
+        OwnerProxy::await_write_session(&self.disk.host, cached_record).await;
+        grown_bytes
+    }
+
+    fn grow(&self, device: &Self::Device, size_bytes: u64) {
+        device.inner().grow(size_bytes);
+    }
+
     /// The id's first word is the epoch of the guest's write session. Its second holds the disk's
     /// part of that session in the low 32 bits, and the attachment's number above them. The
     /// hypervisor keeps the id until the guest reboots. So a fenced guest stays fenced when its

@@ -9,11 +9,14 @@ use std::{fs, io};
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName, Role};
 use tidewater_volume::storage::{Directory, LocalDirectory};
-use tidewater_volume::{FinalCheckpoint, Identity, Succession, Volume, WriteOp, crash, pieces};
+use tidewater_volume::{
+    FinalCheckpoint, Identity, NewImage, Succession, Volume, WriteOp, crash, pieces,
+};
 
 use crate::context::Context;
 use crate::drives::drive::{copies_root, sync_directory};
 use crate::drives::{Drive, DriveError};
+use crate::host::fill::FillError;
 use crate::host::import::{ImportError, ImportPolicy};
 
 /// How much is read at a time when a disk is recovered from another copy. It was not tuned.
@@ -46,6 +49,8 @@ pub(crate) enum StoreError {
     TooLarge(#[source] io::Error),
     #[error("cannot delete the copy: {0}")]
     Delete(io::Error),
+    #[error(transparent)]
+    Fill(#[from] FillError),
     #[error(transparent)]
     Drive(#[from] DriveError),
     #[error(transparent)]
@@ -209,6 +214,22 @@ impl CopyStore {
         path: &Path,
         is_declared_raw: bool,
     ) -> Result<Volume, StoreError> {
+        let image = self.check_import(path, |policy| policy.check(path, is_declared_raw))?;
+        let identity = Identity {
+            disk: record.id,
+            name: record.name.clone(),
+            copy,
+            image: image.path,
+        };
+        Ok(self.create_as(self.clear(copy)?, &identity, image.size_bytes)?)
+    }
+
+    /// Runs `check` of the file at `path` under this host's policy for imports.
+    pub(super) fn check_import<T>(
+        &self,
+        path: &Path,
+        check: impl FnOnce(&ImportPolicy) -> Result<T, ImportError>,
+    ) -> Result<T, StoreError> {
         let Context {
             config,
             drives,
@@ -222,20 +243,28 @@ impl CopyStore {
             own_copies: &Vec::from_iter(drives.paths().iter().map(|path| copies_root(path))),
             copies: &copies,
         };
-        let image = policy
-            .check(path, is_declared_raw)
-            .map_err(|cause| StoreError::Import {
-                path: path.to_owned(),
-                host: config.name.clone(),
-                cause,
-            })?;
-        let identity = Identity {
-            disk: record.id,
-            name: record.name.clone(),
-            copy,
-            image: image.path,
+        check(&policy).map_err(|cause| StoreError::Import {
+            path: path.to_owned(),
+            host: config.name.clone(),
+            cause,
+        })
+    }
+
+    /// Makes the empty image of a new disk, which [`CopyStore::create_filled`] later turns into a copy.
+    pub(super) fn begin_filling(&self, copy: CopyId, size_bytes: u64) -> io::Result<NewImage> {
+        let directory = self.drive.with_reserve(self.clear(copy)?.0);
+        let share = self.context.drives.share_of(self.drive.device);
+        NewImage::create(directory, Path::new(IMAGE_FILE), size_bytes, &share.queue)
+    }
+
+    /// Makes the first copy of a disk from its image of `size_bytes`, which must be complete.
+    pub(super) fn create_filled(&self, record: &DiskRecord, size_bytes: u64) -> io::Result<Volume> {
+        let copy = record.owner.copy;
+        let record = DiskRecord {
+            size_bytes,
+            ..record.clone()
         };
-        Ok(self.create_as(self.clear(copy)?, &identity, image.size_bytes)?)
+        self.create(LocalDirectory(self.path(copy)), &record, copy)
     }
 
     /// Makes a new disk with the bytes of `source`: a standby's recovery point, or a former owner's

@@ -9,6 +9,7 @@ use std::{fs, io};
 
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
+use tidewater_api::Filling;
 use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, Origin, Position, Role};
 use tidewater_volume::{Identity, Volume, unblock};
 use tokio::sync::{Notify, watch};
@@ -45,6 +46,8 @@ pub(crate) struct Disk {
     pub missing: Mutex<BTreeMap<CopyId, StoreError>>,
     /// The copies that exist on the host's drives, but are not open.
     pub unopened: Mutex<Vec<Identity>>,
+    /// The progress of a new disk whose first contents are being copied.
+    pub filling: Arc<Mutex<Option<Filling>>>,
     /// Notified when a copy's storage has failed, so that the copy is opened again.
     pub attention: Notify,
     /// Held while the copies are being changed.
@@ -63,6 +66,7 @@ impl Disk {
             copies: watch::Sender::default(),
             missing: Mutex::default(),
             unopened: Mutex::default(),
+            filling: Arc::default(),
             attention: Notify::new(),
             opened: CancellationToken::new(),
             deleted: CancellationToken::new(),
@@ -421,6 +425,7 @@ impl Disk {
                     move |store: CopyStore| store.import(&record, id, &path, is_declared_raw);
                 self.make(drive, make).await
             }
+            Origin::Qcow2 { path } => self.convert_qcow2(record, path).await,
             Origin::Recovery { from } => {
                 let source = find(from).ok_or(StoreError::SourceGone)?;
                 let drive = drives.choose(id, source.volume.image().allocated_bytes(), None)?;
@@ -430,7 +435,7 @@ impl Disk {
         }
     }
 
-    async fn make(
+    pub(super) async fn make(
         &self,
         drive: Arc<Drive>,
         make: impl FnOnce(CopyStore) -> Result<Volume, StoreError> + Send + 'static,

@@ -2,11 +2,13 @@
 //!
 //! [`Host`] holds one [`Disk`] for each disk that the host has a part in, and each of those keeps
 //! its copies in line with the disk's record. [`copy_store`] does the file operations. [`drive_watch`]
-//! attaches the drives that hold the copies, and [`reserve`] sets space aside on each.
+//! attaches the drives that hold the copies, and [`reserve`] sets space aside on each. [`fill`] copies
+//! the first contents of a new disk.
 
 pub(crate) mod copy_store;
 pub(crate) mod disk;
 pub(crate) mod drive_watch;
+mod fill;
 mod import;
 pub(crate) mod reserve;
 mod succession;

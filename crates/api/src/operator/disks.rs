@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{AttachMode, DiskId, DiskName, Epoch, HostName, Mode, MoveId};
+use tidewater_ownership::{AttachMode, DiskId, DiskName, Epoch, HostName, IoLimits, Mode, MoveId};
 use utoipa::{IntoParams, ToSchema};
 
 /// A virtual disk, and where its copies are.
@@ -59,9 +59,28 @@ pub struct Disk {
     pub allocated_bytes: u64,
     /// How fast the guest writes.
     pub write_bytes_per_second: u64,
+    /// The limits on its guests' I/O: `iops` and `bytes_per_second`, each of which may be null.
+    #[serde(default)]
+    #[schema(value_type = Object)]
+    pub limits: IoLimits,
+    /// Set while the disk is being created from a template or a qcow2 image. It is not served until
+    /// that has ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub filling: Option<Filling>,
     /// The copy that the disk was made from. It is set only in the response to a recovery.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_from: Option<RecoveredFrom>,
+}
+
+/// How far a new disk's host has got with copying its first contents.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Filling {
+    /// How much has been copied. It falls to 0 if the copy has to start again.
+    pub bytes_copied: u64,
+    /// How much is left. It rises at first, while the data is being counted.
+    pub bytes_remaining: u64,
+    /// Why the last try failed, until the next has begun to copy.
+    pub error: Option<String>,
 }
 
 /// What a disk waits for. The wait ends when the hosts answer, or when an operator overrules it.
@@ -303,14 +322,14 @@ pub struct CreateDisk {
     pub vm: Option<String>,
 }
 
-/// A request to make a disk of an existing raw image, without copying the image.
+/// A request to make a disk of an existing image. A raw image is used in place.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ImportDisk {
     /// A name that no other disk has.
     #[schema(value_type = String)]
     pub name: DiskName,
-    /// A raw image on the host, by its absolute path.
+    /// An image on the host, by its absolute path.
     #[schema(value_type = String)]
     pub path: PathBuf,
     /// The host that has the image, and is to own the disk.
@@ -321,6 +340,10 @@ pub struct ImportDisk {
     /// Takes the file as raw, even if it looks like qcow2 or another image format.
     #[serde(default)]
     pub is_declared_raw: bool,
+    /// Takes the file as qcow2, and converts it into a new image. The file is only read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub is_qcow2: bool,
 }
 
 /// A request to make a new disk from the standby or from an old copy of another disk.

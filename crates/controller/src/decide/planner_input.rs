@@ -48,6 +48,14 @@ fn with_commitments(cluster: &Cluster, mut sites: Sites) -> Sites {
             expect(&location.host, record, &|| lacking);
         }
     }
+    for record in cluster
+        .catalog
+        .records(&cluster.catalog.index.uninitialized)
+    {
+        if let Some(filling) = cluster.filling(record) {
+            expect(&record.owner.host, record, &|| filling.bytes_remaining);
+        }
+    }
     for evacuation in cluster.catalog.active_evacuations() {
         mark_hosts(&mut sites, evacuation);
     }

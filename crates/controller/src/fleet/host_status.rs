@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 
+use tidewater_api::Filling;
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Report, StandbyReport};
 use tidewater_api::drives::DriveReport;
-use tidewater_ownership::{AttachmentNumber, CopyId, DiskName, HostName, MoveId};
+use tidewater_ownership::{AttachmentNumber, CopyId, DiskId, DiskName, HostName, MoveId};
 
 /// A duration, or a time on the fleet's monotonic clock. That clock starts at zero with each
 /// [`Fleet`](super::Fleet).
@@ -45,6 +46,7 @@ pub(crate) struct HostStatus {
     pub forwarders: BTreeMap<DiskName, Vec<HostName>>,
     pub sockets: BTreeMap<DiskName, Result<PathBuf, String>>,
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,
+    pub fillings: BTreeMap<DiskId, Filling>,
     pub forwarded_bytes_per_second: u64,
     pub forwarding_demand: BTreeMap<HostName, u64>,
     /// All of the host's copies, including those that the latest report left out as unchanged.
@@ -102,6 +104,7 @@ impl HostStatus {
             forwarders: report.forwarders,
             sockets: report.sockets,
             attachments: report.attachments,
+            fillings: report.fillings,
             forwarded_bytes_per_second: report.forwarded_bytes_per_second,
             forwarding_demand: report.forwarding_demand,
             troubled: troubled.map(|copy| copy.copy).collect(),

@@ -83,6 +83,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(disks::creation::routes())
         .merge(disks::recovery::routes())
         .merge(disks::resizing::routes())
+        .merge(disks::io::routes())
         .merge(disks::attachments::routes())
         .merge(standbys::routes())
         .merge(vms::routes())

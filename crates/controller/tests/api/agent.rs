@@ -445,6 +445,7 @@ impl State {
             free_bytes: 1 << 40,
             drives: Vec::new(),
             guests: BTreeMap::new(),
+            fillings: BTreeMap::new(),
             forwarded_bytes_per_second: 0,
             failing_guests: Default::default(),
             forwarders: Default::default(),

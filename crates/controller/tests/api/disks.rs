@@ -123,6 +123,7 @@ async fn a_disk_that_its_host_cannot_make_leaves_no_trace(cluster: Cluster) {
             .for_each(|copy| copy.error = Some("no such file".to_owned()));
     });
     let import = ImportDisk {
+        is_qcow2: false,
         name: name("db"),
         path: "/images/db".into(),
         host: name("ash"),
@@ -236,6 +237,7 @@ async fn verification_is_a_task_for_the_owner(cluster: Cluster) {
         }];
         report.host_tasks.iter_mut().for_each(|task| {
             task.1 = Ok(Verified {
+                io_stats: None,
                 compared: compared.clone(),
             })
         });

@@ -142,6 +142,7 @@ impl DiskRecord {
                 self.expect_no_foreground_move()?;
                 self.vm.clone_from(vm);
             }
+            Change::SetIoLimits(limits) => self.io_limits = *limits,
             Change::Attach(host, mode) => self.attach(host, *mode)?,
             Change::Detach(host) => self.detach(host),
             Change::Newcomer {

@@ -11,7 +11,9 @@ use tidewater_api::{
 };
 use tidewater_ownership::{AttachMode, DiskName, HostName};
 
+use super::disk_io;
 use crate::output::Output;
+use crate::wait::until_created;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum DiskCommand {
@@ -25,16 +27,16 @@ pub(crate) enum DiskCommand {
         #[command(flatten)]
         home: Home,
     },
-    /// Adopt a raw image that is already on a host, in place
+    /// Adopt a raw image that is already on a host in place, or convert a qcow2 image there
     Import {
         /// The disk's name
         disk: DiskName,
         /// The image, under one of that agent's --allow-import directories
         #[arg(long, value_name = "FILE")]
         path: PathBuf,
-        /// Declare that the file is raw, even if it looks like qcow2 or another format. Use this
-        /// when a guest has written such a header to its own disk
-        #[arg(long, value_parser = ["raw"])]
+        /// `qcow2` converts the file into a new image, and leaves the file as it is. `raw` adopts it even
+        /// if it looks like another format, because a guest has written such a header to its own disk
+        #[arg(long, value_parser = ["raw", "qcow2"])]
         format: Option<String>,
         #[command(flatten)]
         home: Home,
@@ -92,7 +94,7 @@ pub(crate) enum DiskCommand {
         #[arg(long)]
         host: HostName,
     },
-    /// Grow a disk, and its standby. Guests see the new size when they next connect
+    /// Grow a disk, and its standby. A guest on vhost-user-blk sees that at once, and one on NBD when it next connects
     Resize {
         /// The disk's name
         disk: DiskName,
@@ -100,6 +102,10 @@ pub(crate) enum DiskCommand {
         #[arg(long, value_parser = parse_size)]
         size: u64,
     },
+    /// Limit a disk's IOPS or bandwidth, also while it is in use. The limits follow the disk
+    Limit(disk_io::Limit),
+    /// Show the reads, writes and flushes that a disk has served, and their latency
+    Stats(disk_io::Stats),
     /// Delete a disk and its copies. An imported image is left where it is
     Delete {
         /// The disk's name
@@ -183,9 +189,11 @@ impl DiskCommand {
                     path: path::absolute(path)?,
                     host,
                     vm,
-                    is_declared_raw: format.is_some(),
+                    is_declared_raw: format.as_deref() == Some("raw"),
+                    is_qcow2: format.as_deref() == Some("qcow2"),
                 };
-                output.show(&client.import_disk(&request).await?)
+                let import = client.import_disk(&request);
+                output.show(&until_created(client, &request.name, import).await?)
             }
             Self::Show { disk } => output.show(&client.disk(&disk).await?),
             Self::List {
@@ -222,6 +230,8 @@ impl DiskCommand {
                 format!("Detached {disk} from {host}."),
             ),
             Self::Resize { disk, size } => output.show(&client.resize_disk(&disk, size).await?),
+            Self::Limit(command) => command.run(client, output).await,
+            Self::Stats(command) => command.run(client, output).await,
             Self::Delete { disk, force } => {
                 let deleted = match force {
                     true => client.force_delete_disk(&disk).await?,

@@ -2,6 +2,7 @@
 //! them.
 
 mod dashboard;
+mod disk_io;
 mod disks;
 mod evacuations;
 mod events;

@@ -1,9 +1,10 @@
 //! Disks, their copies and their standbys.
 
 use tidewater_api::units::{show_seconds, show_size};
-use tidewater_api::{Disk, Standby, StandbyState, Verification, Waiting};
+use tidewater_api::{Disk, Filling, Standby, StandbyState, Verification, Waiting};
 use tidewater_ownership::{HostName, Mode};
 
+use super::disk_io::limits;
 use super::layout::{Row, cells, fields, joined, moment, or_dash, table};
 use crate::output::ForPeople;
 
@@ -74,12 +75,14 @@ impl ForPeople for Disk {
                 Some(format!("{}, at epoch {}", self.owner, self.epoch)),
             ),
             ("Waiting", self.waiting.as_ref().map(waiting)),
+            ("Filling", self.filling.as_ref().map(filling)),
             ("Attach", Some(self.attach_uri.clone())),
             ("Attached to", listed(&self.attached)),
             ("May write", Some(writer)),
             ("Fenced on", listed(&self.fenced)),
             ("Guest errors on", listed(&self.failing_guests)),
             ("VM", self.vm.clone()),
+            ("Limits", limits(self.limits)),
             ("Move", self.moving.map(|id| id.to_string())),
             ("Standby", self.standby.as_ref().map(standby)),
             ("Promotable", self.standby.as_ref().map(promotable)),
@@ -106,10 +109,19 @@ impl ForPeople for Disk {
 fn disk_state(disk: &Disk) -> &'static str {
     match (disk.moving, disk.serving) {
         _ if disk.waiting.is_some() => "waiting",
+        _ if disk.filling.is_some() => "filling",
         _ if !disk.failing_guests.is_empty() => "a guest gets errors",
         (Some(_), _) => "moving",
         (None, true) => "serving",
         (None, false) => "not serving",
+    }
+}
+
+fn filling(filling: &Filling) -> String {
+    let [copied, left] = [filling.bytes_copied, filling.bytes_remaining].map(show_size);
+    match &filling.error {
+        Some(error) => format!("will try again: {error}"),
+        None => format!("{copied} copied, {left} left"),
     }
 }
 

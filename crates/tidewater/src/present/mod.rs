@@ -2,6 +2,7 @@
 
 mod attachment;
 mod certificates;
+mod disk_io;
 mod disks;
 mod hosts;
 mod layout;

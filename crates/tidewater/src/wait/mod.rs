@@ -4,6 +4,7 @@
 //! a round trip. It is also polled on a timer, which keeps the figures fresh and covers a lost
 //! event.
 
+mod creation;
 mod host;
 mod progress;
 
@@ -17,6 +18,7 @@ use tidewater_api::{
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::creation::until_created;
 pub(crate) use self::host::until_safe;
 use self::progress::{Line, ProgressDisplay};
 use crate::present::evacuation_left;

@@ -137,6 +137,16 @@ fn prometheus_scrapes_every_daemon_and_answers_every_query_of_the_grafana_dashbo
             prometheus,
             "sum(tidewater_agent_copies{state='replica'}) == 2",
         )?;
+        for series in [
+            "seconds_count{disk='db',request='write'} == 1",
+            "seconds_bucket{disk='db',request='write',le='+Inf'} == 1",
+            "bytes_total{disk='db',request='write'} == 65536",
+        ] {
+            ask(
+                prometheus,
+                &format!("tidewater_agent_disk_request_{series}"),
+            )?;
+        }
         ask(prometheus, "tidewater_moves{state='ready'} == 1")?;
         let dashboard: Value =
             serde_json::from_slice(&fs::read(format!("{DEPLOY}/grafana-dashboard.json"))?)?;

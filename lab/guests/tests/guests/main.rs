@@ -20,6 +20,7 @@ macro_rules! on_both_protocols {
 mod attachments;
 mod evacuation;
 mod fencing;
+mod growth;
 mod harness;
 mod moves;
 mod power;

@@ -1,14 +1,14 @@
-//! Decides whether a file may become a disk's image. Everything here blocks.
+//! Decides whether a file may become a disk's image, or be converted into one. Everything here blocks.
 
 mod format;
 
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io, thread};
 
 use tidewater_device::{DISK_BYTES_MAX, SECTOR_BYTES};
-use tidewater_ownership::DiskName;
+use tidewater_ownership::{DiskId, DiskName};
 use tidewater_volume::Identity;
 use tidewater_volume::storage::{ImportedFile, OtherUsers};
 
@@ -30,9 +30,10 @@ pub(crate) enum ImportError {
     #[error("it already holds a copy of disk {0}")]
     AlreadyImported(DiskName),
     #[error(
-        "it looks like a {0} image, and only raw images can be imported. Convert it with \
-         `qemu-img convert -f {0} -O raw`. If it is a raw image whose guest wrote that header, \
-         do not convert it: import it with --format raw"
+        "it looks like a {0} image, and only raw images can be used in place. Convert it with {converter}. \
+         If it is a raw image whose guest wrote that header, do not convert it: import it with \
+         --format raw",
+        converter = converter_of(.0)
     )]
     NotRaw(&'static str),
     #[error("it has {0} bytes; a disk has a multiple of 512, from 512 to 64T")]
@@ -42,8 +43,19 @@ pub(crate) enum ImportError {
          or the program that uses it (`fuser -v FILE` names it), and try again"
     )]
     InUse,
+    #[error("it was written while it was being converted. Stop the program that uses it")]
+    Changed,
+    #[error(transparent)]
+    Qcow2(#[from] tidewater_qcow2::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+fn converter_of(format: &str) -> String {
+    match format {
+        "qcow2" => "--format qcow2".to_owned(),
+        _ => format!("`qemu-img convert -f {format} -O raw`"),
+    }
 }
 
 /// What a host knows that bears on an import.
@@ -65,6 +77,24 @@ pub(crate) struct CheckedImage {
     pub size_bytes: u64,
 }
 
+/// A qcow2 image that may be converted. QEMU cannot write to it while this exists.
+#[derive(Debug)]
+pub(crate) struct Qcow2File {
+    pub image: tidewater_qcow2::Image,
+    file: ImportedFile,
+    modified: SystemTime,
+}
+
+impl Qcow2File {
+    /// Fails if a program that ignores locks has written to the file since it was opened.
+    pub(crate) fn expect_unchanged(&self) -> Result<(), ImportError> {
+        match self.file.file().metadata()?.modified()? == self.modified {
+            true => Ok(()),
+            false => Err(ImportError::Changed),
+        }
+    }
+}
+
 impl ImportPolicy<'_> {
     /// Checks the file at `path`, and changes nothing in it. If the operator has declared that the
     /// file is raw, its contents are not examined.
@@ -73,6 +103,34 @@ impl ImportPolicy<'_> {
         path: &Path,
         is_declared_raw: bool,
     ) -> Result<CheckedImage, ImportError> {
+        let path = self.resolve(path)?;
+        // The agent must be able to write the file, but must not be a writer while it looks for others.
+        drop(ImportedFile::open(&path)?);
+        let image = self.open_unused(&path)?;
+        let size_bytes = image.file().metadata()?.len();
+        if !is_declared_raw && let Some(format) = detect_format(image.file(), size_bytes)? {
+            return Err(ImportError::NotRaw(format));
+        }
+        check_size(size_bytes)?;
+        Ok(CheckedImage { path, size_bytes })
+    }
+
+    /// Opens the qcow2 image at `path` for reading only, to be converted into `disk`.
+    pub(crate) fn open_qcow2(&self, path: &Path, disk: DiskId) -> Result<Qcow2File, ImportError> {
+        let file = self.open_unused(&self.resolve(path)?)?;
+        file.lock_for(disk)?;
+        let modified = file.file().metadata()?.modified()?;
+        let image = tidewater_qcow2::Image::open(file.file().try_clone()?)?;
+        check_size(image.size_bytes())?;
+        Ok(Qcow2File {
+            image,
+            file,
+            modified,
+        })
+    }
+
+    /// Resolves the symbolic links in `path`, and checks that it may be imported from.
+    fn resolve(&self, path: &Path) -> Result<PathBuf, ImportError> {
         let resolved = fs::canonicalize(path);
         // This comes first, so that the answer does not tell which files exist elsewhere.
         if !self.allows(resolved.as_deref().unwrap_or(path)) {
@@ -83,22 +141,15 @@ impl ImportPolicy<'_> {
         if !fs::symlink_metadata(&path)?.is_file() || is_own {
             return Err(ImportError::NotAnImage);
         }
-        // The agent must be able to write the file, but must not be a writer while it looks for others.
-        drop(ImportedFile::open(&path)?);
-        let image = ImportedFile::open_read_only(&path)?;
-        let metadata = image.file().metadata()?;
-        if let Some(copy) = self.copy_in(&metadata) {
+        Ok(path)
+    }
+
+    fn open_unused(&self, path: &Path) -> Result<ImportedFile, ImportError> {
+        let image = ImportedFile::open_read_only(path)?;
+        if let Some(copy) = self.copy_in(&image.file().metadata()?) {
             return Err(ImportError::AlreadyImported(copy.name.clone()));
         }
-        wait_until_unused(&image, &path)?;
-        let size_bytes = image.file().metadata()?.len();
-        if !is_declared_raw && let Some(format) = detect_format(image.file(), size_bytes)? {
-            return Err(ImportError::NotRaw(format));
-        }
-        if !(1..=DISK_BYTES_MAX).contains(&size_bytes) || !size_bytes.is_multiple_of(SECTOR_BYTES) {
-            return Err(ImportError::BadSize(size_bytes));
-        }
-        Ok(CheckedImage { path, size_bytes })
+        wait_until_unused(&image, path).map(|()| image)
     }
 
     fn allows(&self, path: &Path) -> bool {
@@ -114,6 +165,13 @@ impl ImportPolicy<'_> {
         let mut imported = self.copies.iter().filter(|copy| copy.image.is_absolute());
         imported.find(|copy| fs::metadata(&copy.image).is_ok_and(is_same))
     }
+}
+
+fn check_size(size_bytes: u64) -> Result<(), ImportError> {
+    if !(1..=DISK_BYTES_MAX).contains(&size_bytes) || !size_bytes.is_multiple_of(SECTOR_BYTES) {
+        return Err(ImportError::BadSize(size_bytes));
+    }
+    Ok(())
 }
 
 fn wait_until_unused(image: &ImportedFile, path: &Path) -> Result<(), ImportError> {

@@ -11,6 +11,7 @@ use axum::{Extension, Json};
 use tidewater_api::{CreateDisk, Disk, ImportDisk};
 use tidewater_device::DISK_BYTES_MAX;
 use tidewater_ownership::{CopyLocation, DiskId, DiskName, DiskRecord, Epoch, Origin};
+use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use crate::changes::new_copy_on;
@@ -54,7 +55,8 @@ async fn create_disk(
         .map(Json)
 }
 
-/// Adopts a raw image on a host, in place.
+/// Adopts a raw image on a host in place, or converts a qcow2 image there. While the answer is awaited,
+/// the disk's `filling` shows the progress of a conversion.
 #[utoipa::path(post, path = "/v1/imports", tag = "disks", responses((status = OK, body = Disk)))]
 async fn import_disk(
     State(controller): Shared,
@@ -67,6 +69,7 @@ async fn import_disk(
         host,
         vm,
         is_declared_raw,
+        is_qcow2,
     } = request;
     if !path.is_absolute() || path.as_os_str().len() > PATH_BYTES_MAX {
         return Err(ApiError::invalid(format!(
@@ -74,10 +77,14 @@ async fn import_disk(
         )));
     }
     let owner = new_copy_on(&host);
-    let origin = Origin::Import {
-        copy: owner.copy,
-        path,
-        is_declared_raw,
+    let origin = match (is_qcow2, is_declared_raw) {
+        (true, true) => return Err(ApiError::invalid("an image is either raw or qcow2")),
+        (true, false) => Origin::Qcow2 { path },
+        (false, _) => Origin::Import {
+            copy: owner.copy,
+            path,
+            is_declared_raw,
+        },
     };
     let record = new_record(name, 0, origin, owner, vm)?;
     create_and_wait(&controller, &caller, &record)
@@ -136,6 +143,10 @@ pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<Reg
         return Err(ApiError::conflict(format!(
             "disk {name} already exists. Choose another name, or delete that disk first"
         )));
+    }
+    if record.is_being_filled() {
+        let feature = "copying a template or a qcow2 image";
+        decide::expect_version(cluster, Version::FILLED_DISKS, feature)?;
     }
     if let Some(path) = record.imported_path(record.owner.copy) {
         let uses_path = |other: &DiskRecord| {

@@ -5,6 +5,7 @@ pub(super) mod creation;
 pub(super) mod force_start;
 mod host_tasks;
 mod in_use;
+pub(super) mod io;
 pub(super) mod recovery;
 pub(super) mod resizing;
 mod verification;

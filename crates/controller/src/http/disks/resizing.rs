@@ -21,7 +21,8 @@ pub(in crate::http) fn routes() -> Routes {
     Routes::new().routes(routes!(resize_disk))
 }
 
-/// Grows a disk, and waits until new connections see that. Open ones keep the size that they had.
+/// Grows a disk, and waits until new connections see that. Open NBD connections keep the size that
+/// they had, whereas a hypervisor on vhost-user-blk is told of the new one.
 #[utoipa::path(put, path = "/v1/disks/{disk}/size", tag = "disks", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
 async fn resize_disk(

@@ -95,6 +95,11 @@ impl ImportedFile {
         self.0
     }
 
+    /// Keeps QEMU from writing to the file for as long as this descriptor, or a duplicate of it, is open.
+    pub fn lock_for(&self, disk: DiskId) -> io::Result<()> {
+        lock(&self.0, disk)
+    }
+
     /// Finds out whether anything has locked the file or has it open for writing. This descriptor
     /// counts too, so it must come from [`ImportedFile::open_read_only`].
     pub fn other_users(&self) -> io::Result<OtherUsers> {

@@ -39,6 +39,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         guests: Default::default(),
         attachments: Default::default(),
         sockets: Default::default(),
+        fillings: Default::default(),
         forwarded_bytes_per_second: u64::MAX,
         failing_guests: Default::default(),
         forwarders: Default::default(),

@@ -1,0 +1,95 @@
+//! Fills the image of a new disk with its first contents.
+//!
+//! The image is filled before its directory holds a copy, and the disk is served only once that copy
+//! has claimed an epoch. So a disk is never served half filled. After a crash the directory still holds
+//! no copy, and the filling starts again. If it fails, the leader deletes the disk.
+
+mod qcow2;
+mod transfer;
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_api::Filling;
+use tidewater_ownership::DiskRecord;
+use tidewater_volume::storage::is_out_of_space;
+
+use crate::drives::Drive;
+use crate::host::copy_store::{CopyStore, StoreError};
+use crate::host::disk::{Disk, Stored};
+use crate::threads;
+
+/// Why a new disk could not be filled. The operator sees these messages.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum FillError {
+    #[error("it was deleted while it was being filled")]
+    Deleted,
+    #[error("its host has too little free space")]
+    NoSpace,
+    #[error("cannot write its image: {0}")]
+    Write(io::Error),
+    /// The data to be copied could not be read. The message says so in full.
+    #[error("{0}")]
+    Source(String),
+}
+
+impl From<io::Error> for FillError {
+    fn from(error: io::Error) -> Self {
+        match is_out_of_space(&error) {
+            true => Self::NoSpace,
+            false => Self::Write(error),
+        }
+    }
+}
+
+/// What the thread that fills one image works with.
+struct Filler {
+    record: Arc<DiskRecord>,
+    store: CopyStore,
+    progress: Arc<Mutex<Option<Filling>>>,
+}
+
+impl Filler {
+    fn update_progress(&self, update: impl FnOnce(&mut Filling)) {
+        update(self.progress.lock().get_or_insert_default());
+    }
+}
+
+impl Disk {
+    /// Makes the disk's first copy on `drive`. `fill` runs on another thread, and returns the size of
+    /// the image that it has filled. It is given up if the disk is deleted meanwhile.
+    async fn fill(
+        &self,
+        record: Arc<DiskRecord>,
+        drive: Arc<Drive>,
+        fill: impl AsyncFnOnce(&Filler) -> Result<u64, StoreError> + Send + 'static,
+    ) -> Result<Stored, StoreError> {
+        let filler = Filler {
+            record: Arc::clone(&record),
+            store: CopyStore::new(&self.context, &drive),
+            progress: Arc::clone(&self.filling),
+        };
+        filler.update_progress(|_| {});
+        let (mut records, deleted) = (self.record_cache.subscribe(), self.deleted.clone());
+        let filled = threads::FILL.run(drive.device, async move || {
+            let unwanted = records.wait_for(|newest| {
+                newest.as_ref().is_some_and(|newest| {
+                    newest.record.deleted || newest.record.owner != filler.record.owner
+                })
+            });
+            tokio::select! {
+                filled = fill(&filler) => filled,
+                _ = deleted.run_until_cancelled(unwanted) => Err(FillError::Deleted.into()),
+            }
+        });
+        let stored = async {
+            let size_bytes = filled.await??;
+            let make = move |store: CopyStore| Ok(store.create_filled(&record, size_bytes)?);
+            self.make(drive, make).await
+        };
+        let stored = stored.await;
+        *self.filling.lock() = None;
+        stored
+    }
+}

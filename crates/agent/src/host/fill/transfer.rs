@@ -1,0 +1,111 @@
+//! Copies the data of a [`Source`] into a new image, and leaves its holes and zeroes as holes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tidewater_api::Filling;
+use tidewater_device::Extent;
+use tidewater_volume::{ByteRange, NewImage, WriteOp, crash, pieces, unblock};
+
+use super::{FillError, Filler};
+
+/// The size of one read. The constants here are judgements, and were not tuned.
+const PIECE_BYTES: u64 = 1 << 20;
+/// How many reads are under way at once. As many again are written together, so a transfer holds at
+/// most 16 MiB.
+const PIECES_IN_FLIGHT: usize = 8;
+/// How much of the disk one question about extents covers.
+const EXTENTS_SPAN_BYTES: u64 = 1 << 30;
+
+/// The contents that a new disk is to have. They must not change while they are read.
+pub(super) trait Source {
+    fn size_bytes(&self) -> u64;
+
+    /// Describes the data and holes in a first part of `bytes`.
+    async fn extents(&self, bytes: ByteRange) -> Result<Vec<Extent>, FillError>;
+
+    async fn read(&self, bytes: ByteRange) -> Result<Bytes, FillError>;
+}
+
+impl Filler {
+    /// Makes a durable image with the contents of `source`, and returns its size. If the record's size
+    /// is the larger, the image ends in zeroes.
+    pub(super) async fn transfer(&self, source: &impl Source) -> Result<u64, FillError> {
+        self.update_progress(|progress| *progress = Filling::default());
+        let count = |bytes: ByteRange| {
+            self.update_progress(|progress| progress.bytes_remaining += bytes.end - bytes.start);
+            std::future::ready(Ok(()))
+        };
+        data_in(source).try_for_each(count).await?;
+
+        let size_bytes = source.size_bytes().max(self.record.size_bytes);
+        let (store, copy) = (self.store.clone(), self.record.owner.copy);
+        let image = Arc::new(unblock(move || store.begin_filling(copy, size_bytes)).await?);
+        self.copy(source, data_in(source), &image).await?;
+        crash::point("filled-before-sync");
+        unblock(move || image.sync()).await?;
+        Ok(size_bytes)
+    }
+
+    /// Reads each of `ranges` from `source`, and writes it to `image`.
+    async fn copy(
+        &self,
+        source: &impl Source,
+        ranges: impl Stream<Item = Result<ByteRange, FillError>>,
+        image: &Arc<NewImage>,
+    ) -> Result<(), FillError> {
+        let read = async |piece: ByteRange| Ok((piece.start, source.read(piece).await?));
+        let batches = ranges
+            .map_ok(|bytes| stream::iter(pieces(bytes, PIECE_BYTES)).map(Ok::<_, FillError>))
+            .try_flatten()
+            .map_ok(read)
+            .try_buffered(PIECES_IN_FLIGHT)
+            .ready_chunks(PIECES_IN_FLIGHT);
+        let mut batches = std::pin::pin!(batches);
+        while let Some(batch) = batches.next().await {
+            let batch = batch.into_iter().collect::<Result<Vec<_>, _>>()?;
+            let batch_bytes = batch.iter().map(|(_, data)| data.len() as u64).sum();
+            let image = Arc::clone(image);
+            unblock(move || write_data(&image, &batch)).await?;
+            self.count_copied(batch_bytes);
+        }
+        Ok(())
+    }
+
+    fn count_copied(&self, bytes: u64) {
+        self.update_progress(|progress| {
+            progress.bytes_copied += bytes;
+            progress.bytes_remaining = progress.bytes_remaining.saturating_sub(bytes);
+        });
+    }
+}
+
+fn write_data(image: &NewImage, pieces: &[(u64, Bytes)]) -> std::io::Result<()> {
+    let writes = (pieces.iter()).flat_map(|(offset, data)| WriteOp::sparse(*offset, data));
+    image.write(&Vec::from_iter(writes.filter(|it| it.data().is_some())))?;
+    crash::point("while-filling");
+    Ok(())
+}
+
+/// Yields the parts of `source` that are not holes, in order.
+fn data_in(source: &impl Source) -> impl Stream<Item = Result<ByteRange, FillError>> {
+    let next_span = move |start: u64| async move {
+        let end = source.size_bytes().min(start + EXTENTS_SPAN_BYTES);
+        if start == end {
+            return Ok(None);
+        }
+        let mut data = Vec::new();
+        let mut offset = start;
+        for extent in source.extents(start..end).await? {
+            let bytes = offset..offset.saturating_add(extent.length).min(end);
+            offset = bytes.end;
+            data.extend((!extent.hole).then_some(Ok(bytes)));
+        }
+        match offset > start {
+            true => Ok(Some((stream::iter(data), offset))),
+            false => Err(FillError::Source("its source describes no extent".into())),
+        }
+    };
+    stream::try_unfold(0, next_span).try_flatten()
+}
