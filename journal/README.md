@@ -29,6 +29,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [protected-disks](protected-disks.md) | an evacuation hands a disk to its standby, and does not fill the destination from it |
 | [returns](returns.md) | the new owner records what changes, so that a return need not compare hashes |
 | [device](device.md) | copies may queue as much on a drive as its guests do; the first-ranked copy goes first; the rivals are cadbb3a and c8852cc |
+| [backups](backups.md) | a backup's changes are a backlog that is never sent, and its instant need not be exact |
 | [standby](standby.md) | cutting and staging points; one that was rolled back |
 | [early-writes](early-writes.md) | a sync standby gets each write before its intent is durable, and lists the blocks that the owner may not know of |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |

@@ -12,8 +12,9 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
-    AttachmentNumber, Attachments, Change, CopyId, DiskId, DiskName, DiskRecord, DriveId,
-    DurableEpochs, Epoch, HostName, KeepReason, MoveId, MoveStats, Position, ReplicaNotes,
+    AttachmentNumber, Attachments, BackupId, Change, CopyId, CopyLocation, DiskId, DiskName,
+    DiskRecord, DriveId, DurableEpochs, Epoch, HostName, KeepReason, MoveId, MoveStats, Position,
+    ReplicaNotes,
 };
 use tidewater_version::Version;
 
@@ -419,6 +420,20 @@ pub enum HostTask {
     /// Returns the counters of the requests that this copy has served.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     IoStats(CopyId),
+    /// For the owner: take one instant of these copies' disks, whose records list the backup.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    BeginBackup {
+        /// The backup.
+        id: BackupId,
+        /// The owner's copy of each disk.
+        owners: Vec<CopyId>,
+    },
+    /// Fails unless this copy still exports this backup.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    CheckBackup(CopyId, BackupId),
+    /// Closes this copy's export of this backup, if it has one.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    CloseBackup(CopyId, BackupId),
 }
 
 /// The result of a [`HostTask`] that succeeded.
@@ -430,6 +445,19 @@ pub struct Verified {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub io_stats: Option<Box<crate::IoStats>>,
+    /// One entry for each disk of a backup that was begun, in the task's order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub exports: Vec<BackupExport>,
+}
+
+/// The export of one disk's backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupExport {
+    /// The copy that holds the snapshot.
+    pub exporter: CopyLocation,
+    /// The size of the blocks that have been written since the backup's base, if those are known.
+    pub changed_bytes: Option<u64>,
 }
 
 /// The result of comparing one replica with the disk's owner.

@@ -1,5 +1,6 @@
 //! The client, which has one method for each call of the HTTP API.
 
+mod backups;
 mod vms;
 
 use std::sync::Arc;

@@ -5,7 +5,8 @@
 //! authority goes through `decide::revise`, which does.
 
 use tidewater_ownership::{
-    Change, CopyId, CopyLocation, DiskRecord, Epoch, HostName, KeepReason, Move, MoveId, Refusal,
+    BackupId, Change, CopyId, CopyLocation, DiskRecord, Epoch, HostName, KeepReason, Move, MoveId,
+    Refusal,
 };
 
 use crate::cluster::Cluster;
@@ -37,6 +38,11 @@ fn random_id() -> u64 {
 /// An id that no copy has had.
 pub(crate) fn new_copy_id() -> CopyId {
     CopyId(random_id())
+}
+
+/// An id that no backup has had.
+pub(crate) fn new_backup_id() -> BackupId {
+    BackupId(random_id())
 }
 
 /// The location of a new copy on `host`.

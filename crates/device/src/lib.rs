@@ -7,6 +7,8 @@
 mod buffer;
 mod polling;
 
+use std::ops::Range;
+
 pub use buffer::Buffer;
 use bytes::Bytes;
 pub use polling::Polling;
@@ -37,6 +39,12 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// The caller must have passed the request through [`Request::check`]. It must poll the future
     /// to its end, even if the guest has disconnected.
     fn execute(&self, request: Request) -> impl Future<Output = Result<Reply, Error>> + Send;
+
+    /// Describes which parts of `bytes` have changed since an earlier backup, in one or more consecutive
+    /// extents that may stop short of its end. Only a backup's export knows that. It never blocks.
+    fn changes(&self, _bytes: Range<u64>) -> Result<Vec<ChangeExtent>, Error> {
+        Err(Error::Io("this export has no record of changes".into()))
+    }
 
     /// Tells the device that the guest has disconnected without waiting for its replies.
     ///
@@ -109,6 +117,15 @@ pub struct Extent {
     pub length: u64,
     /// Whether the extent is a hole, which takes no space and reads as zeroes.
     pub hole: bool,
+}
+
+/// A range of a disk of which either every block or none is marked as changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChangeExtent {
+    /// The extent's length in bytes.
+    pub length: u64,
+    /// Whether the extent may have been written.
+    pub is_changed: bool,
 }
 
 /// Why a [`Request`] failed.

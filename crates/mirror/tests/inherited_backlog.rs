@@ -36,7 +36,7 @@ fn a_cutover_carries_half_a_minute_of_scattered_writes_to_a_2_tib_disk() {
 
     let others = OtherCopies {
         standbys: vec![CopyId(2)],
-        successor: None,
+        ..OtherCopies::default()
     };
     let (standbys, _) = export_standby_state(&volume, CopyId(3), &others, 0).unwrap();
     let sent = postcard::to_stdvec(&CutoverMessage {

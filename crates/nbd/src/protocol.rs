@@ -88,13 +88,21 @@ pub(crate) mod chunk {
     pub(crate) const ERROR: u16 = 1 << 15 | 1;
 }
 
-/// `base:allocation`, the only metadata context that is offered. It says which ranges are holes.
+/// `base:allocation`, the metadata context that every export offers. It says which ranges are holes.
 pub(crate) mod allocation {
     pub(crate) const NAME: &[u8] = b"base:allocation";
     pub(crate) const ID: u32 = 1;
     /// The state of an extent that is unallocated and reads as zeroes.
     pub(crate) const HOLE: u32 = 0b11;
     pub(crate) const EXTENT_BYTES: usize = 8;
+}
+
+/// `qemu:dirty-bitmap:NAME`, the metadata context that says which ranges have changed since a backup.
+pub(crate) mod dirty_bitmap {
+    pub(crate) const PREFIX: &str = "qemu:dirty-bitmap:";
+    pub(crate) const ID: u32 = 2;
+    /// The state of an extent that has changed.
+    pub(crate) const DIRTY: u32 = 1;
 }
 
 /// The longest string that the specification allows.

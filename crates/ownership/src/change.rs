@@ -8,6 +8,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::attachments::{AttachMode, AttachmentNumber, NewcomerStep};
+use crate::backups::BackupChange;
 use crate::ids::{CopyId, DiskId, Epoch, HostName, MoveId, Position};
 use crate::io_limits::IoLimits;
 use crate::record::{CopyLocation, Difference, KeepReason, Mode, Move, MoveStats};
@@ -195,6 +196,9 @@ pub enum Change {
     /// Replaces the limits on guests' I/O.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     SetIoLimits(IoLimits),
+    /// Begins, ends or forgets a backup.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Backup(BackupChange),
 }
 
 impl Change {

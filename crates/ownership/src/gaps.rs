@@ -68,6 +68,11 @@ impl Gaps {
         )
     }
 
+    /// Returns whether an operator has let an owner skip positions of `epoch` or of a later one.
+    pub(crate) fn has_overruled_since(&self, epoch: Epoch) -> bool {
+        (self.0.iter()).any(|gap| gap.is_overruled && gap.until > epoch)
+    }
+
     /// Adds the gaps that an owner at `epoch` has noted, and that a rolled-back record may lack. A
     /// gap that the owner never got across has skipped nothing.
     pub(crate) fn adopt(&mut self, noted: &Self, epoch: Epoch) {

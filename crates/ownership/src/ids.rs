@@ -157,6 +157,11 @@ random_id! {
 }
 
 random_id! {
+    /// Identifies one attempt at a backup. It is random and never reused. A VM's disks share it.
+    BackupId
+}
+
+random_id! {
     /// Identifies one move. It is random and never reused.
     MoveId
 }
@@ -220,4 +225,9 @@ name! {
 name! {
     /// A host's name. It is safe to use in a path and a URL without escaping.
     HostName
+}
+
+name! {
+    /// A backup's name. It is safe to use in a path and in the name of an NBD context without escaping.
+    BackupName
 }

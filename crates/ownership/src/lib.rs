@@ -27,6 +27,7 @@
 //! in time, before any epoch is given out.
 
 mod attachments;
+mod backups;
 mod change;
 mod connection_order;
 mod gaps;
@@ -44,12 +45,14 @@ pub use attachments::{
     ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments, NewcomerStage,
     NewcomerStep,
 };
+pub use backups::{BACKUPS_MAX, Backup, BackupChange, BackupState};
 pub use change::Change;
 pub use connection_order::{ConnectionNumber, ConnectionOrder};
 pub use gaps::Gaps;
 pub use guest_fence::{Access, Admission, GuestFence, NewcomerRequest, Requester};
 pub use ids::{
-    BadName, CopyId, DiskId, DiskName, DriveId, Epoch, HostName, MoveId, Position, Sequence,
+    BackupId, BackupName, BadName, CopyId, DiskId, DiskName, DriveId, Epoch, HostName, MoveId,
+    Position, Sequence,
 };
 pub use io_limits::IoLimits;
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};

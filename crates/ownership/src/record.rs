@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::attachments::Attachments;
+use crate::backups::Backup;
 use crate::gaps::Gaps;
 use crate::ids::{CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
 use crate::io_limits::IoLimits;
@@ -85,6 +86,10 @@ pub struct DiskRecord {
     #[serde(default, skip_serializing_if = "IoLimits::is_unlimited")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub io_limits: IoLimits,
+    /// The backups that are open or that a later one may be based on, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub backups: Vec<Backup>,
     /// The disk's tombstone. The record stays until every host has deleted and released its copy.
     pub deleted: bool,
     /// Set while the owner is written off, if `epoch` and the owner's host are not the last that the
@@ -376,6 +381,7 @@ impl DiskRecord {
             attached: Vec::new(),
             attachments: Attachments::default(),
             io_limits: IoLimits::default(),
+            backups: Vec::new(),
             deleted: false,
             known_owner: None,
             protected_with: Vec::new(),

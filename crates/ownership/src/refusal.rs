@@ -1,7 +1,7 @@
 //! The reasons for which a disk record refuses a change.
 
 use crate::attachments::{ATTACHED_MAX, AttachmentNumber};
-use crate::ids::{CopyId, Epoch, HostName, MoveId};
+use crate::ids::{BackupName, CopyId, Epoch, HostName, MoveId};
 
 /// Why [`crate::DiskRecord::apply`] refused a change. Operators see these messages.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,6 +65,17 @@ pub enum Refusal {
          --migrating for a live migration, or --force to fence the guest on {0}"
     )]
     AttachedElsewhere(HostName),
+    /// A backup of this name is open.
+    #[error(
+        "its backup {0} is open; end that one with `tidewater backup end`, or use another name"
+    )]
+    BackupOpen(BackupName),
+    /// The record lists as many backups as it may, and none of them can be forgotten.
+    #[error("it has too many open backups; end one with `tidewater backup end`")]
+    Backups,
+    /// The change is about a backup that is not listed, or that is in another state.
+    #[error("the backup has been abandoned or replaced, or has not begun yet")]
+    NoBackup,
     /// The attachment that wanted to take over has itself been fenced.
     #[error("attachment {0} has been fenced")]
     Fenced(AttachmentNumber),

@@ -82,6 +82,9 @@ impl Version {
     /// The first version that can fill a new disk from a qcow2 image or from a template.
     pub const FILLED_DISKS: Self = Self(9);
 
+    /// The first version whose disk records list backups.
+    pub const BACKUPS: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

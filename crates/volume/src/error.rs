@@ -128,6 +128,18 @@ pub enum VolumeError {
         /// The free space on the file system.
         free_bytes: u64,
     },
+    /// More of a snapshot has been overwritten than may be kept for it.
+    #[error("more than {bytes_max} bytes of it have been overwritten")]
+    SnapshotTooLarge {
+        /// The most that may be kept.
+        bytes_max: u64,
+    },
+    /// The data that is kept for a snapshot would use up the free space that its host must keep.
+    #[error("its host is running out of space")]
+    SnapshotWithoutRoom,
+    /// An earlier process has begun this backup, and may have taken its snapshot.
+    #[error("the backup has been begun before")]
+    ChangeRecordExists,
     /// An encoded value does not fit in its slot file.
     #[error("a value is too large for its file")]
     ValueTooLarge {
@@ -179,6 +191,9 @@ impl VolumeError {
             | Self::TooManyEarlyWrites
             | Self::Recovering
             | Self::StagingDropped
+            | Self::SnapshotTooLarge { .. }
+            | Self::SnapshotWithoutRoom
+            | Self::ChangeRecordExists
             | Self::ValueTooLarge { .. }
             | Self::Encoding(_)
             | Self::NoRandomness(_) => io::ErrorKind::Other,

@@ -57,5 +57,5 @@ pub use tracking::{
 pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };
-pub use volume::{Activity, FinalCheckpoint, Succession, Volume};
+pub use volume::{Activity, ChangedBlocks, FinalCheckpoint, Succession, Volume};
 pub use write_op::WriteOp;

@@ -125,6 +125,23 @@ impl Cli {
         command
     }
 
+    /// Builds a command for a `script` that runs `tidewater` itself. Its environment names this cluster,
+    /// and has the binary first in its `PATH`.
+    pub fn script(&self, script: &Path) -> Command {
+        let mut command = self.place.command(script);
+        let mut path = OsString::from(self.binary.parent().unwrap_or(Path::new(".")));
+        path.push(":");
+        path.push(std::env::var_os("PATH").unwrap_or_default());
+        command
+            .env("PATH", path)
+            .env("TIDEWATER_CONTROLLER", &self.controllers);
+        match &self.security[..] {
+            [_, certificates] => command.env("TIDEWATER_TLS", certificates),
+            _ => command.env("TIDEWATER_INSECURE", "1"),
+        };
+        command
+    }
+
     /// Runs any command with `--json` and parses its output. Ask for a `serde_json::Value` if the
     /// rig has no type for that output.
     pub fn json<T: DeserializeOwned>(&self, args: &[&str]) -> Result<T> {

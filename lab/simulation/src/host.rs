@@ -226,7 +226,7 @@ impl Host {
     }
 
     /// Reads the whole snapshot. Returns `None` if the reader has been disconnected.
-    fn read(&self, reader: &SnapshotReader) -> Option<Stamps> {
+    pub(crate) fn read(&self, reader: &SnapshotReader) -> Option<Stamps> {
         self.disk
             .without_faults(|| reader.read(0..reader.size_bytes()))
             .ok()

@@ -39,6 +39,7 @@ mod guest;
 mod host;
 mod random;
 mod registry;
+mod seeds;
 mod stream;
 mod world;
 
@@ -46,7 +47,8 @@ pub use disk::{Disk, Fault, ImageSnapshot, interleaved};
 pub use failover::explore_failover;
 pub use host::new_identity;
 pub use random::{
-    explore, explore_early_writes, explore_growth, explore_owner_rollback, explore_pipelining,
-    explore_preparation, explore_returns, seeds,
+    explore, explore_backups, explore_early_writes, explore_growth, explore_owner_rollback,
+    explore_pipelining, explore_preparation, explore_returns,
 };
+pub use seeds::seeds;
 pub use world::{Peer, Snapshot, World};

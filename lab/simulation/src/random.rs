@@ -1,8 +1,6 @@
-//! Drives a [`World`] with random steps, and runs a test for each seed of a range.
+//! Drives a [`World`] with random steps.
 
 use std::cell::RefCell;
-use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,6 +63,7 @@ enum Action {
     ReturnStandby,
     ReturnAgain,
     SwitchBackground,
+    StepBackup,
 }
 
 /// How likely each action is. These are judgements, checked by the mutants that they must catch.
@@ -103,37 +102,6 @@ const WEIGHTS: [(Action, usize); 33] = [
     (Action::RollBack, 1),
     (Action::Damage, 1),
 ];
-
-/// Runs `story` for each seed in `TIDEWATER_SEEDS` (`7`, or `0..100000`), or else in `default`.
-pub fn seeds(default: Range<u64>, story: impl Fn() + Sync) {
-    let parse = |text: &str| {
-        text.parse::<u64>()
-            .expect("TIDEWATER_SEEDS is N or FIRST..END")
-    };
-    let seeds =
-        std::env::var("TIDEWATER_SEEDS").map_or(default, |text| match text.split_once("..") {
-            Some((first, end)) => parse(first)..parse(end),
-            None => parse(&text)..parse(&text) + 1,
-        });
-    let seeds = parking_lot::Mutex::new(seeds);
-    let failed = std::sync::OnceLock::new();
-    let next = || seeds.lock().next().filter(|_| failed.get().is_none());
-    std::thread::scope(|scope| {
-        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
-            scope.spawn(|| {
-                while let Some(seed) = next() {
-                    fastrand::seed(seed);
-                    if catch_unwind(AssertUnwindSafe(&story)).is_err() {
-                        failed.get_or_init(|| seed);
-                    }
-                }
-            });
-        }
-    });
-    if let Some(seed) = failed.get() {
-        panic!("replay with TIDEWATER_SEEDS={seed}, and TIDEWATER_TRACE=1 for each step");
-    }
-}
 
 /// Runs one random history with every check. The caller seeds `fastrand` first.
 pub fn explore() {
@@ -193,6 +161,27 @@ pub fn explore_owner_rollback() {
     let world = &mut *world.borrow_mut();
     world.end_faults();
     world.expect_rollback_to_be_noticed(&snapshot);
+}
+
+/// Like [`explore_returns`], with backups from the owner and from the standby. The owner's device is then
+/// reverted to an earlier moment.
+pub fn explore_backups() {
+    let more = [
+        [Action::StepBackup].repeat(40),
+        [Action::CutOver, Action::RunTrackerTask].repeat(6),
+        [Action::Grow].repeat(any(&[0, 2])),
+        [Action::SendEarly].repeat(any(&[0, 24])),
+    ];
+    let (world, actions) = random_world(&more.concat());
+    world.borrow_mut().registry.is_evacuating = fastrand::bool();
+    world.borrow_mut().guest.instants = Some(Vec::new());
+    take_steps(&world, &actions, STEPS);
+    let snapshot = world.borrow().snapshot(None);
+    take_steps(&world, &actions, 60);
+    let world = &mut *world.borrow_mut();
+    world.end_faults();
+    world.changes_since_backup();
+    world.expect_backups_to_survive_rollback(&snapshot);
 }
 
 fn explore_with(more: &[Action]) {
@@ -418,6 +407,7 @@ impl World {
                 replica.promised = Position::default();
             }
             Action::Damage => self.damage(host),
+            Action::StepBackup => self.step_backup(peer == Peer::Standby),
             Action::ReturnStandby => self.return_standby(),
             Action::ReturnAgain => self.return_again(peer),
             Action::ApplyStaged | Action::RunTrackerTask | Action::ReadCopyBatch => {

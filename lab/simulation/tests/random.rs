@@ -1,8 +1,8 @@
 //! Random histories. `TIDEWATER_SEEDS=0..1000000` runs more of them.
 
 use tidewater_simulation::{
-    explore, explore_early_writes, explore_failover, explore_growth, explore_owner_rollback,
-    explore_pipelining, explore_preparation, explore_returns, seeds,
+    explore, explore_backups, explore_early_writes, explore_failover, explore_growth,
+    explore_owner_rollback, explore_pipelining, explore_preparation, explore_returns, seeds,
 };
 
 #[test]
@@ -43,4 +43,9 @@ fn an_owner_whose_device_is_reverted_to_any_moment_is_noticed() {
 #[test]
 fn a_sync_standby_takes_over_with_every_write_that_it_promised() {
     seeds(0..3000, explore_failover);
+}
+
+#[test]
+fn incremental_backups_restore_the_disk_through_random_faults() {
+    seeds(0..1500, explore_backups);
 }

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use tidewater_api::agent::{HostTask, Verified};
 use tidewater_mirror::VerifyMode;
-use tidewater_ownership::{CopyId, DiskId};
+use tidewater_ownership::{BackupId, CopyId, DiskId};
 use tidewater_volume::unblock;
 
-use crate::copy::{self, VerifyError};
+use crate::copy::{self, BackupError, VerifyError};
 use crate::host::Host;
 use crate::host::copy_store::{CopyStore, StoreError};
 
@@ -24,6 +24,8 @@ enum HostTaskError {
     #[error(transparent)]
     Verify(#[from] VerifyError),
     #[error(transparent)]
+    Backup(#[from] BackupError),
+    #[error(transparent)]
     Store(#[from] StoreError),
 }
 
@@ -34,6 +36,9 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
         HostTask::Repair(disk) => verify(&host, disk, VerifyMode::Repair).await,
         HostTask::Fit { copy, size_bytes } => check_fit(&host, copy, size_bytes).await,
         HostTask::IoStats(copy) => io_stats(&host, copy),
+        HostTask::BeginBackup { id, owners } => begin_backup(&host, id, &owners).await,
+        HostTask::CheckBackup(copy, id) => check_backup(&host, copy, id),
+        HostTask::CloseBackup(copy, id) => close_backup(&host, copy, id).await,
     };
     if let Some(slot) = host.host_tasks.lock().get_mut(&id) {
         *slot = Some(result.map_err(|error| error.to_string()));
@@ -62,4 +67,29 @@ fn io_stats(host: &Host, id: CopyId) -> Result<Verified, HostTaskError> {
         io_stats: Some(copy.io_stats().into()),
         ..Verified::default()
     })
+}
+
+async fn begin_backup(
+    host: &Host,
+    id: BackupId,
+    owners: &[CopyId],
+) -> Result<Verified, HostTaskError> {
+    let owners: Option<Vec<_>> = owners.iter().map(|copy| host.copy(*copy)).collect();
+    let owners = owners.ok_or(HostTaskError::CopyNotOpen)?;
+    Ok(Verified {
+        exports: copy::begin_backup(owners, id).await?,
+        ..Verified::default()
+    })
+}
+
+fn check_backup(host: &Host, copy: CopyId, id: BackupId) -> Result<Verified, HostTaskError> {
+    host.copy(copy).ok_or(BackupError::Gone)?.open_backup(id)?;
+    Ok(Verified::default())
+}
+
+async fn close_backup(host: &Host, copy: CopyId, id: BackupId) -> Result<Verified, HostTaskError> {
+    if let Some(copy) = host.copy(copy) {
+        copy.close_backup(id).await;
+    }
+    Ok(Verified::default())
 }

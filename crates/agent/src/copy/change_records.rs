@@ -24,6 +24,7 @@ pub(super) fn backlogs_to_keep(record: &DiskRecord, tracker: &Tracker) -> Vec<Co
         kept.extend(tracker.peer_trackers().iter().map(|other| other.peer()));
     }
     kept.extend(record.tracked_retired_copies());
+    kept.extend(record.backups.iter().map(|backup| backup.id.as_peer()));
     kept
 }
 
@@ -31,7 +32,8 @@ impl LocalCopy {
     /// Starts to track writes ahead of a handoff that brings a change record. The syncs that this takes
     /// would otherwise lengthen the guest's pause.
     pub(super) async fn prepare_change_record(&self, record: &DiskRecord) {
-        if !(record.moving.as_ref()).is_some_and(|job| job.leaves_change_record()) {
+        let leaves_record = (record.moving.as_ref()).is_some_and(|job| job.leaves_change_record());
+        if !leaves_record && record.backups.is_empty() {
             return;
         }
         let volume = Arc::clone(&self.volume);

@@ -11,12 +11,14 @@ use tidewater_api::agent::Grant;
 use tidewater_device::{Error, Reply, Request};
 use tidewater_mirror::{DriveShare, LaneTable, Mirror, StandbySeed};
 use tidewater_ownership::{
-    CopyId, CopyLocation, DiskRecord, Epoch, Event, HandoffAbort, MoveId, MoveStats, Requester,
+    BackupId, CopyId, CopyLocation, DiskRecord, Epoch, Event, HandoffAbort, MoveId, MoveStats,
+    Requester,
 };
 use tidewater_volume::{MoveBaseline, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::backups::OpenBackups;
 use super::io_counters::IoCounters;
 use super::limiter::Limiter;
 use super::seed::SeedSlot;
@@ -52,6 +54,7 @@ pub(crate) struct LocalCopy {
     pub(super) lanes: LaneTable,
     /// The thread that sends a cutover writes this, even if the handoff has been cancelled.
     pub(super) standby_seed: SeedSlot,
+    pub(super) backups: OpenBackups,
     /// Tells the task to shut the copy down.
     pub(super) stopped: CancellationToken,
     /// Fires once the task and all of its streams have ended.
@@ -69,6 +72,8 @@ pub(super) struct CopyStatus {
     /// The replicas that this owner mirrors to.
     pub outgoing: BTreeMap<CopyId, Outgoing>,
     pub outgoing_move: Option<OutgoingMove>,
+    /// The backups whose change records this owner will not drop, unless a later record says so.
+    pub backups: Vec<BackupId>,
     /// Whether the copy has stopped serving for good, and has yet to store its final checkpoint.
     pub is_retiring: bool,
 }

@@ -14,11 +14,13 @@
 //! | [`outbound`] | keeps a stream running from an owner to each replica |
 //! | [`inbound`] | takes an owner's stream on a replica, and the cutover at its end |
 //! | [`change_records`] | keeps what lets a disk return to a former host with only its changes |
+//! | [`backups`] | takes and exports the instants of backups, beside the task |
 //! | [`notes`] | stores what a roll call must be told about the copy's replicas |
 //! | [`rebuild`] | rebuilds an owner's lost copy from its standby |
 //! | [`attachments`] | stores and enforces which guest may write |
 
 mod attachments;
+mod backups;
 mod change_records;
 mod effects;
 mod error;
@@ -40,6 +42,7 @@ mod task;
 mod tests;
 mod verify;
 
+pub(crate) use backups::{BackupError, OpenBackup, begin_backup, export_for_owner};
 pub(crate) use handle::{LocalCopy, LocalRole};
 pub(crate) use inbound::{take_lane, take_stream};
 pub(crate) use rebuild::lend_point;

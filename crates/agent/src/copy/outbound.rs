@@ -99,6 +99,13 @@ impl Streams {
         if !self.is_stopping() && !self.cleanup.is_running() {
             self.start_cleanup_if_due(record);
         }
+        // A cleanup that began with an older record would drop a new backup's change record.
+        if !self.cleanup.is_running() {
+            let backups = Vec::from_iter(record.backups.iter().map(|backup| backup.id));
+            self.copy.status.send_if_modified(|status| {
+                std::mem::replace(&mut status.backups, backups) != status.backups
+            });
+        }
     }
 
     fn start_cleanup_if_due(&mut self, record: &DiskRecord) {

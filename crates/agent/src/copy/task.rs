@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::sync::DropGuard;
 use tracing::Instrument;
 
+use super::backups::OpenBackups;
 use super::error::CopyError;
 use super::handle::{LocalCopy, LocalRole};
 use super::handoff::{HandoffResult, ThrottleGuard};
@@ -127,6 +128,7 @@ pub(crate) fn start(
         lanes: LaneTable::default(),
         received: watch::Sender::default(),
         standby_seed: SeedSlot::default(),
+        backups: OpenBackups::default(),
         stopped: CancellationToken::new(),
         finished: CancellationToken::new(),
     });

@@ -4,13 +4,14 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 use tidewater_ownership::{ConnectionNumber, ConnectionOrder, DiskName, Requester};
 use tidewater_transport::LivenessProbe;
 use tokio::sync::Notify;
@@ -181,6 +182,10 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
             self.group.write_ended.notify_waiters();
         }
         reply
+    }
+
+    fn changes(&self, bytes: Range<u64>) -> Result<Vec<ChangeExtent>, Error> {
+        self.device.changes(bytes)
     }
 
     fn hang_up(&self) {

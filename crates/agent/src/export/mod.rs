@@ -1,9 +1,11 @@
 //! Serves disks to guests, over NBD and over vhost-user-blk.
 //!
-//! An export is one of three block devices. [`OwnCopy`] is this host's copy, and stops working when
+//! An export is one of four block devices. [`OwnCopy`] is this host's copy, and stops working when
 //! the disk moves. [`owner_proxy::OwnerProxy`] passes each request to the current owner, on
-//! whichever host that is. [`snapshot::SnapshotDevice`] is a read-only recovery point of a standby.
+//! whichever host that is. [`snapshot::SnapshotDevice`] is a read-only recovery point of a standby,
+//! and [`backup::BackupDevice`] is the instant of an open backup.
 
+mod backup;
 mod connections;
 mod names;
 mod nbd;

@@ -2,13 +2,15 @@
 
 use std::str::FromStr;
 
+use tidewater_api::BACKUP_EXPORTS;
 use tidewater_nbd::Refusal;
-use tidewater_ownership::{AttachmentNumber, DiskName, WriteSession};
+use tidewater_ownership::{AttachmentNumber, BackupId, DiskName, WriteSession};
 
 /// Begins the name of every export that follows its disk to the current owner.
 pub(super) const FOLLOW: &str = "follow/";
 
-/// A parsed export name: `DISK`, `follow/DISK`, or `follow/DISK@WRITE_SESSION/ATTACHMENT`.
+/// A parsed export name: `DISK`, `follow/DISK`, `follow/DISK@WRITE_SESSION/ATTACHMENT`, or
+/// `backup/DISK/ID`.
 #[derive(Debug)]
 pub(super) struct ExportName {
     pub disk: DiskName,
@@ -18,28 +20,40 @@ pub(super) struct ExportName {
     pub write_session: Option<WriteSession>,
     /// Absent from plain exports, and from names printed before attachments had numbers.
     pub attachment: Option<AttachmentNumber>,
+    /// The backup whose instant the export shows.
+    pub backup: Option<BackupId>,
+}
+
+impl ExportName {
+    fn plain(disk: &str) -> Result<Self, Refusal> {
+        Ok(Self {
+            disk: parse(disk)?,
+            follows: false,
+            write_session: None,
+            attachment: None,
+            backup: None,
+        })
+    }
 }
 
 impl FromStr for ExportName {
     type Err = Refusal;
 
     fn from_str(name: &str) -> Result<Self, Refusal> {
-        let Some(followed) = name.strip_prefix(FOLLOW) else {
-            let disk = parse(name)?;
+        let of_backup = name.strip_prefix(BACKUP_EXPORTS);
+        if let Some((disk, id)) = of_backup.and_then(|rest| rest.split_once('/')) {
             return Ok(Self {
-                disk,
-                follows: false,
-                write_session: None,
-                attachment: None,
+                backup: Some(parse(id)?),
+                ..Self::plain(disk)?
             });
+        }
+        let Some(followed) = name.strip_prefix(FOLLOW) else {
+            return Self::plain(name);
         };
         let Some((disk, rest)) = followed.split_once('@') else {
-            let disk = parse(followed)?;
             return Ok(Self {
-                disk,
                 follows: true,
-                write_session: None,
-                attachment: None,
+                ..Self::plain(followed)?
             });
         };
         let (write_session, attachment) = match rest.split_once('/') {
@@ -48,10 +62,10 @@ impl FromStr for ExportName {
         };
         let write_session = Some(parse(write_session)?);
         Ok(Self {
-            disk: parse(disk)?,
             follows: true,
             write_session,
             attachment,
+            ..Self::plain(disk)?
         })
     }
 }

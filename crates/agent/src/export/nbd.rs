@@ -1,21 +1,26 @@
 //! Resolves the name of an NBD export to a device, and decides who may open it.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 use tidewater_nbd::{Peer, Refusal};
-use tidewater_ownership::{AttachmentNumber, DiskName, DiskRecord, Requester, Role, WriteSession};
+use tidewater_ownership::{
+    AttachmentNumber, BackupId, DiskName, DiskRecord, Requester, Role, WriteSession,
+};
 use tidewater_volume::unblock;
 use tokio::time::timeout;
 
+use super::backup::BackupDevice;
 use super::connections::Ordered;
 use super::names::{ExportName, FOLLOW};
 use super::own_copy::OwnCopy;
 use super::owner_proxy::OwnerProxy;
 use crate::context::{CachedRecord, GuestActivity, GuestEntry};
+use crate::copy::{BackupError, OpenBackup};
 use crate::export::snapshot::SnapshotDevice;
 use crate::host::disk::Disk;
 use crate::host::{GuestConnection, Host};
@@ -46,6 +51,7 @@ pub(crate) struct Export {
 enum Kind {
     Own(OwnCopy),
     Snapshot(SnapshotDevice),
+    Backup(BackupDevice),
     Follow(Box<OwnerProxy>),
 }
 
@@ -75,13 +81,17 @@ impl tidewater_nbd::Exports for Exports {
             follows,
             write_session,
             attachment,
+            backup,
         } = export.parse()?;
         if !may_open(peer.identity(), &name) {
             return Err(Refusal::Forbidden(format!(
                 "only a guest certificate named {name} opens that disk"
             )));
         }
-        let (kind, thread_group) = if follows {
+        let (kind, thread_group) = if let Some(id) = backup {
+            let (open, group) = self.find_backup(&name, id)?;
+            (Kind::Backup(BackupDevice(open)), group)
+        } else if follows {
             let proxy = self.follow(&name, write_session, attachment, peer).await?;
             let group = threads::group_of_guest(&self.0.context, &proxy.record());
             (Kind::Follow(Box::new(proxy)), group)
@@ -97,7 +107,7 @@ impl tidewater_nbd::Exports for Exports {
         };
         let requester = match &kind {
             Kind::Follow(proxy) => proxy.requester(),
-            Kind::Own(_) | Kind::Snapshot(_) => Requester::Plain,
+            Kind::Own(_) | Kind::Snapshot(_) | Kind::Backup(_) => Requester::Plain,
         };
         let export = Export {
             kind,
@@ -106,6 +116,13 @@ impl tidewater_nbd::Exports for Exports {
             _counted: self.0.count_guest(&name),
         };
         Ok(self.0.connections.add(&name, requester, export))
+    }
+
+    fn dirty_bitmap(&self, export: &str, peer: &Peer) -> Option<String> {
+        let ExportName { disk, backup, .. } = export.parse().ok()?;
+        let id = backup.filter(|_| may_open(peer.identity(), &disk))?;
+        let (open, _) = self.find_backup(&disk, id).ok()?;
+        open.changes.as_ref().map(|(since, _)| since.to_string())
     }
 
     fn connected(&self, device: &Self::Device, socket: BorrowedFd<'_>) -> io::Result<()> {
@@ -121,6 +138,30 @@ impl tidewater_nbd::Exports for Exports {
 impl Exports {
     fn find(&self, name: &DiskName) -> Option<(Arc<Disk>, Arc<DiskRecord>)> {
         self.0.records().find(|(_, record)| record.name == *name)
+    }
+
+    /// Returns a backup that one of this host's copies of the disk exports, with its group of threads.
+    fn find_backup(
+        &self,
+        name: &DiskName,
+        id: BackupId,
+    ) -> Result<(Arc<OpenBackup>, u64), Refusal> {
+        let copies = self
+            .find(name)
+            .map(|(disk, _)| disk.copies.borrow().clone());
+        for copy in copies.unwrap_or_default().into_values() {
+            match copy.open_backup(id) {
+                Ok(open) => return Ok((open, copy.drive.device)),
+                Err(BackupError::Gone) => {}
+                Err(why) => {
+                    let refusal = format!("this backup of {name} has been given up: {why}");
+                    return Err(Refusal::NotFound(refusal));
+                }
+            }
+        }
+        Err(Refusal::NotFound(format!(
+            "this backup of {name} has been ended, or was given up when its copy was closed"
+        )))
     }
 
     /// Opens a proxy to the disk's owner. A client that reconnects by itself names the
@@ -292,6 +333,7 @@ macro_rules! on_any {
         match &$export.kind {
             Kind::Own($device) => $call,
             Kind::Snapshot($device) => $call,
+            Kind::Backup($device) => $call,
             Kind::Follow($device) => $call,
         }
     };
@@ -314,6 +356,10 @@ impl BlockDevice for Export {
             *self.guest.lock() = GuestActivity::Failing;
         }
         reply
+    }
+
+    fn changes(&self, bytes: Range<u64>) -> Result<Vec<ChangeExtent>, Error> {
+        on_any!(self, device => device.changes(bytes))
     }
 
     fn hang_up(&self) {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_mirror::LaneId;
-use tidewater_ownership::{AttachmentNumber, DiskRecord, Epoch, Requester, Role};
+use tidewater_ownership::{
+    AttachmentNumber, Backup, BackupState, DiskRecord, Epoch, Position, Requester, Role,
+};
 use tidewater_transport::{ClientCertProof, Connection, Identity};
 use tokio::time::timeout;
 
@@ -46,6 +48,12 @@ pub(super) enum Grant {
     },
     /// Read this standby's recovery point, to rebuild the owner.
     Fetch { copy: Arc<LocalCopy>, epoch: Epoch },
+    /// Have this standby export a backup, at this position or later.
+    Backup {
+        copy: Arc<LocalCopy>,
+        backup: Backup,
+        position: Position,
+    },
 }
 
 impl PeerAuthorizer {
@@ -120,6 +128,22 @@ impl PeerAuthorizer {
                 return is_requested(&record)
                     .then_some(Grant::Fetch { copy, epoch })
                     .ok_or(refusal);
+            }
+            PeerRequest::Backup { from, id, position } => {
+                let requested = |record: &DiskRecord| {
+                    let is_standby = record.role(copy.id()) == Some(Role::Standby);
+                    let backup = record.backup(id).cloned();
+                    (backup.filter(|backup| backup.state == BackupState::Beginning))
+                        .filter(|_| is_standby && is_owner(peer, from, record))
+                };
+                let record = self.record(&disk, |record| requested(record).is_some());
+                let refusal = PeerResponse::Forbidden("the record asks for no such backup".into());
+                let backup = requested(&*record.await?).ok_or(refusal)?;
+                return Ok(Grant::Backup {
+                    copy,
+                    backup,
+                    position,
+                });
             }
             PeerRequest::Mirror { from, epoch, .. } | PeerRequest::Lane { from, epoch, .. } => {
                 (from, epoch)

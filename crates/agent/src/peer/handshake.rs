@@ -15,7 +15,8 @@ use socket2::SockRef;
 use tidewater_mirror::LaneId;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
-    AttachmentNumber, CopyId, CopyLocation, DiskId, Epoch, Gaps, HostName, Position, Requester,
+    AttachmentNumber, BackupId, CopyId, CopyLocation, DiskId, Epoch, Gaps, HostName, Position,
+    Requester,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_version::Version;
@@ -83,6 +84,16 @@ pub enum PeerRequest {
         /// Which lane of which stream the connection is.
         id: LaneId,
     },
+    /// An owner wants its standby to export a backup that the disk's record lists.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Backup {
+        /// The owner's copy.
+        from: CopyId,
+        /// The backup.
+        id: BackupId,
+        /// The standby's snapshot must be at this position or later.
+        position: Position,
+    },
 }
 
 /// What an owner tells a replica about the disk's history, as it opens a stream.
@@ -145,6 +156,9 @@ pub enum PeerResponse {
     },
     /// Whether the guest is known to be running.
     IsGuestRunning(bool),
+    /// The standby takes part in the backup.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Backup,
 }
 
 /// Why a connection to a peer was not established.

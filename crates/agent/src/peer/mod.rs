@@ -65,6 +65,11 @@ async fn serve_grant(connection: Connection, grant: Grant, host: &Host) -> io::R
                 .forward(&host.connections, connection, copy, session, guest)
                 .await
         }
+        Grant::Backup {
+            copy,
+            backup,
+            position,
+        } => copy::export_for_owner(copy, &backup, position, connection).await,
         Grant::Fetch { copy, epoch } => copy::lend_point(copy, epoch, connection).await,
     }
 }

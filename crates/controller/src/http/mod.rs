@@ -82,6 +82,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(disks::force_start::routes())
         .merge(disks::creation::routes())
         .merge(disks::recovery::routes())
+        .merge(disks::backups::routes())
         .merge(disks::resizing::routes())
         .merge(disks::io::routes())
         .merge(disks::attachments::routes())

@@ -238,6 +238,7 @@ async fn verification_is_a_task_for_the_owner(cluster: Cluster) {
         report.host_tasks.iter_mut().for_each(|task| {
             task.1 = Ok(Verified {
                 io_stats: None,
+                exports: Vec::new(),
                 compared: compared.clone(),
             })
         });

@@ -5,7 +5,7 @@ use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_ownership::Epoch;
+use tidewater_ownership::{BACKUPS_MAX, Epoch};
 use tidewater_volume::{
     BLOCK_BYTES, COUNT_MAX, Checkpoint, CopyQueue, PackedBlocks, ResumeState, Runs, Volume,
     WriteOp, block_count, crash,
@@ -23,8 +23,9 @@ const COMPARED_BYTES_MAX: u64 = 64 << 20;
 /// How many frames of hashes are compared at once. The value is a judgement.
 const COMPARING_THREADS_MAX: usize = 8;
 /// The most backlogs that a cutover message may carry, since each costs a bitmap. An honest sender
-/// has seven at most: for a standby, its replacement, the source's successor and four change records.
-const INHERITED_BACKLOGS_MAX: usize = 8;
+/// has one for each backup, and seven more at most: for a standby, its replacement, the source's successor
+/// and four retired copies.
+const INHERITED_BACKLOGS_MAX: usize = BACKUPS_MAX + 8;
 
 /// Bounds the writes that are made together. The value is a judgement.
 const PENDING_BYTES_MAX: u64 = 16 << 20;

@@ -5,8 +5,9 @@ use tidewater_volume::{Checkpoint, PackedBlocks, RecoveryPoint, ResumeState, Vol
 
 use crate::protocol::wire::FRAME_BYTES_MAX;
 
-/// How much of the cutover message's frame the standbys' backlogs may take. That is over 2.7 million
-/// scattered blocks of a 2 TiB disk. A standby that lacks more is compared by hash after the move.
+/// How much of the cutover message's frame the backlogs may take. That is over 2.7 million scattered
+/// blocks of a 2 TiB disk. A standby that lacks more is compared by hash after the move, and a backup
+/// whose changes do not fit is followed by a full one.
 const EXPORTED_BYTES_MAX: usize = FRAME_BYTES_MAX - (64 << 10);
 /// How much all change records together may take, which is about 350,000 scattered blocks. The guest is
 /// paused while they are packed and sent, and they only make a possible return cheaper.
@@ -17,8 +18,11 @@ const CHANGE_RECORDS_MAX: usize = 4;
 /// The copies, besides the destination, that a new owner should know about.
 #[derive(Clone, Debug, Default)]
 pub struct OtherCopies {
-    /// The disk's standby and its replacement. Any other backlog is a retired copy's change record.
+    /// The disk's standby and its replacement.
     pub standbys: Vec<CopyId>,
+    /// The change records of the disk's backups, newest first. Any other backlog is a retired copy's
+    /// change record.
+    pub backups: Vec<CopyId>,
     /// The id under which the new owner tracks the source's image, if it does.
     pub successor: Option<CopyId>,
 }
@@ -28,8 +32,10 @@ impl OtherCopies {
     /// becomes the standby. Otherwise the source may get a change record under its own id.
     pub fn of(record: &DiskRecord, job: &Move) -> Self {
         let standbys = record.standby_locations();
+        let backups = record.backups.iter().rev();
         Self {
             standbys: standbys.map(|standby| standby.copy).collect(),
+            backups: backups.map(|backup| backup.id.as_peer()).collect(),
             successor: match record.is_promotion(job) {
                 true => Some(job.successor),
                 false => job.leaves_change_record().then_some(record.owner.copy),
@@ -84,6 +90,7 @@ pub fn export_standby_state(
     let mut bytes_left = EXPORTED_BYTES_MAX;
     let (live, change_records): (Vec<_>, Vec<_>) = (tracker.peer_trackers().into_iter())
         .filter(|peer_tracker| peer_tracker.peer() != destination)
+        .filter(|peer_tracker| !others.backups.contains(&peer_tracker.peer()))
         .partition(|peer_tracker| others.standbys.contains(&peer_tracker.peer()));
     for peer_tracker in live {
         let backlog = peer_tracker.backlog();
@@ -96,6 +103,16 @@ pub fn export_standby_state(
                 "a standby lacks too many blocks to list, so it will be compared by hash after the move"
             );
         }
+    }
+    for peer_tracker in (others.backups.iter()).filter_map(|id| tracker.peer_tracker(*id)) {
+        let backlog = peer_tracker.backlog();
+        // An older backup has at least as many changes as this one.
+        let Some(changed) = backlog.unreplicated(bytes_left) else {
+            tracing::warn!("a backup's change record is too large to pass on");
+            break;
+        };
+        bytes_left -= changed.len_bytes();
+        standbys.push((backlog.resume_state(), changed));
     }
     bytes_left = bytes_left.min(CHANGE_RECORDS_BYTES_MAX);
     for peer_tracker in change_records.iter().take(CHANGE_RECORDS_MAX) {

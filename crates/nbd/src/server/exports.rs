@@ -34,6 +34,12 @@ pub trait Exports: Send + Sync + 'static {
         peer: &Peer,
     ) -> impl Future<Output = Result<Self::Device, Refusal>> + Send;
 
+    /// Returns the name of the dirty bitmap that the export `name` offers to `peer`, if it has one. The
+    /// export's device must then answer [`BlockDevice::changes`].
+    fn dirty_bitmap(&self, _name: &str, _peer: &Peer) -> Option<String> {
+        None
+    }
+
     /// Called when a handshake has ended, with the socket over which `device` will be served. An
     /// error ends the connection.
     fn connected(&self, _device: &Self::Device, _socket: BorrowedFd<'_>) -> io::Result<()> {
@@ -125,6 +131,10 @@ impl<E: Exports> Catalogue<E> {
 
     pub(super) fn list(&self, peer: &Peer) -> Vec<String> {
         self.exports.list(peer)
+    }
+
+    pub(super) fn dirty_bitmap(&self, name: &str, peer: &Peer) -> Option<String> {
+        self.exports.dirty_bitmap(name, peer)
     }
 
     pub(super) fn connected(&self, device: &E::Device, socket: BorrowedFd<'_>) -> io::Result<()> {

@@ -13,8 +13,8 @@ use super::exports::{Catalogue, Exports, Opened, Peer, Refusal};
 use super::reply::Dialect;
 use crate::error::ProtocolError;
 use crate::protocol::{
-    OPTION_BYTES_MAX, STRING_BYTES_MAX, abridged, allocation, export_flag, handshake_flag, info,
-    magic, option, option_reply, prefixed,
+    OPTION_BYTES_MAX, STRING_BYTES_MAX, abridged, allocation, dirty_bitmap, export_flag,
+    handshake_flag, info, magic, option, option_reply, prefixed,
 };
 
 const PREFERRED_BLOCK_BYTES: u32 = 4096;
@@ -83,7 +83,7 @@ pub(super) async fn haggle<E: Exports>(
         peer,
         catalogue,
         structured: false,
-        allocation_for: None,
+        selected: None,
     };
     loop {
         let (option, payload) = read_option(stream).await?;
@@ -133,8 +133,8 @@ struct Haggling<'a, E> {
     catalogue: &'a Catalogue<E>,
     /// Whether the client has asked for structured replies.
     structured: bool,
-    /// The export for which the client selected `base:allocation`.
-    allocation_for: Option<String>,
+    /// The export for which the client has selected metadata contexts, and their ids.
+    selected: Option<(String, Vec<u32>)>,
 }
 
 /// All the replies to one option.
@@ -220,12 +220,16 @@ impl<E: Exports> Haggling<'_, E> {
             .inspect_err(|refusal| {
                 tracing::debug!(export = ?name, peer = ?self.peer, %refusal, "refused an export");
             })?;
-        let allocation = self.allocation_for.as_deref() == Some(name);
+        let is_selected = |id| {
+            (self.selected.as_ref())
+                .is_some_and(|(export, ids)| export == name && ids.contains(&id))
+        };
         Ok(Agreement {
             export,
             dialect: Dialect {
                 structured: self.structured,
-                allocation,
+                allocation: is_selected(allocation::ID),
+                dirty_bitmap: is_selected(dirty_bitmap::ID),
                 is_for_agent: false,
             },
         })
@@ -263,28 +267,36 @@ impl<E: Exports> Haggling<'_, E> {
     ) -> Result<(), Denial> {
         let selecting = replies.option == option::SET_META_CONTEXT;
         if selecting {
-            self.allocation_for = None;
+            self.selected = None;
             if !self.structured {
                 return Err(invalid("ask for structured replies first"));
             }
         }
         let name = export_name(take_string(&mut payload)?)?;
-        let queries = payload.try_get_u32()?;
-        let mut matched = !selecting && queries == 0;
-        for _ in 0..queries {
-            let query = take_string(&mut payload)?;
-            matched |= query == allocation::NAME || (!selecting && query == b"base:");
-        }
+        let queries = (0..payload.try_get_u32()?).map(|_| take_string(&mut payload));
+        let queries = queries.collect::<Result<Vec<_>, _>>()?;
         expect_end(payload)?;
-        if matched {
-            let id = if selecting { allocation::ID } else { 0 };
-            replies.reply(
-                option_reply::META_CONTEXT,
-                &[&id.to_be_bytes(), allocation::NAME].concat(),
-            );
-            if selecting {
-                self.allocation_for = Some(name.to_owned());
-            }
+
+        let mut contexts = vec![(allocation::ID, allocation::NAME.to_vec())];
+        if let Some(bitmap) = self.catalogue.dirty_bitmap(name, self.peer) {
+            let context = format!("{}{bitmap}", dirty_bitmap::PREFIX);
+            contexts.push((dirty_bitmap::ID, context.into_bytes()));
+        }
+        // In a list, a query that ends with a colon stands for every context that starts with it.
+        let matches = |query: &[u8], context: &[u8]| {
+            query == context || (!selecting && query.ends_with(b":") && context.starts_with(query))
+        };
+        if selecting || !queries.is_empty() {
+            contexts.retain(|(_, context)| queries.iter().any(|query| matches(query, context)));
+        }
+        for (id, context) in &contexts {
+            let id = if selecting { *id } else { 0 };
+            let reply = [&id.to_be_bytes()[..], context].concat();
+            replies.reply(option_reply::META_CONTEXT, &reply);
+        }
+        if selecting {
+            let ids = contexts.into_iter().map(|(id, _)| id).collect();
+            self.selected = Some((name.to_owned(), ids));
         }
         Ok(())
     }

@@ -1,17 +1,19 @@
 //! The encoding of the server's replies in the transmission phase.
 
 use bytes::{BufMut, Bytes};
-use tidewater_device::{Error, Extent};
+use tidewater_device::{ChangeExtent, Error, Extent};
 
 use crate::outbox::Frame;
 use crate::protocol::{
-    Command, abridged, allocation, chunk, command_flag, error_number, length_field, magic,
+    Command, abridged, allocation, chunk, command_flag, dirty_bitmap, error_number, length_field,
+    magic,
 };
 
 /// The most extents in one reply, which bounds its size. A client that wants more asks again from
 /// where the reply ended.
 const EXTENTS_MAX: usize = 2048;
-pub(super) const EXTENTS_BYTES_MAX: usize = EXTENTS_MAX * allocation::EXTENT_BYTES;
+/// The size of the extents in one reply, with both metadata contexts.
+pub(super) const EXTENTS_BYTES_MAX: usize = 2 * EXTENTS_MAX * allocation::EXTENT_BYTES;
 
 /// The protocol extensions that are in use on a connection.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +22,8 @@ pub(super) struct Dialect {
     pub structured: bool,
     /// The client has selected `base:allocation`, so it may ask for block status.
     pub allocation: bool,
+    /// The client has selected the export's dirty bitmap, so it may ask for block status too.
+    pub dirty_bitmap: bool,
     /// The client is another agent, which understands more error numbers than NBD defines.
     pub is_for_agent: bool,
 }
@@ -62,30 +66,67 @@ pub(super) fn more_data(data: Bytes) -> Frame {
     Frame::new(|_| {}, data)
 }
 
-pub(super) fn extents(command: &Command, extents: &[Extent]) -> Frame {
+/// Encodes the reply to a request for block status. It has a chunk for each of the two lists that is not
+/// empty.
+pub(super) fn block_status(
+    command: &Command,
+    extents: &[Extent],
+    changes: &[ChangeExtent],
+) -> Frame {
+    let state = |is_set: bool, flags: u32| if is_set { flags } else { 0 };
+    let mut chunks = Vec::new();
+    if !extents.is_empty() {
+        let states = (extents.iter()).map(|it| (it.length, state(it.hole, allocation::HOLE)));
+        chunks.push(status_chunk(command, allocation::ID, states));
+    }
+    if !changes.is_empty() {
+        let states =
+            (changes.iter()).map(|it| (it.length, state(it.is_changed, dirty_bitmap::DIRTY)));
+        chunks.push(status_chunk(command, dirty_bitmap::ID, states));
+    }
+    let put_header = |mut header: &mut dyn BufMut, index: usize| {
+        let is_last = index + 1 == chunks.len();
+        let flags = if is_last { chunk::DONE } else { 0 };
+        put_chunk(
+            &mut header,
+            command,
+            flags,
+            chunk::BLOCK_STATUS,
+            chunks[index].len(),
+        );
+    };
+    let mut body = Vec::new();
+    for (index, payload) in chunks.iter().enumerate() {
+        if index > 0 {
+            put_header(&mut body, index);
+        }
+        body.put_slice(payload);
+    }
+    Frame::new(|header| put_header(header, 0), body.into())
+}
+
+/// Returns the payload of a chunk that gives the length and the state of each extent in one context.
+fn status_chunk(
+    command: &Command,
+    context: u32,
+    states: impl Iterator<Item = (u64, u32)>,
+) -> Vec<u8> {
     let count = if command.has(command_flag::ONE_EXTENT) {
         1
     } else {
         EXTENTS_MAX
     };
-    let mut body = Vec::with_capacity(extents.len().min(count) * allocation::EXTENT_BYTES);
+    let mut payload = context.to_be_bytes().to_vec();
     let mut uncovered = command.length;
-    for extent in extents.iter().take(count) {
-        let length = u32::try_from(extent.length)
-            .unwrap_or(u32::MAX)
-            .min(uncovered);
+    for (length, state) in states.take(count) {
+        let length = u32::try_from(length).unwrap_or(u32::MAX).min(uncovered);
         if length > 0 {
-            body.put_u32(length);
-            body.put_u32(if extent.hole { allocation::HOLE } else { 0 });
+            payload.put_u32(length);
+            payload.put_u32(state);
             uncovered -= length;
         }
     }
-    let length = size_of::<u32>() + body.len();
-    let header = |header: &mut &mut [u8]| {
-        put_only_chunk(header, command, chunk::BLOCK_STATUS, length);
-        header.put_u32(allocation::ID);
-    };
-    Frame::new(header, body.into())
+    payload
 }
 
 pub(super) fn error(command: &Command, dialect: Dialect, error: &Error) -> Frame {
@@ -116,10 +157,14 @@ fn simple(command: &Command, error_number: u32, body: Bytes) -> Frame {
     Frame::new(header, body)
 }
 
-/// Writes the header of a structured reply. This server always replies with a single chunk.
+/// Writes the header of a structured reply that has a single chunk.
 fn put_only_chunk(header: &mut impl BufMut, command: &Command, kind: u16, length: usize) {
+    put_chunk(header, command, chunk::DONE, kind, length);
+}
+
+fn put_chunk(header: &mut impl BufMut, command: &Command, flags: u16, kind: u16, length: usize) {
     header.put_u32(magic::STRUCTURED_REPLY);
-    header.put_u16(chunk::DONE);
+    header.put_u16(flags);
     header.put_u16(kind);
     header.put_u64(command.cookie);
     header.put_u32(length_field(length));

@@ -275,7 +275,9 @@ impl<'a, Device: BlockDevice> RequestReader<'a, Device> {
             command::WRITE if command.length <= PAYLOAD_BYTES_MAX => 0,
             command::FLUSH | command::TRIM => 0,
             command::WRITE_ZEROES => command_flag::NO_HOLE,
-            command::BLOCK_STATUS if self.dialect.allocation => command_flag::ONE_EXTENT,
+            command::BLOCK_STATUS if self.dialect.allocation || self.dialect.dirty_bitmap => {
+                command_flag::ONE_EXTENT
+            }
             _ => return Err(command.invalid()),
         };
         if command.has(!(command_flag::FUA | other_flags)) {

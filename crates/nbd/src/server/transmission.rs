@@ -13,7 +13,7 @@ use bytes::{BufMut, Bytes};
 use futures_util::future::FusedFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tidewater_device::{BlockDevice, Error, Polling, Reply, Request};
+use tidewater_device::{BlockDevice, Error, Extent, Polling, Reply, Request};
 use tokio::io::BufReader;
 
 use super::hang_up::{ClientStream, HangUpWatch};
@@ -44,6 +44,7 @@ pub async fn transmit(
         Dialect {
             structured: true,
             allocation: true,
+            dirty_bitmap: false,
             is_for_agent: true,
         },
         stop,
@@ -60,7 +61,13 @@ pub(super) async fn run(
     // Once a task has used up its budget, tokio makes its futures return `Pending` even if they are
     // ready. That must not hide `stop`, or a request could start after it.
     let mut stop = pin!(tokio::task::unconstrained(stop).fuse());
-    let start = |piece, request| async move { (piece, device.execute(request).await) };
+    let start = |piece, request| async move {
+        match request {
+            // The client wants only the dirty bitmap, so the drive need not be searched for holes.
+            Request::Extents { .. } if !dialect.allocation => (piece, Ok(Reply::Done)),
+            request => (piece, device.execute(request).await),
+        }
+    };
     let mut session = Session {
         device,
         stream: Ok(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream)),
@@ -246,7 +253,7 @@ where
     /// Queues the reply to a piece that has finished, or closes the connection if no truthful reply
     /// is possible.
     fn answer(&mut self, piece: &Piece, outcome: Result<Reply, Error>) {
-        match outcome.and_then(|reply| encode(piece, self.dialect, reply)) {
+        match outcome.and_then(|reply| encode(piece, self.dialect, self.device, reply)) {
             Ok(frame) => {
                 self.reader.succeeded(piece);
                 if let Some(frame) = frame {
@@ -327,8 +334,20 @@ where
 
 /// Encodes the device's reply to a piece. Returns `None` for a piece of a write other than its
 /// last, and an error if the reply does not fit the request.
-fn encode(piece: &Piece, dialect: Dialect, reply: Reply) -> Result<Option<Frame>, Error> {
+fn encode(
+    piece: &Piece,
+    dialect: Dialect,
+    device: &impl BlockDevice,
+    reply: Reply,
+) -> Result<Option<Frame>, Error> {
     let command = &piece.command;
+    let block_status = |extents: &[Extent]| {
+        let changes = match dialect.dirty_bitmap {
+            true => device.changes(command.offset..command.offset + u64::from(command.length))?,
+            false => Vec::new(),
+        };
+        Ok(Some(reply::block_status(command, extents, &changes)))
+    };
     match (command.kind, reply) {
         (command::READ, Reply::Data(data)) if data.len() == piece.buffer_bytes() => {
             let first = piece.start == 0;
@@ -341,8 +360,9 @@ fn encode(piece: &Piece, dialect: Dialect, reply: Reply) -> Result<Option<Frame>
         (command::BLOCK_STATUS, Reply::Extents(extents))
             if extents.first().is_some_and(|first| first.length > 0) =>
         {
-            Ok(Some(reply::extents(command, &extents)))
+            block_status(&extents)
         }
+        (command::BLOCK_STATUS, Reply::Done) if !dialect.allocation => block_status(&[]),
         (command::READ | command::BLOCK_STATUS, _) | (_, Reply::Data(_) | Reply::Extents(_)) => {
             Err(Error::Io(
                 "the device's reply does not fit the request".into(),

@@ -28,13 +28,14 @@ impl DiskRecord {
         }
         self.differences.clear();
         self.protected_with.clear();
+        self.backups.clear();
         self.deleted = true;
         ended
     }
 
     /// Checks that the disk is initialized, which means that its first copy exists and has claimed
     /// an epoch.
-    pub(super) fn expect_initialized(&self) -> Result<(), Refusal> {
+    pub(crate) fn expect_initialized(&self) -> Result<(), Refusal> {
         require(self.epoch > Epoch::UNINITIALIZED, Refusal::Uninitialized)
     }
 }

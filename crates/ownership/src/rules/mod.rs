@@ -137,6 +137,7 @@ impl DiskRecord {
             Change::DiscardKept { copy } => self.discard_kept(*copy)?,
             Change::Release { copy } => self.release(*copy)?,
 
+            Change::Backup(change) => self.change_backups(change)?,
             Change::Grow { size_bytes } => self.grow(*size_bytes)?,
             Change::SetVm(vm) => {
                 self.expect_no_foreground_move()?;

@@ -1,6 +1,7 @@
 //! The subcommands. Each module holds the flags of a group of commands, and the code that runs
 //! them.
 
+mod backups;
 mod dashboard;
 mod disk_io;
 mod disks;
@@ -54,6 +55,9 @@ pub(crate) enum OperatorCommand {
     /// Keep a second copy of a disk current, and fail over to it
     #[command(subcommand)]
     Standby(disks::StandbyCommand),
+    /// Export one instant of a disk or a VM, with the blocks changed since an earlier one
+    #[command(subcommand)]
+    Backup(backups::BackupCommand),
     /// Follow and finish an upgrade of the controllers and agents
     #[command(subcommand)]
     Upgrade(upgrades::UpgradeCommand),
@@ -75,6 +79,7 @@ impl OperatorCommand {
             Self::Evacuate(command) => command.run(client, output).await,
             Self::Evacuation(command) => command.run(client, output).await,
             Self::Standby(command) => command.run(client, output).await,
+            Self::Backup(command) => command.run(client, output).await,
             Self::Upgrade(command) => command.run(client, output).await,
             Self::Alerts => output.show(&client.alerts().await?),
             Self::Events(command) => command.run(client, output).await,

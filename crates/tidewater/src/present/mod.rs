@@ -1,6 +1,7 @@
 //! Renders the API's types as the text that commands print without `--json`.
 
 mod attachment;
+mod backups;
 mod certificates;
 mod disk_io;
 mod disks;

@@ -19,5 +19,6 @@ mod spill;
 mod standby;
 
 pub use early::EarlyWrites;
+pub(crate) use snapshot::CopyOnWriteImage;
 pub use snapshot::SnapshotReader;
 pub use standby::Replica;

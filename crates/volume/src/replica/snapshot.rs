@@ -1,14 +1,15 @@
-//! Snapshot readers, which go on seeing one recovery point while the standby moves past it.
+//! Snapshot readers, which go on seeing one instant of the disk while the image moves past it.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use tidewater_device::{Error, Extent};
 
+use crate::error::VolumeError;
 use crate::extents::extents;
 use crate::image::Image;
 use crate::state::RecoveryPoint;
@@ -20,16 +21,20 @@ use crate::write_op::WriteOp;
 
 /// About this much old data is read at a time, to be saved for a reader.
 const SAVE_BYTES: u64 = 4 << 20;
+/// A reader is disconnected when its file system has less free space than this, or than the host's
+/// reserve. That is what a replica leaves free too.
+const HEADROOM_BYTES_MIN: u64 = 8 << 20;
 
-/// A read-only view of a standby at one recovery point, for example for a backup.
+/// A read-only view of a standby or an owner at one instant, for example for a backup.
 ///
-/// Before the standby overwrites a block, it saves the old contents in this reader's own file. If
+/// Before the copy overwrites a block, it saves the old contents in this reader's own file. If
 /// that fails or would take too much space, the reader is disconnected, and every later read fails.
 /// A reader never returns data from another instant.
 #[derive(Debug)]
 pub struct SnapshotReader {
     point: RecoveryPoint,
     image: Arc<Image>,
+    directory: Arc<dyn Directory>,
     /// The disk's size at the recovery point. The image may grow past this.
     size_bytes: u64,
     /// The data that the `saved` blocks held at the recovery point, in the order in which it was
@@ -42,7 +47,10 @@ pub struct SnapshotReader {
     /// How much of `file` is in use.
     pinned_bytes: AtomicU64,
     pinned_bytes_max: u64,
-    is_disconnected: AtomicBool,
+    /// Held while blocks are saved. A caller that has given up its wait for that may have left it running.
+    saving: Mutex<()>,
+    /// Why the reader has been disconnected, if it has.
+    disconnected: OnceLock<String>,
 }
 
 /// Where a piece of old data ends in the disk, and where it starts in a reader's file.
@@ -54,13 +62,13 @@ struct SavedPiece {
 
 /// The image, and the readers for which old blocks must be saved before it changes.
 #[derive(Debug)]
-pub(super) struct CopyOnWriteImage {
+pub(crate) struct CopyOnWriteImage {
     pub image: Arc<Image>,
     readers: Vec<Weak<SnapshotReader>>,
 }
 
 impl CopyOnWriteImage {
-    pub(super) fn new(image: &Arc<Image>) -> Self {
+    pub(crate) fn new(image: &Arc<Image>) -> Self {
         Self {
             image: Arc::clone(image),
             readers: Vec::new(),
@@ -68,9 +76,9 @@ impl CopyOnWriteImage {
     }
 
     /// Opens a reader of the image, which must equal `point`.
-    pub(super) fn open_snapshot(
+    pub(crate) fn open_snapshot(
         &mut self,
-        directory: &dyn Directory,
+        directory: &Arc<dyn Directory>,
         point: RecoveryPoint,
         pinned_bytes_max: u64,
     ) -> io::Result<Arc<SnapshotReader>> {
@@ -80,42 +88,42 @@ impl CopyOnWriteImage {
         let reader = Arc::new(SnapshotReader {
             point,
             image: Arc::clone(&self.image),
+            directory: Arc::clone(directory),
             size_bytes: self.image.size_bytes(),
             file,
             saved: BlockBitmap::new(block_count(self.image.size_bytes())),
             pieces: Mutex::default(),
             pinned_bytes: 0.into(),
             pinned_bytes_max,
-            is_disconnected: false.into(),
+            saving: Mutex::default(),
+            disconnected: OnceLock::new(),
         });
         self.readers.retain(|reader| reader.strong_count() > 0);
         self.readers.push(Arc::downgrade(&reader));
         Ok(reader)
     }
 
-    /// Applies `writes` to the image. A reader whose old blocks cannot be saved is disconnected, so
-    /// that the standby never fails because of a reader.
+    /// Returns the readers that are connected. Each must be shown every write before the image is.
+    pub(crate) fn readers(&self) -> Vec<Arc<SnapshotReader>> {
+        let readers = self.readers.iter().filter_map(Weak::upgrade);
+        readers
+            .filter(|reader| reader.disconnected.get().is_none())
+            .collect()
+    }
+
+    /// Applies `writes` to the image.
     pub(super) fn apply_all(&mut self, writes: &[WriteOp]) -> io::Result<()> {
-        self.readers.retain(|reader| {
-            let Some(reader) = reader.upgrade() else {
-                return false;
-            };
-            reader
-                .save(writes)
-                .inspect_err(|error| {
-                    tracing::warn!(%error, "cannot keep a snapshot, so its reader is disconnected");
-                    reader.disconnect();
-                })
-                .is_ok()
-        });
+        for reader in self.readers() {
+            reader.prepare_for(writes);
+        }
         self.image.apply_all(writes)
     }
 
-    pub(super) fn disconnect_all(&mut self) {
-        self.readers
-            .drain(..)
-            .filter_map(|reader| reader.upgrade())
-            .for_each(|reader| reader.disconnect());
+    /// Disconnects every reader, for this reason.
+    pub(crate) fn disconnect_all(&mut self, why: &str) {
+        for reader in self.readers() {
+            reader.disconnect(why);
+        }
     }
 }
 
@@ -189,8 +197,21 @@ impl SnapshotReader {
         runs.filter_map(|run| overlap(&run.to_bytes(self.size_bytes()), bytes))
     }
 
+    /// Saves what `writes` are about to overwrite. If that fails, the reader is disconnected, so that
+    /// no write ever fails because of a reader. It blocks.
+    pub(crate) fn prepare_for(&self, writes: &[WriteOp]) {
+        if let Err(error) = self.save(writes) {
+            tracing::warn!(%error, "cannot keep a snapshot, so its reader is disconnected");
+            self.disconnect(&error.to_string());
+        }
+    }
+
     /// Saves the blocks that `writes` touch, unless they have been saved already.
     fn save(&self, writes: &[WriteOp]) -> io::Result<()> {
+        let _saving = self.saving.lock();
+        if self.disconnected.get().is_some() {
+            return Ok(());
+        }
         let mut unsaved = BlockSet::default();
         let in_disk = |write: &WriteOp| write.blocks().overlap(self.saved.whole_disk());
         for blocks in writes.iter().filter_map(in_disk) {
@@ -220,7 +241,12 @@ impl SnapshotReader {
         let bytes = pieces.iter().map(|piece| piece.end - piece.start).sum();
         let mut file_offset = self.pinned_bytes.fetch_add(bytes, Ordering::Relaxed);
         if file_offset + bytes > self.pinned_bytes_max {
-            return Err(io::ErrorKind::QuotaExceeded.into());
+            let bytes_max = self.pinned_bytes_max;
+            return Err(VolumeError::SnapshotTooLarge { bytes_max }.into());
+        }
+        // A write that fills a hole saves nothing, but may need the space that this reader holds.
+        if file_offset + bytes > 0 {
+            self.expect_room(bytes)?;
         }
         if pieces.is_empty() {
             return Ok(());
@@ -235,20 +261,34 @@ impl SnapshotReader {
         Ok(())
     }
 
-    fn disconnect(&self) {
-        self.is_disconnected.store(true, Ordering::SeqCst);
+    fn expect_room(&self, bytes: u64) -> io::Result<()> {
+        let headroom_bytes = (self.directory.reserve().wanted_bytes()).max(HEADROOM_BYTES_MIN);
+        match self.directory.free_bytes()? >= bytes + headroom_bytes {
+            true => Ok(()),
+            false => Err(VolumeError::SnapshotWithoutRoom.into()),
+        }
+    }
+
+    /// Makes every later read fail with the reason `why`, and frees the reader's space. It blocks.
+    pub fn disconnect(&self, why: &str) {
+        self.disconnected.get_or_init(|| why.to_owned());
+        let _saving = self.saving.lock();
         self.pieces.lock().clear();
         if let Err(error) = self.file.set_length(0) {
             tracing::debug!(%error, "a snapshot's space stays in use until its reader has gone");
         }
     }
 
+    /// Returns why reads fail, if they do. This never blocks.
+    pub fn failure(&self) -> Option<&str> {
+        let disconnected = self.disconnected.get().map(String::as_str);
+        disconnected.or_else(|| self.image.failure())
+    }
+
     fn check(&self) -> Result<(), Error> {
-        if self.is_disconnected.load(Ordering::SeqCst) || self.image.failure().is_some() {
-            return Err(Error::MustDisconnect(
-                "the standby can no longer keep this reader's point".into(),
-            ));
-        }
-        Ok(())
+        self.failure().map_or(Ok(()), |why| {
+            let why = format!("the snapshot has been given up: {why}");
+            Err(Error::MustDisconnect(why))
+        })
     }
 }

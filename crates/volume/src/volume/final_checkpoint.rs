@@ -65,6 +65,9 @@ impl Volume {
             Validity::Stale,
             "only a retired copy's image is final"
         );
+        if let Some(tracker) = self.tracker() {
+            tracker.disconnect_readers("the disk has been evacuated from this host");
+        }
         self.track_only(&[])?;
         let _switching = self.switching.lock();
         self.state.check_open()?;

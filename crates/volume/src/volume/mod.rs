@@ -1,5 +1,6 @@
 //! The life cycle of a copy: creation, recovery after a crash, change tracking, growth and closing.
 
+mod backups;
 mod final_checkpoint;
 mod image_file;
 mod sequence;
@@ -13,6 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position};
 
+pub use self::backups::ChangedBlocks;
 pub use self::final_checkpoint::FinalCheckpoint;
 pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
@@ -414,13 +416,25 @@ impl Volume {
         with(&tracker)
     }
 
-    /// Drops the backlog of every peer that is not in `kept`. If no peer is left, tracking stops.
+    /// Drops the backlog of every peer that is not in `kept`. Tracking stops if nothing else needs it.
     pub fn track_only(&self, kept: &[CopyId]) -> io::Result<()> {
+        self.stop_tracking_unless(|tracker| Ok(tracker.retain_peer_trackers(kept)? > 0))
+    }
+
+    /// Stops tracking writes, unless a peer or a snapshot needs that.
+    pub fn stop_tracking_if_unused(&self) -> io::Result<()> {
+        self.stop_tracking_unless(|tracker| Ok(!tracker.peer_trackers().is_empty()))
+    }
+
+    fn stop_tracking_unless(
+        &self,
+        has_peers: impl FnOnce(&Tracker) -> io::Result<bool>,
+    ) -> io::Result<()> {
         let _switching = self.switching.lock();
         let Some(tracker) = self.tracker() else {
             return Ok(());
         };
-        if tracker.retain_peer_trackers(kept)? == 0 {
+        if !has_peers(&tracker)? && !tracker.has_snapshots() {
             tracker.apply_staged()?;
             let no_writes = self.write_barrier.write();
             tracker.stop()?;

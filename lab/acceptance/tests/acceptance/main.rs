@@ -20,6 +20,7 @@ macro_rules! on_both_registries {
 }
 
 mod attachments;
+mod backups;
 mod bad_input;
 mod calm;
 mod clients;

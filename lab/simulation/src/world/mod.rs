@@ -4,8 +4,10 @@
 //! This file has the steps of the guest and of the streams. [`driver`] and [`handoff`] run the
 //! hosts' state machines, and [`succession`] decides which host plays the owner's part.
 //! [`rollback`] and [`space`] hold the checks for reverted devices and for full ones, and
-//! [`pipelining`] runs the tracker's task. [`returns`] has replicas take over retired images.
+//! [`pipelining`] runs the tracker's task. [`returns`] has replicas take over retired images,
+//! and [`backups`] takes backups.
 
+mod backups;
 mod driver;
 mod handoff;
 mod pipelining;
@@ -26,6 +28,7 @@ use tidewater_ownership::{Change, CopyId, DiskRecord, Event, Mode, Position, Req
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, ByteRange, Staged, Volume, WriteOp};
 
+use self::backups::Backups;
 pub(crate) use self::pipelining::run_tracker_task;
 pub use self::rollback::Snapshot;
 use crate::agent::Agent;
@@ -66,6 +69,7 @@ pub struct World {
     pub(crate) registry: Registry,
     /// The newest record that the owner has heard of.
     known_record: DiskRecord,
+    backups: Backups,
 }
 
 fn new_copy() -> CopyId {
@@ -105,6 +109,7 @@ impl World {
             has_faults: false,
             known_record: registry.record().clone(),
             registry,
+            backups: Backups::default(),
         };
         let agent = Agent::start_owner(&world.owner.volume, &mut world.registry);
         let standby = location(world.host(Some(Peer::Standby)).copy());
@@ -178,6 +183,7 @@ impl World {
         let answer = Some(result).filter(|_| !self.owner.disk.is_down());
         if matches!(answer, Some(Ok(Staged::Yes))) {
             self.guest.acknowledged(write, self.position());
+            self.backups.note_write(write.blocks());
         } else {
             self.guest.unanswered(write);
             self.read();
@@ -202,6 +208,7 @@ impl World {
                 "no flush succeeds after a failed sync"
             );
             self.guest.flushed();
+            self.backups.note_flush();
         }
         is_flushed
     }

@@ -45,9 +45,7 @@ impl World {
             self.exchange(peer);
         }
 
-        self.streams = [None, None];
-        self.owner.disk.restore(snapshot.files.clone());
-        self.owner.restart(false, |_| Ok(()));
+        self.revert_owner(snapshot);
         if self.owner.image() == self.guest.current {
             return;
         }
@@ -69,6 +67,18 @@ impl World {
                  {held}, and the owner at {position}"
             );
         }
+    }
+
+    /// Reverts the owner's device to `snapshot` and opens its copy again, unless the snapshot is of another
+    /// copy. Returns whether it has done so.
+    pub(super) fn revert_owner(&mut self, snapshot: &Snapshot) -> bool {
+        if snapshot.copy != self.owner.copy() {
+            return false;
+        }
+        self.streams = [None, None];
+        self.owner.disk.restore(snapshot.files.clone());
+        self.owner.restart(false, |_| Ok(()));
+        true
     }
 
     /// Asserts that a roll call would approve an owner that has started at `position`.

@@ -136,6 +136,9 @@ impl World {
             Ok(())
         });
         self.expect_no_replica_ahead(lowest);
+        if losses.lost_cache {
+            self.backups.note_loss();
+        }
         self.owner.agent = started.expect("the owner has started");
         self.known_record = self.registry.record().clone();
         self.guest

@@ -1,6 +1,7 @@
 //! The calls on disks. This module shows and deletes them, and its submodules do the rest.
 
 pub(super) mod attachments;
+pub(super) mod backups;
 pub(super) mod creation;
 pub(super) mod force_start;
 mod host_tasks;

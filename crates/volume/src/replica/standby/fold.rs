@@ -79,7 +79,7 @@ impl Replica {
             return Ok(None);
         };
         (folder.image)
-            .open_snapshot(&*self.directory, point, pinned_bytes_max)
+            .open_snapshot(&self.directory, point, pinned_bytes_max)
             .map(Some)
     }
 

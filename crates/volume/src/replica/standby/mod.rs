@@ -399,7 +399,9 @@ impl Replica {
     pub(crate) fn disconnect_readers(&self) {
         *self.seed.lock() = None;
         let folder = &mut *self.folder.lock();
-        folder.image.disconnect_all();
+        folder
+            .image
+            .disconnect_all("the copy is no longer a standby");
         folder.is_given_up = true;
     }
 

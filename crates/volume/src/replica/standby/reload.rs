@@ -50,7 +50,9 @@ impl Replica {
                 );
                 let point = point.filter(|_| is_untouched);
                 if point.is_none() {
-                    folder.image.disconnect_all();
+                    folder
+                        .image
+                        .disconnect_all("the standby's files are damaged");
                 }
                 self.state.update(|state| {
                     state.checkpoint = None;

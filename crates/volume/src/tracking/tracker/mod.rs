@@ -8,6 +8,7 @@ mod commits;
 mod compaction;
 mod peers;
 mod pipeline;
+mod snapshots;
 mod stages;
 mod start;
 mod task;
@@ -33,6 +34,7 @@ use super::peer_tracker::PeerTracker;
 use super::staging_log::STAGING_FILES;
 use crate::error::VolumeError;
 use crate::image::Image;
+use crate::replica::CopyOnWriteImage;
 use crate::state::StateFile;
 use crate::storage::{Directory, block_on, unblock};
 use crate::units::{ByteRange, Runs};
@@ -64,8 +66,8 @@ pub struct Tracker {
     admission: Mutex<Admission>,
     logs: Arc<tokio::sync::Mutex<Logs>>,
     /// Held while batches are written to the image, so that overlapping writes are never in flight
-    /// together.
-    applying: tokio::sync::Mutex<()>,
+    /// together. It has the snapshots for which each batch must save what it overwrites.
+    applying: tokio::sync::Mutex<CopyOnWriteImage>,
     /// Lets one flush run on a blocking thread and one more be ready there, however many wait.
     flushes_on_threads: tokio::sync::Semaphore,
     /// Wakes the task.
@@ -197,7 +199,8 @@ impl Tracker {
     }
 
     fn halt_with(&self, logs: &mut Logs) {
-        let _applying = block_on(self.applying.lock());
+        let mut image = block_on(self.applying.lock());
+        image.disconnect_all("the copy has been closed");
         logs.intents.abandon_successor();
         self.advance(Pipeline::halt);
         self.due.notify_one();

@@ -176,11 +176,15 @@ impl Tracker {
         if self.applied_sequence() >= wanted {
             return Ok(());
         }
-        let _applying = self.applying.lock().await;
+        let image = self.applying.lock().await;
         if self.applied_sequence() >= wanted {
             return Ok(());
         }
         let batches = self.pipeline.lock().logged_batches();
+        for reader in image.readers() {
+            let writes = Vec::from_iter(batches.iter().flat_map(|batch| &batch.writes).cloned());
+            unblock(move || reader.prepare_for(&writes)).await;
+        }
         (self.apply(&batches).await)
             .inspect_err(|error| self.advance(|pipeline| pipeline.fail_apply(error)))
     }

@@ -12,6 +12,7 @@ use super::pipeline::Pipeline;
 use super::{Logs, Tracker, remove_files};
 use crate::fingerprint::FileEvidence;
 use crate::image::Image;
+use crate::replica::CopyOnWriteImage;
 use crate::state::{Cache, StateFile};
 use crate::storage::{Directory, is_corrupt, is_out_of_space};
 use crate::tracking::backlog::{AppliedBatch, Backlog};
@@ -142,7 +143,7 @@ impl Tracker {
             peer_trackers: peer_trackers.into(),
             admission: Admission::new(staging_files).into(),
             logs: Arc::new(logs.into()),
-            applying: ().into(),
+            applying: CopyOnWriteImage::new(image).into(),
             flushes_on_threads: tokio::sync::Semaphore::new(2),
             due: Notify::new(),
             progress: Notify::new(),

@@ -4,12 +4,12 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Pattern};
-use tidewater_rig::{Run, TIMEOUT, wait_for};
+use tidewater_rig::{Run, StandbyState, TIMEOUT, wait_for};
 
 use super::{refused, reissue, showing, tenant, under_tls};
-use crate::harness::ClusterExt;
+use crate::harness::{ClusterExt, words};
 
 pub(super) fn nbdinfo(flag: &str, uri: &str) -> Result<String> {
     Command::new("nbdinfo").args([flag, uri]).run()
@@ -61,6 +61,39 @@ fn a_disk_opens_to_its_guest_and_to_operators_through_any_host_and_to_nobody_els
             "{listed}"
         );
         Ok(())
+    })
+}
+
+#[test]
+fn a_backup_opens_to_the_same_certificates_as_its_disk() -> Result<()> {
+    under_tls(|cluster| {
+        let (guest, _) = tenant(cluster, "db", "ash")?;
+        cluster.operate("standby add db --to cedar")?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        let begun = cluster.operate("backup begin db --name monday --since sunday")?;
+        assert_eq!(begun["disks"][0]["host"], "cedar");
+        let uri = begun["disks"][0]["uri"].as_str().context("no URI")?;
+        let map = "--map=qemu:dirty-bitmap:sunday";
+        refused(nbdinfo(map, &uri.replace("nbds:", "nbd:")), "TLS")?;
+        for (role, name) in [("guest", "web"), ("viewer", "db"), ("host", "ash")] {
+            let certificates = cluster.issue(role, name)?;
+            refused(nbdinfo(map, &showing(&certificates, uri)), "policy")?;
+        }
+        let as_web = showing(
+            &cluster.issue("guest", "web")?,
+            &uri.replace("/db/", "/web/"),
+        );
+        refused(nbdinfo("--size", &as_web), "")?;
+        for (role, name) in [("guest", "db"), ("operator", "olga")] {
+            let uri = showing(&cluster.issue(role, name)?, uri);
+            nbdinfo(map, &uri).and_then(|_| guest.verify(&uri))?;
+        }
+        let viewer = cluster
+            .cli()
+            .with_identity(&cluster.issue("viewer", "vera")?);
+        refused(viewer.run(&words("backup end db --name monday")), "may not")
     })
 }
 

@@ -1,0 +1,106 @@
+//! Takes the instants of backups, and keeps them for their exports.
+//!
+//! The disk's owner leads ([`owner`]), because it keeps the change records. It has its standby take the
+//! snapshot if that can be done within a few seconds ([`standby`]), and otherwise takes one itself.
+//! `tidewater_volume::Volume::begin_change_record` and its module say why the steps are in their order.
+//!
+//! A snapshot lives only in this process. If the agent restarts or the copy is closed, the backup has been
+//! given up, and its export is refused. The change records are not affected.
+
+mod owner;
+mod standby;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_ownership::{Backup, BackupId, BackupName, DiskName};
+use tidewater_volume::{ChangedBlocks, SnapshotReader, unblock};
+
+pub(crate) use self::owner::begin_backup;
+pub(crate) use self::standby::export_for_owner;
+use super::handle::LocalCopy;
+use crate::context::CachedRecord;
+
+/// Why a backup could not be begun, or has no export. The operator sees these messages.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum BackupError {
+    #[error("the owner of {0} is not serving it")]
+    NotServing(DiskName),
+    #[error("the standby {0}")]
+    Standby(&'static str),
+    #[error("its host has restarted, or no longer has that copy")]
+    Gone,
+    #[error("{0}")]
+    GivenUp(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// One instant of a disk, which this host exports.
+#[derive(Debug)]
+pub(crate) struct OpenBackup {
+    pub snapshot: Arc<SnapshotReader>,
+    /// The name of an earlier backup, and the blocks that may have been written since.
+    pub changes: Option<(BackupName, ChangedBlocks)>,
+}
+
+/// The backups that one copy exports. One that has been given up stays here until it is ended, so that
+/// its clients can be told why.
+#[derive(Debug, Default)]
+pub(super) struct OpenBackups(Mutex<BTreeMap<BackupId, Arc<OpenBackup>>>);
+
+impl LocalCopy {
+    /// Returns the backup `id`, if this copy exports it and has not given it up.
+    pub(crate) fn open_backup(&self, id: BackupId) -> Result<Arc<OpenBackup>, BackupError> {
+        let open = self.backups.0.lock().get(&id).cloned();
+        let open = open.ok_or(BackupError::Gone)?;
+        match open.snapshot.failure() {
+            Some(why) => Err(BackupError::GivenUp(why.to_owned())),
+            None => Ok(open),
+        }
+    }
+
+    /// Closes the export of backup `id`, if this copy has it, and frees its space.
+    pub(crate) async fn close_backup(&self, id: BackupId) {
+        let Some(open) = self.backups.0.lock().get(&id).cloned() else {
+            return;
+        };
+        let volume = Arc::clone(&self.volume);
+        let closed = unblock(move || {
+            open.snapshot.disconnect("the backup has been ended");
+            volume.stop_tracking_if_unused()
+        });
+        if let Err(error) = closed.await {
+            tracing::warn!(%error, "cannot stop tracking writes after a backup");
+        }
+        self.backups.0.lock().remove(&id);
+    }
+
+    /// Exports `snapshot` for as long as the disk's record wants `backup` from this copy.
+    fn export_backup(
+        self: &Arc<Self>,
+        backup: &Backup,
+        snapshot: Arc<SnapshotReader>,
+        changes: ChangedBlocks,
+    ) {
+        let (id, copy) = (backup.id, Arc::clone(self));
+        let changes = backup.since.clone().map(|since| (since, changes));
+        let open = Arc::new(OpenBackup { snapshot, changes });
+        // Clients must never see two instants under one id.
+        self.backups.0.lock().entry(id).or_insert(open);
+        self.context.runtime.spawn(async move {
+            let is_unwanted = |cached: &Option<CachedRecord>| {
+                let backup = cached.as_ref().and_then(|cached| cached.record.backup(id));
+                backup.is_none_or(|backup| !backup.is_wanted_from(copy.id()))
+            };
+            let mut records = copy.record_cache.subscribe();
+            let unwanted = async { records.wait_for(is_unwanted).await.is_ok() };
+            // Closing the copy disconnects its snapshots.
+            if copy.stopped.run_until_cancelled(unwanted).await.is_some() {
+                copy.close_backup(id).await;
+            }
+        });
+    }
+}

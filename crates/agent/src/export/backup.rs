@@ -1,0 +1,46 @@
+//! An open backup, as a read-only block device.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
+
+use super::snapshot::SnapshotDevice;
+use crate::copy::OpenBackup;
+
+/// A device that shows a backup's instant, and the blocks that have changed since an earlier backup. Once
+/// the backup has been given up or ended, every request gets an error that says so.
+#[derive(Debug)]
+pub(super) struct BackupDevice(pub Arc<OpenBackup>);
+
+impl BackupDevice {
+    fn check(&self) -> Result<(), Error> {
+        self.0.snapshot.failure().map_or(Ok(()), |why| {
+            Err(Error::Io(format!("the backup has been given up: {why}")))
+        })
+    }
+}
+
+impl BlockDevice for BackupDevice {
+    fn size_bytes(&self) -> u64 {
+        self.0.snapshot.size_bytes()
+    }
+
+    fn is_read_only(&self) -> bool {
+        true
+    }
+
+    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        let snapshot = SnapshotDevice(Arc::clone(&self.0.snapshot));
+        let reply = snapshot.execute(request).await;
+        // A reader of a standby is disconnected in silence. A backup program should log the reason.
+        self.check().and(reply)
+    }
+
+    fn changes(&self, bytes: Range<u64>) -> Result<Vec<ChangeExtent>, Error> {
+        self.check()?;
+        let (_, changes) = (self.0.changes.as_ref())
+            .ok_or_else(|| Error::Io("the backup was begun without --since".into()))?;
+        Ok(changes.extents(bytes))
+    }
+}

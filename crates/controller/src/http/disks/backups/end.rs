@@ -1,0 +1,110 @@
+//! Ends a backup, and finds out whether its exports had lasted until then.
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use futures_util::future::{join_all, try_join_all};
+use tidewater_api::agent::HostTask;
+use tidewater_api::{EndBackup, EndedBackup, GivenUpExport};
+use tidewater_ownership::{Backup, BackupChange, DiskRecord, HostName};
+
+use super::{records_of, revise_each};
+use crate::controller::{Caller, Controller};
+use crate::failure::{ApiError, ApiResult};
+use crate::http::disks::host_tasks::{HostTaskHandle, HostTaskState};
+use crate::http::reply::{REPORT_TIMEOUT, Reply, Shared};
+
+/// Closes a backup's exports, and frees the space that they held. Unless the backup is abandoned, the
+/// blocks that are written from its instant on are still recorded, so that a later backup can follow it.
+#[utoipa::path(post, path = "/v1/backups/end", tag = "backups",
+    responses((status = OK, body = EndedBackup)))]
+pub(super) async fn end_backup(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<EndBackup>,
+) -> Reply<EndedBackup> {
+    controller.await_hosts().await;
+    let records = controller.read_current(|cluster| records_of(cluster, &request.of));
+    let records = records.await?;
+    let backups = Vec::from_iter(
+        (records.iter()).filter_map(|record| Some((record, record.backup_named(&request.name)?))),
+    );
+    let checks = (backups.iter()).map(|(record, backup)| check(&controller, record, backup));
+    let given_up = match request.abandon {
+        true => Vec::new(),
+        false => try_join_all(checks).await?,
+    };
+
+    let decision = controller.decide(&caller, |cluster| {
+        if backups.is_empty() {
+            return Err(ApiError::not_found(format!(
+                "there is no backup {}. `tidewater backup list DISK` shows those of a disk",
+                request.name
+            )));
+        }
+        let changes = backups
+            .iter()
+            .map(|(record, backup)| match request.abandon {
+                true => (record.id, BackupChange::Forget(backup.id)),
+                false => (record.id, BackupChange::End(backup.id)),
+            });
+        let ended = EndedBackup {
+            disks: (backups.iter().map(|(record, _)| record.name.clone())).collect(),
+            given_up: given_up.iter().flatten().cloned().collect(),
+        };
+        Ok((revise_each(cluster, changes)?, ended))
+    });
+    let ended = decision.await?;
+
+    // Each host closes its export once it sees the record. This only makes the response wait for that.
+    let closings = backups.iter().filter_map(|(_, backup)| {
+        let (at, id) = (backup.exporter()?, backup.id);
+        Some(ask(
+            &controller,
+            &at.host,
+            HostTask::CloseBackup(at.copy, id),
+        ))
+    });
+    tokio::time::timeout(REPORT_TIMEOUT, join_all(closings))
+        .await
+        .ok();
+    Ok(Json(ended))
+}
+
+/// Returns why the export of `backup` has been given up, if it is open and has been.
+async fn check(
+    controller: &Controller,
+    record: &DiskRecord,
+    backup: &Backup,
+) -> ApiResult<Option<GivenUpExport>> {
+    let Some(at) = backup.exporter() else {
+        return Ok(None);
+    };
+    let outcome = ask(
+        controller,
+        &at.host,
+        HostTask::CheckBackup(at.copy, backup.id),
+    )
+    .await?;
+    Ok(outcome.err().map(|reason| GivenUpExport {
+        disk: record.name.clone(),
+        reason,
+    }))
+}
+
+/// Gives `host` a task, and returns its outcome. The task of a host that is down fails.
+async fn ask(
+    controller: &Controller,
+    host: &HostName,
+    task: HostTask,
+) -> ApiResult<Result<(), String>> {
+    let host_task = HostTaskHandle::new(controller, host, task).ok_or_else(|| {
+        ApiError::unavailable(format!("{host} is busy with too many other tasks"))
+    })?;
+    let outcome = controller.until(|cluster| match host_task.state(cluster) {
+        HostTaskState::Done(outcome) => Some(Ok(outcome.map(drop))),
+        HostTaskState::Running if cluster.is_up(host) => None,
+        HostTaskState::Running => Some(Ok(Err(format!("{host} is down")))),
+        HostTaskState::Forgotten => Some(Err(ApiError::unavailable("the leader has changed"))),
+    });
+    outcome.await
+}

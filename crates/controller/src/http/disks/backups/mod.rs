@@ -1,0 +1,77 @@
+//! The calls on backups. [`tidewater_ownership::Backup`] has the states that a backup goes through.
+
+mod begin;
+mod end;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use tidewater_api::{BackupSubject, ListedBackup, backup_export};
+use tidewater_ownership::{BackupChange, BackupState, Change, DiskId, DiskName, DiskRecord};
+use utoipa_axum::routes;
+
+use crate::cluster::Cluster;
+use crate::failure::{ApiError, ApiResult};
+use crate::http::reply::{Reply, Routes, Shared};
+use crate::store::RegistryUpdate;
+use crate::{decide, render};
+
+pub(in crate::http) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(begin::begin_backup))
+        .routes(routes!(end::end_backup))
+        .routes(routes!(list_backups))
+}
+
+/// A disk's backups that are open, or that a later one can be based on. The oldest is first.
+#[utoipa::path(get, path = "/v1/disks/{disk}/backups", tag = "backups", params(("disk" = String, Path)),
+    responses((status = OK, body = Vec<ListedBackup>)))]
+async fn list_backups(
+    State(controller): Shared,
+    Path(disk): Path<DiskName>,
+) -> Reply<Vec<ListedBackup>> {
+    let listed = controller.read_current(|cluster| {
+        let backups = cluster.record(&disk)?.backups.iter().map(|backup| {
+            let state = match backup.state {
+                BackupState::Beginning => "beginning",
+                BackupState::Open(_) => "open",
+                BackupState::Ended => "ended",
+            };
+            let export = backup_export(&disk, backup.id);
+            ListedBackup {
+                name: backup.name.clone(),
+                since: backup.since.clone(),
+                state: state.to_owned(),
+                uri: (backup.exporter()).map(|at| render::uri(cluster, &at.host, export)),
+            }
+        });
+        Ok(backups.collect())
+    });
+    listed.await.map(Json)
+}
+
+/// Returns the records of the disks that `subject` stands for, by name.
+fn records_of(cluster: &Cluster, subject: &BackupSubject) -> ApiResult<Vec<DiskRecord>> {
+    let mut records = match subject {
+        BackupSubject::Disk(disk) => vec![cluster.record(disk)?.value.clone()],
+        BackupSubject::Vm(vm) => {
+            decide::expect_vm(cluster, vm)?;
+            Vec::from_iter(cluster.catalog.of_vm(vm).map(|record| record.value.clone()))
+        }
+    };
+    records.sort_by(|one, other| one.name.cmp(&other.name));
+    Ok(records)
+}
+
+/// Returns one registry update that makes each of `changes` to its disk.
+fn revise_each(
+    cluster: &Cluster,
+    changes: impl IntoIterator<Item = (DiskId, BackupChange)>,
+) -> ApiResult<RegistryUpdate> {
+    let mut update = cluster.new_update();
+    for (disk, change) in changes {
+        let record = cluster.catalog.disks.get(&disk);
+        let record = record.ok_or_else(|| ApiError::conflict("the disk has been deleted"))?;
+        update = decide::revise_within(cluster, update, record, &[Change::Backup(change)], None)?;
+    }
+    Ok(update)
+}

@@ -1,0 +1,272 @@
+//! A disk's backups, and the rules by which its record lists them.
+//!
+//! ```text
+//! Beginning ──Export──▶ Open ──End──▶ Ended
+//! ```
+//!
+//! While a backup is open, one copy exports one instant of the disk. For as long as the record lists
+//! the backup, in any state, the owner also keeps a *change record* of the blocks that have been written
+//! since that instant. A later backup names it as its *base*, and so is incremental.
+//!
+//! The list only says what is wanted. A change record may be lost, and every block then counts as changed.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{BackupId, BackupName, CopyId, Epoch};
+use crate::record::{CopyLocation, DiskRecord};
+use crate::refusal::{Refusal, require};
+
+/// The most backups that a record lists. Each costs the owner up to a bit for each block of the disk,
+/// and lengthens a handoff. Four allow for a full backup, the latest two, and the one that is open.
+pub const BACKUPS_MAX: usize = 4;
+
+/// One backup of a disk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Backup {
+    /// Tells this backup from others that have had its name.
+    pub id: BackupId,
+    /// The name that the operator gave it.
+    pub name: BackupName,
+    /// The name of the earlier backup whose changes the export is to offer.
+    pub since: Option<BackupName>,
+    /// The backup that had that name when this one began, if the record listed one.
+    pub base: Option<BackupId>,
+    /// The record's epoch when the backup began.
+    pub epoch: Epoch,
+    /// The export is given up once it would have to keep more overwritten data than this.
+    pub pinned_bytes_max: u64,
+    /// How far the backup has got.
+    pub state: BackupState,
+}
+
+/// How far a backup has got.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BackupState {
+    /// The owner has been asked to take the instant. No operator has been told of an export yet.
+    Beginning,
+    /// This copy exports the instant, unless it has given it up.
+    Open(CopyLocation),
+    /// Only the change record is left.
+    Ended,
+}
+
+/// A change to a record's backups.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BackupChange {
+    /// Lists a new backup, in place of any with its name that is not open. A full list forgets its
+    /// oldest backup that is neither open nor the base.
+    Begin {
+        /// See [`Backup::id`].
+        id: BackupId,
+        /// See [`Backup::name`].
+        name: BackupName,
+        /// See [`Backup::since`].
+        since: Option<BackupName>,
+        /// See [`Backup::pinned_bytes_max`].
+        pinned_bytes_max: u64,
+    },
+    /// Records that this copy exports a backup which was beginning.
+    Export(BackupId, CopyLocation),
+    /// Closes an open backup's export, and keeps its change record.
+    End(BackupId),
+    /// Closes a backup's export if it has one, and drops its change record.
+    Forget(BackupId),
+}
+
+impl BackupId {
+    /// Returns the id under which an owner's tracker keeps this backup's change record. The tracker
+    /// treats the backup as a replica to which nothing is ever sent.
+    pub fn as_peer(self) -> CopyId {
+        CopyId(self.0)
+    }
+}
+
+impl Backup {
+    /// Returns the copy that exports this backup, while it is open.
+    pub fn exporter(&self) -> Option<&CopyLocation> {
+        match &self.state {
+            BackupState::Open(exporter) => Some(exporter),
+            BackupState::Beginning | BackupState::Ended => None,
+        }
+    }
+
+    /// Returns whether `copy` should keep an instant that it has taken for this backup.
+    pub fn is_wanted_from(&self, copy: CopyId) -> bool {
+        self.state == BackupState::Beginning || self.exporter().is_some_and(|at| at.copy == copy)
+    }
+}
+
+impl DiskRecord {
+    /// Returns the backup with this id, if the record lists it.
+    pub fn backup(&self, id: BackupId) -> Option<&Backup> {
+        self.backups.iter().find(|backup| backup.id == id)
+    }
+
+    /// Returns the backup with this name, if the record lists one.
+    pub fn backup_named(&self, name: &BackupName) -> Option<&Backup> {
+        self.backups.iter().find(|backup| backup.name == *name)
+    }
+
+    /// Returns the backup whose change record says what `backup` must mark as changed. There is none if
+    /// an operator has let an owner go on since then that may have been rolled back.
+    pub fn trusted_base(&self, backup: &Backup) -> Option<BackupId> {
+        let base = self.backup(backup.base?)?;
+        (!self.gaps.has_overruled_since(base.epoch)).then_some(base.id)
+    }
+
+    pub(crate) fn change_backups(&mut self, change: &BackupChange) -> Result<(), Refusal> {
+        match change {
+            BackupChange::Begin {
+                id,
+                name,
+                since,
+                pinned_bytes_max,
+            } => {
+                let base = since.as_ref().and_then(|since| self.backup_named(since));
+                let base = base.filter(|base| base.state != BackupState::Beginning);
+                self.begin_backup(Backup {
+                    id: *id,
+                    name: name.clone(),
+                    since: since.clone(),
+                    base: base.map(|base| base.id),
+                    epoch: self.epoch,
+                    pinned_bytes_max: *pinned_bytes_max,
+                    state: BackupState::Beginning,
+                })
+            }
+            BackupChange::Export(id, exporter) => {
+                let backup = self.backup_mut(*id)?;
+                require(backup.state == BackupState::Beginning, Refusal::NoBackup)?;
+                backup.state = BackupState::Open(exporter.clone());
+                Ok(())
+            }
+            BackupChange::End(id) => {
+                let backup = self.backup_mut(*id)?;
+                require(backup.state != BackupState::Beginning, Refusal::NoBackup)?;
+                backup.state = BackupState::Ended;
+                Ok(())
+            }
+            BackupChange::Forget(id) => {
+                self.backups.retain(|backup| backup.id != *id);
+                Ok(())
+            }
+        }
+    }
+
+    fn begin_backup(&mut self, new: Backup) -> Result<(), Refusal> {
+        self.expect_initialized()?;
+        let is_open = |backup: &Backup| backup.exporter().is_some();
+        require(
+            !self.backup_named(&new.name).is_some_and(is_open),
+            Refusal::BackupOpen(new.name.clone()),
+        )?;
+        self.backups.retain(|old| old.name != new.name);
+        if self.backups.len() >= BACKUPS_MAX {
+            let is_spare = |old: &Backup| !is_open(old) && Some(old.id) != new.base;
+            let oldest = self.backups.iter().position(is_spare);
+            self.backups.remove(oldest.ok_or(Refusal::Backups)?);
+        }
+        self.backups.push(new);
+        Ok(())
+    }
+
+    fn backup_mut(&mut self, id: BackupId) -> Result<&mut Backup, Refusal> {
+        let found = self.backups.iter_mut().find(|backup| backup.id == id);
+        found.ok_or(Refusal::NoBackup)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gaps::Gap;
+    use crate::{Change, DiskId, Origin, Position};
+
+    fn disk() -> DiskRecord {
+        let owner = CopyLocation {
+            host: "ash".parse().unwrap(),
+            copy: CopyId(1),
+        };
+        let name = "db".parse().unwrap();
+        DiskRecord {
+            epoch: Epoch(1),
+            ..DiskRecord::new(DiskId::nil(), name, 1 << 20, Origin::Zeroes, owner)
+        }
+    }
+
+    fn change(record: &mut DiskRecord, change: BackupChange) -> Result<(), Refusal> {
+        *record = record.apply(&Change::Backup(change), 0)?.record;
+        Ok(())
+    }
+
+    fn open(record: &mut DiskRecord, id: u64, name: &str, since: &str) -> Result<(), Refusal> {
+        let begin = BackupChange::Begin {
+            id: BackupId(id),
+            name: name.parse().unwrap(),
+            since: since.parse().ok(),
+            pinned_bytes_max: 0,
+        };
+        change(record, begin)?;
+        let owner = record.owner.clone();
+        change(record, BackupChange::Export(BackupId(id), owner))
+    }
+
+    fn take(record: &mut DiskRecord, id: u64, name: &str, since: &str) {
+        open(record, id, name, since).unwrap();
+        change(record, BackupChange::End(BackupId(id))).unwrap();
+    }
+
+    fn base_of(record: &DiskRecord, id: u64) -> Option<BackupId> {
+        record.trusted_base(record.backup(BackupId(id)).unwrap())
+    }
+
+    #[test]
+    fn a_full_list_forgets_its_oldest_backup_but_never_the_base_or_an_open_one() {
+        let mut record = disk();
+        take(&mut record, 1, "full", "");
+        open(&mut record, 2, "slow", "").unwrap();
+        for id in 3..10 {
+            take(&mut record, id, &format!("day{id}"), "full");
+            assert_eq!(base_of(&record, id), Some(BackupId(1)));
+        }
+        let ids = Vec::from_iter(record.backups.iter().map(|backup| backup.id.0));
+        assert_eq!(ids, [1, 2, 8, 9]);
+
+        open(&mut record, 10, "third", "full").unwrap();
+        open(&mut record, 11, "fourth", "full").unwrap();
+        let refused = open(&mut record, 12, "fifth", "full");
+        assert_eq!(refused, Err(Refusal::Backups));
+    }
+
+    #[test]
+    fn a_name_can_be_used_again_once_its_backup_has_ended() {
+        let mut record = disk();
+        open(&mut record, 1, "a", "").unwrap();
+        let refusal = Refusal::BackupOpen("a".parse().unwrap());
+        assert_eq!(open(&mut record, 2, "a", ""), Err(refusal));
+
+        take(&mut record, 3, "b", "a");
+        change(&mut record, BackupChange::End(BackupId(1))).unwrap();
+        take(&mut record, 4, "a", "b");
+        assert_eq!(base_of(&record, 3), None);
+        assert_eq!(base_of(&record, 4), Some(BackupId(3)));
+    }
+
+    #[test]
+    fn a_forced_start_ends_the_trust_in_earlier_backups_and_a_reboot_does_not() {
+        for is_overruled in [false, true] {
+            let mut record = disk();
+            take(&mut record, 1, "a", "");
+            record.epoch = Epoch(2);
+            record.gaps.add(Gap {
+                after: Position::default(),
+                until: Epoch(2),
+                is_overruled,
+            });
+            take(&mut record, 2, "b", "a");
+            take(&mut record, 3, "c", "b");
+            assert_eq!(base_of(&record, 2).is_none(), is_overruled);
+            assert_eq!(base_of(&record, 3), Some(BackupId(2)));
+        }
+    }
+}

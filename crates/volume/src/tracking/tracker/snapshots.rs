@@ -1,0 +1,59 @@
+//! Snapshots of an owner's image. Between two batches the image is one instant of the disk, and every
+//! later batch saves the blocks that it overwrites.
+
+use std::io;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use super::Tracker;
+use crate::replica::SnapshotReader;
+use crate::state::RecoveryPoint;
+use crate::storage::block_on;
+
+impl Tracker {
+    /// Opens a reader of an instant that follows every write made so far. It blocks.
+    pub(crate) fn open_snapshot(
+        self: &Arc<Self>,
+        pinned_bytes_max: u64,
+    ) -> io::Result<Arc<SnapshotReader>> {
+        self.apply_staged()?;
+        let _logs = block_on(self.lock_logs_between_batches())?;
+        let mut image = block_on(self.applying.lock());
+        self.check_running()?;
+        self.assert_between_batches();
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let point = RecoveryPoint {
+            position: self.position(self.applied_sequence()),
+            taken_at: u64::try_from(now.as_millis()).unwrap_or(u64::MAX),
+        };
+        image.open_snapshot(&self.directory, point, pinned_bytes_max)
+    }
+
+    /// Opens a reader of each tracker's disk, all at one instant. It blocks.
+    ///
+    /// No disk takes a write from before the first snapshot until after the last. So a write that is left
+    /// out was acknowledged after all that are included had been sent, and none of those can depend on it.
+    pub(crate) fn open_snapshots(
+        trackers: &[Arc<Self>],
+        pinned_bytes_max: u64,
+    ) -> io::Result<Vec<Arc<SnapshotReader>>> {
+        // This leaves little to apply while the guests wait.
+        trackers.iter().try_for_each(Self::apply_staged)?;
+        let mut in_lock_order = Vec::from_iter(trackers);
+        in_lock_order.sort_by_key(|tracker| Arc::as_ptr(tracker));
+        let _no_writes = Vec::from_iter(in_lock_order.iter().map(|it| it.admission.lock()));
+        (trackers.iter())
+            .map(|tracker| tracker.open_snapshot(pinned_bytes_max))
+            .collect()
+    }
+
+    /// Whether any snapshot's reader is connected. It blocks.
+    pub(crate) fn has_snapshots(&self) -> bool {
+        !block_on(self.applying.lock()).readers().is_empty()
+    }
+
+    /// Disconnects every snapshot's reader, for this reason. It blocks.
+    pub(crate) fn disconnect_readers(&self, why: &str) {
+        block_on(self.applying.lock()).disconnect_all(why);
+    }
+}

@@ -1,0 +1,53 @@
+# A backup's changes are a backlog that is never sent
+
+Date: 2027-01-05. Status: in force.
+
+## The problem
+
+An incremental backup needs one instant of the disk, and every block that was written since an earlier instant. If the list lacks one block, every later backup of
+the chain is wrong, and nobody notices until a restore. The list has to last for a day, through crashes and handoffs. The instant should come from the standby,
+which is another host than the one that sees the writes.
+
+## Where the changes are recorded
+
+Only the last option was built, so there are no measurements of the others.
+
+| option | verdict |
+| --- | --- |
+| Keep a hash of each block, and compare | Each backup would read the whole disk, and 2 TiB has 8 GiB of hashes. |
+| Keep a bitmap in memory, and store it at a clean stop, as QEMU does | Every crash would cost a full backup. |
+| Record only on the standby | A disk with no standby needs another way. |
+| **Keep a backlog on the owner, as for a replica to which nothing is sent** | Chosen. It needs no new entry in the intent log, and no new message in a stream. |
+
+A backlog already lists every block in which the disk may differ from some image, including the writes that a power cut has undone. It already travels with the cutover.
+[returns](returns.md) uses one in the same way.
+
+## The instant need not be exact
+
+The first idea was to mark the instant in the stream, so that the standby would freeze exactly where the owner switched from one record to the next. But a standby that is
+catching up has no such point, and a sync standby's points fall inside batches.
+
+It is enough that the new record starts no later than the snapshot, and that the old one is read no earlier. So the owner begins the new record, the standby freezes any
+later point, and the owner then reads the old record. What the guest writes in between is in two backups. That is a fraction of a second of a day's writes.
+
+## Rollbacks
+
+A change record is rolled back together with its image, and so stays true of that image. There is one exception. An owner that goes back to between the start of a record and
+its snapshot lacks writes that the backup has, and has no record of them. So a record counts only once it has been *confirmed*, after every write in the snapshot has been logged.
+The simulation reverts the owner's device and checks this without any roll call. The mutants `unconfirmed-change-record` and `unsaved-owner-snapshot` show that it can fail.
+
+Records are found by a random id from the registry, and not by the backup's name. An owner that was rolled back would otherwise offer its record of an older backup with the same name.
+After an operator has overruled a wait, no earlier record is used at all.
+
+## What is not kept
+
+A snapshot ends with its agent's process. To keep it, each block would have to be saved durably before it was overwritten, which is a sync in the path of every batch. A backup
+that is given up costs only its own time, because the change records are still there.
+
+## Results
+
+In the acceptance test, each of three incremental backups covers about 400 scattered blocks, across a move, a promotion and a power cut of both hosts. Each reads exactly the
+blocks that were written.
+
+The simulation's first check was too strict. It demanded a mark for every acknowledged write, and failed at once. A write that a power cut takes from the staging log has never
+reached the image, and leaves no mark.

@@ -1,0 +1,206 @@
+//! Chains of incremental backups, and what happens to the record of changes between two of them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use tidewater_rig::{Cluster, FileSystem, PowerLoss, Run, TIMEOUT, have_root, wait_for};
+
+use super::{BLOCK_BYTES, BLOCKS, KnownDisk, every_block, index};
+use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts, with_cluster};
+
+/// The directory in which `examples/qcow2-backup` keeps its backups.
+pub(super) struct Chain<'a> {
+    cluster: &'a Cluster,
+    directory: PathBuf,
+}
+
+impl<'a> Chain<'a> {
+    pub(super) fn new(cluster: &'a Cluster) -> Self {
+        let directory = cluster.sandbox().path("backups");
+        Self { cluster, directory }
+    }
+
+    fn example(&self, verb: &str) -> Command {
+        let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/qcow2-backup");
+        let mut command = self.cluster.cli().script(&script);
+        command.arg(verb).arg(&self.directory);
+        command
+    }
+
+    /// Takes a backup of `subject`, and returns its name.
+    pub(super) fn take(&self, subject: &[&str]) -> Result<String> {
+        Ok(self.example("take").args(subject).run()?.trim().to_owned())
+    }
+
+    pub(super) fn ensure_restores(&self, name: &str, disk: &str, content: &[u8]) -> Result<()> {
+        let file = self.cluster.sandbox().path("restored.raw");
+        self.example("restore")
+            .args([name, disk])
+            .arg(&file)
+            .run()?;
+        ensure!(fs::read(&file)? == content, "{name} restores other bytes");
+        Ok(())
+    }
+
+    /// Returns how much the backup's own file covers, which is what was read for it.
+    fn read_bytes(&self, name: &str) -> Result<u64> {
+        let mut map = Command::new("qemu-img");
+        map.args(["map", "--output=json"]);
+        map.arg(self.directory.join(name).join("db.qcow2"));
+        let extents: Vec<Value> = serde_json::from_str(&map.run()?)?;
+        let own = extents.iter().filter(|extent| extent["depth"] == 0);
+        Ok(own.filter_map(|extent| extent["length"].as_u64()).sum())
+    }
+}
+
+#[test]
+fn a_qcow2_chain_restores_exactly_across_a_move_a_promotion_and_a_power_cut() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?.namespaces().tls(true);
+    let hosts = hosts.file_systems(FileSystem::Ext4, 512 * MIB);
+    run_scenario(hosts.faulty_devices(), |cluster| {
+        let (disk, chain) = (KnownDisk::create(cluster, "db", "")?, Chain::new(cluster));
+        let mut backups = vec![(chain.take(&["db"])?, disk.content())];
+        let moved = || cluster.move_to("db", "birch").map(drop);
+        let promoted = || {
+            disk.protect("--to cedar")?;
+            cluster.operate("standby promote db")?;
+            disk.await_standby()
+        };
+        let cut_power = || {
+            let hosts = ["birch", "cedar"].map(|host| cluster.node(host));
+            hosts
+                .iter()
+                .try_for_each(|it| it.cut_power(PowerLoss::Total))?;
+            hosts.iter().try_for_each(|host| host.start())?;
+            disk.await_standby()
+        };
+        let events: [&dyn Fn() -> Result<()>; 3] = [&moved, &promoted, &cut_power];
+        for event in events {
+            let mut changed = disk.change()?;
+            event()?;
+            changed.extend(disk.change()?);
+            let name = chain.take(&["db"])?;
+            let changed_bytes = changed.len() as u64 * BLOCK_BYTES;
+            let read_bytes = chain.read_bytes(&name)?;
+            println!("{changed_bytes} bytes were changed, and {read_bytes} read");
+            assert!((changed_bytes..=2 * changed_bytes).contains(&read_bytes));
+            backups.push((name, disk.content()));
+        }
+        for (name, content) in &backups {
+            chain.ensure_restores(name, "db", content)?;
+        }
+
+        let image = cluster.node("ash").import_dir().join("restored.raw");
+        let mut restore = chain.example("restore");
+        restore.args(["latest", "db"]).arg(&image).run()?;
+        let restored = cluster.cli().disk_import("restored", &image, "ash")?;
+        let uri = cluster.guest_uri(&restored.attach_uri, "restored")?;
+        let host = restored.owner;
+        super::Export { uri, host }.ensure_holds(&disk.content())
+    })
+}
+
+#[test]
+fn unflushed_writes_that_a_backup_holds_and_a_power_cut_takes_are_marked() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?.namespaces();
+    let hosts = hosts.file_systems(FileSystem::Xfs, 512 * MIB);
+    run_scenario(hosts.faulty_devices(), |cluster| {
+        let (disk, chain) = (KnownDisk::create(cluster, "db", "")?, Chain::new(cluster));
+        disk.protect("--to birch --sync")?;
+        let connection = disk.connect()?;
+        std::thread::scope(|scope| {
+            let taking = scope.spawn(|| chain.take(&["db"]));
+            while !taking.is_finished() {
+                let data = vec![fastrand::u8(..); index(BLOCK_BYTES)];
+                connection.write(fastrand::u64(..BLOCKS / 2) * BLOCK_BYTES, &data)?;
+            }
+            cluster.node("ash").cut_power(PowerLoss::Total)?;
+            taking.join().expect("the script does not panic")
+        })?;
+        cluster.node("ash").start()?;
+        let survived = disk.connect()?.read(0, 32 << 20)?;
+        let name = chain.take(&["db"])?;
+        assert!(chain.read_bytes(&name)? < super::SIZE_BYTES);
+        chain.ensure_restores(&name, "db", &survived)
+    })
+}
+
+on_both_registries!(changes_are_recorded_exactly_through_restarts_and_an_evacuation);
+
+fn changes_are_recorded_exactly_through_restarts_and_an_evacuation(
+    cluster: &Cluster,
+) -> Result<()> {
+    let disk = KnownDisk::create(cluster, "db", "")?;
+    assert_eq!(disk.marked_since("never", "first")?, every_block());
+    assert!(disk.marked_since("first", "idle")?.is_empty());
+
+    let mut changed = disk.change()?;
+    cluster.node("ash").restart()?;
+    cluster.node("controller-0").restart()?;
+    changed.extend(disk.change()?);
+    assert_eq!(disk.marked_since("idle", "restarted")?, changed);
+
+    let mut later = disk.change()?;
+    let id = cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id;
+    later.extend(disk.change()?);
+    cluster.operate(&format!("evacuation return {id} --wait"))?;
+    disk.begin("--name failed --since restarted")?;
+    cluster.operate("backup end db --name failed --abandon")?;
+    later.extend(disk.change()?);
+    assert_eq!(disk.marked_since("restarted", "returned")?, later);
+
+    changed.extend(later);
+    assert_eq!(disk.marked_since("idle", "differential")?, changed);
+    assert_eq!(disk.marked_since("failed", "last")?, every_block());
+    Ok(())
+}
+
+#[test]
+fn the_blocks_by_which_a_disk_has_grown_are_marked() -> Result<()> {
+    with_cluster(|cluster| {
+        let (disk, chain) = (KnownDisk::create(cluster, "db", "")?, Chain::new(cluster));
+        chain.take(&["db"])?;
+        cluster.operate("disk resize db --size 40M")?;
+        disk.content.borrow_mut().resize(40 << 20, 0);
+        disk.write([(0, 512), (36 * MIB, MIB)].into_iter())?;
+        let name = chain.take(&["db"])?;
+        assert_eq!(chain.read_bytes(&name)?, 8 * MIB + BLOCK_BYTES);
+        chain.ensure_restores(&name, "db", &disk.content())
+    })
+}
+
+#[test]
+fn every_block_is_marked_after_the_owner_was_rolled_back() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        let ash = cluster.node("ash");
+        disk.marked_since("never", "first")?;
+        ash.kill();
+        let (old, old_content) = (ash.snapshot()?, disk.content());
+        ash.start()?;
+        disk.change()?;
+        disk.marked_since("first", "second")?;
+
+        ash.roll_back(&old)?;
+        ash.start()?;
+        wait_for("the disk to be started", TIMEOUT, || {
+            cluster.operate("disk force-start db --use ash")
+        })?;
+        disk.content.replace(old_content);
+        disk.connect()?;
+        assert_eq!(disk.marked_since("second", "third")?, every_block());
+        assert_eq!(disk.marked_since("first", "fourth")?, every_block());
+        let changed = disk.change()?;
+        assert_eq!(disk.marked_since("fourth", "fifth")?, changed);
+        Ok(())
+    })
+}

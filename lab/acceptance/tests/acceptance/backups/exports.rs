@@ -1,0 +1,182 @@
+//! Who serves an open backup, what it shows while the guest writes, and how it ends.
+
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tidewater_acceptance::{Connection, Pattern};
+use tidewater_rig::{Run, TIMEOUT, wait_until};
+
+use super::{Export, KnownDisk, SIZE_BYTES};
+use crate::harness::{ClusterExt, MIB, with_cluster};
+
+#[test]
+fn a_backup_keeps_its_instant_on_the_owner_and_on_either_kind_of_standby() -> Result<()> {
+    with_cluster(|cluster| {
+        let sources = [
+            ("alone", None, "ash"),
+            ("async", Some("--to birch"), "birch"),
+            ("sync", Some("--to cedar --sync"), "cedar"),
+        ];
+        for (name, standby, host) in sources {
+            let disk = KnownDisk::create(cluster, name, "")?;
+            standby.map_or(Ok(()), |flags| disk.protect(flags))?;
+            disk.change()?;
+            let (first, first_content) = (disk.begin("--name first")?, disk.content());
+            let changed = disk.change()?;
+            let second = disk.begin("--name second --since first")?;
+            let second_content = disk.content();
+            disk.change()?;
+            // This makes a standby apply those writes.
+            disk.marked_since("second", "third")?;
+
+            assert_eq!([&first.host, &second.host], [host; 2]);
+            first.ensure_holds(&first_content)?;
+            second.ensure_holds(&second_content)?;
+            assert_eq!(second.marked("first")?, changed);
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn an_export_is_read_only_and_offers_both_contexts_at_once() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        disk.begin("--name old")?;
+        disk.write([(MIB, MIB)].into_iter())?;
+        let Export { uri, .. } = disk.begin("--name new --since old")?;
+        let info = Command::new("nbdinfo").args(["--json", &uri]).run()?;
+        let export = &serde_json::from_str::<Value>(&info)?["exports"][0];
+        assert_eq!(export["is_read_only"], true);
+        let contexts = ["base:allocation", "qemu:dirty-bitmap:old"];
+        assert_eq!(export["contexts"], json!(contexts));
+        assert!(Connection::open(&uri)?.write(0, &[1; 512]).is_err());
+
+        let script = format!(
+            "import nbd\nh = nbd.NBD()\nfor context in {contexts:?}: h.add_meta_context(context)\n\
+             h.connect_uri('{uri}')\n\
+             h.block_status({SIZE_BYTES}, 0, lambda context, _, extents, __: print(context, extents))"
+        );
+        let status = Command::new("/usr/bin/python3")
+            .args(["-c", &script])
+            .run()?;
+        let (half, rest) = (SIZE_BYTES / 2, SIZE_BYTES - 2 * MIB);
+        let expected = format!(
+            "base:allocation [{half}, 0, {half}, 3]\nqemu:dirty-bitmap:old [{MIB}, 0, {MIB}, 1, {rest}, 0]"
+        );
+        assert_eq!(status.trim(), expected);
+        Ok(())
+    })
+}
+
+#[test]
+fn the_owner_serves_a_backup_while_the_standby_is_down_and_keeps_it_through_a_move() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        disk.protect("--to cedar")?;
+        cluster.node("cedar").kill();
+        disk.change()?;
+        let (export, content) = (disk.begin("--name first")?, disk.content());
+        assert_eq!(export.host, "ash");
+        let mut changed = disk.change()?;
+        cluster.move_to("db", "birch")?;
+        changed.extend(disk.change()?);
+        export.ensure_holds(&content)?;
+        cluster.operate("backup end db --name first")?;
+        assert_eq!(disk.marked_since("first", "second")?, changed);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_backup_that_would_pin_too_much_is_given_up_and_says_so() -> Result<()> {
+    with_cluster(|cluster| {
+        for (name, standby) in [("alone", None), ("protected", Some("--to birch"))] {
+            let disk = KnownDisk::create(cluster, name, "")?;
+            standby.map_or(Ok(()), |flags| disk.protect(flags))?;
+            let export = disk.begin("--name small --max-space 2M")?;
+            let open = Connection::open(&export.uri)?;
+            disk.write((0..3).map(|piece| (piece * MIB, MIB)))?;
+            disk.marked_since("small", "next")?;
+
+            let error = open.read(0, 512).err().context("a read succeeded")?;
+            ensure!(error.to_string().contains("given up"), error);
+            let error = Connection::open(&export.uri).err().context("it opened")?;
+            ensure!(error.to_string().contains("overwritten"), error);
+            let message = cluster.refusal(&format!("backup end {name} --name small"))?;
+            ensure!(message.contains("overwritten"), message);
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_backup_is_given_up_when_its_host_restarts_or_its_standby_is_promoted() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        disk.protect("--to birch")?;
+        let restart = || cluster.node("birch").restart();
+        let promote = || cluster.operate("standby promote db").map(drop);
+        let events: [&dyn Fn() -> Result<()>; 2] = [&restart, &promote];
+        for event in events {
+            let export = disk.begin("--name nightly")?;
+            event()?;
+            disk.change()?;
+            disk.await_standby()?;
+            assert!(export.read().is_err());
+            let message = cluster.refusal("backup end db --name nightly")?;
+            ensure!(message.contains("given up"), message);
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn ending_closes_the_export_for_good_and_abandoning_ends_the_tracking() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        assert!((cluster.refusal("backup end db --name a")?).contains("no backup a"));
+        let export = disk.begin("--name a")?;
+        assert!((cluster.refusal("backup begin db --name a")?).contains("is open"));
+        assert_eq!(cluster.operate("backup list db")?[0]["uri"], export.uri);
+        let open = Connection::open(&export.uri)?;
+        cluster.operate("backup end db --name a")?;
+        cluster.operate("backup end db --name a")?;
+        assert!(open.read(0, 512).is_err());
+
+        disk.begin("--name a")?;
+        assert!(export.read().is_err());
+        cluster.operate("backup end db --name a --abandon")?;
+        assert_eq!(cluster.operate("backup list db")?, json!([]));
+        wait_until("tracking to end", TIMEOUT, || {
+            let files = cluster.node("ash").data_files()?;
+            Ok(!files.iter().any(|path| path.ends_with("stage.0")))
+        })
+    })
+}
+
+#[test]
+fn backups_are_begun_under_a_busy_guest_while_the_disk_moves() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        let uri = cluster.node("cedar").follow_uri("db");
+        let mut writing = guest.start(&uri, Pattern::Overlapping)?;
+        cluster.operate("backup begin db --name 0")?;
+        for (number, host) in (1..=6).zip(["birch", "ash"].into_iter().cycle()) {
+            let since = number - 1;
+            cluster
+                .operate(&format!("backup end db --name {since}"))
+                .ok();
+            let moving = cluster.begin(&format!("move start db --to {host} --wait"))?;
+            std::thread::sleep(std::time::Duration::from_millis(fastrand::u64(..400)));
+            let line = format!("backup begin db --name {number} --since {since}");
+            let begun = cluster.operate(&line)?;
+            ensure!(begun["disks"][0]["changed_bytes"].is_u64(), begun);
+            assert_eq!(crate::harness::finish(moving)?.0, Some(0));
+            writing.wait_for_more()?;
+        }
+        writing.stop()?;
+        guest.verify(&uri)
+    })
+}

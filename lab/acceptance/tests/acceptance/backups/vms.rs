@@ -1,0 +1,88 @@
+//! Backups of all the disks of a VM, at one instant.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use tidewater_acceptance::Connection;
+use tidewater_device::Request;
+use tidewater_rig::Cluster;
+
+use super::chains::Chain;
+use super::{Export, KnownDisk};
+use crate::harness::{ClusterExt, with_cluster};
+
+const DISKS: [&str; 3] = ["data", "log", "root"];
+
+fn create_vm(cluster: &Cluster) -> Result<Vec<KnownDisk<'_>>> {
+    let create = |name| KnownDisk::create(cluster, name, "--vm shop");
+    DISKS.into_iter().map(create).collect()
+}
+
+/// Writes 1 to each disk in turn, then 2, and so on. At any instant, the numbers on the disks therefore
+/// never rise from one disk to the next, and fall by one at most.
+fn count(disks: &[Connection], is_over: &AtomicBool) -> Result<()> {
+    for number in (1u64..).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+        for disk in disks {
+            disk.write(0, &number.to_le_bytes().repeat(64))?;
+            if fastrand::u8(..32) == 0 {
+                disk.execute(Request::Flush)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Takes a backup of the VM, and checks that it shows one instant of [`count`], and comes from `host`.
+fn ensure_one_instant(cluster: &Cluster, host: &str) -> Result<()> {
+    let begun = cluster.operate("backup begin --vm shop --name now")?;
+    let mut numbers = Vec::new();
+    for (shown, disk) in begun["disks"].as_array().into_iter().flatten().zip(DISKS) {
+        let export = Export::parse(shown)?;
+        ensure!(shown["disk"] == disk && export.host == host, "{begun}");
+        let sector = Connection::open(&export.uri)?.read(0, 512)?;
+        numbers.push(u64::from_le_bytes(*sector.first_chunk().context("empty")?));
+    }
+    let is_instant = matches!(numbers[..], [first, second, third]
+        if first >= second && second >= third && first <= third + 1);
+    ensure!(is_instant, "the disks hold {numbers:?}");
+    cluster.operate("backup end --vm shop --name now").map(drop)
+}
+
+fn ensure_instants_under_load(cluster: &Cluster, disks: &[KnownDisk], host: &str) -> Result<()> {
+    let connections = disks.iter().map(KnownDisk::connect);
+    let connections = connections.collect::<Result<Vec<_>>>()?;
+    for connection in &connections {
+        connection.write(0, &[0; 512])?;
+        connection.execute(Request::Flush)?;
+    }
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let counting = scope.spawn(|| count(&connections, &is_over));
+        let checked = (0..15).try_for_each(|_| ensure_one_instant(cluster, host));
+        is_over.store(true, Ordering::Relaxed);
+        checked.and(counting.join().expect("the guest does not panic"))
+    })
+}
+
+#[test]
+fn the_disks_of_a_vm_without_standbys_are_backed_up_at_one_instant() -> Result<()> {
+    with_cluster(|cluster| ensure_instants_under_load(cluster, &create_vm(cluster)?, "ash"))
+}
+
+#[test]
+fn a_vm_has_a_qcow2_chain_for_each_disk_and_must_be_on_one_host() -> Result<()> {
+    with_cluster(|cluster| {
+        let (disks, chain) = (create_vm(cluster)?, Chain::new(cluster));
+        chain.take(&["--vm", "shop"])?;
+        disks.iter().try_for_each(|disk| disk.change().map(drop))?;
+        let name = chain.take(&["--vm", "shop"])?;
+        for disk in &disks {
+            chain.ensure_restores(&name, disk.name, &disk.content())?;
+        }
+
+        cluster.operate("disk create stray --size 1M --host birch --vm shop")?;
+        let message = cluster.refusal("backup begin --vm shop --name split")?;
+        ensure!(message.contains("several hosts"), message);
+        Ok(())
+    })
+}
