@@ -327,6 +327,18 @@ impl Client {
             .await
     }
 
+    /// Orders the failover of a host, and returns without waiting for it to end.
+    pub async fn start_failover(&self, host: &HostName) -> ClientResult<Failover> {
+        self.send_without_body(Method::POST, &format!("/v1/failovers/{host}"))
+            .await
+    }
+
+    /// The latest failover of a host.
+    pub async fn failover(&self, host: &HostName) -> ClientResult<Failover> {
+        self.send_without_body(Method::GET, &format!("/v1/failovers/{host}"))
+            .await
+    }
+
     /// The moves that match `filter`, oldest first.
     pub async fn moves(&self, filter: &MoveFilter) -> ClientResult<Vec<Move>> {
         self.list("/v1/moves", filter).await

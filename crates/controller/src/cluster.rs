@@ -128,13 +128,32 @@ impl Cluster<'_> {
             .is_some_and(|status| status.measured_since(moment))
     }
 
+    /// How long this leader has been listening for `host` in vain.
+    pub(crate) fn seconds_silent(&self, host: &HostName) -> Seconds {
+        let received = self.host_status(host).map_or(0.0, |status| status.received);
+        self.seconds_listening().min(self.now - received)
+    }
+
+    /// Whether `host` is down, cordoned and without live copies, and so was probably powered off on
+    /// purpose.
+    pub(crate) fn is_off_on_purpose(&self, host: &HostName) -> bool {
+        (self.catalog.hosts.get(host)).is_some_and(|entry| entry.cordoned)
+            && !self.is_up(host)
+            && self.catalog.live_copies_on(host).next().is_none()
+    }
+
+    /// Whether the owner has reported that it enforces every fence in the record. The report's age
+    /// does not matter, because the owner reports only what it has stored.
+    pub(crate) fn are_fences_enforced(&self, record: &DiskRecord) -> bool {
+        let owner = self.copy_report(&record.owner);
+        owner.is_some_and(|copy| copy.attachments.includes(&record.attachments))
+    }
+
     /// Whether `host` is down, and an operator has said that no disk is to wait for it.
     pub(crate) fn is_waived(&self, host: &HostName) -> bool {
-        let received = self.host_status(host).map_or(0.0, |status| status.received);
-        let silent = self.seconds_listening().min(self.now - received);
         let is_overdue = self
             .waive_after
-            .is_some_and(|limit| silent >= limit.as_secs_f64());
+            .is_some_and(|limit| self.seconds_silent(host) >= limit.as_secs_f64());
         self.is_known_down(host) && (is_overdue || self.catalog.waivers.contains_key(host))
     }
 

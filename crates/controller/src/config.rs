@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use jiff::SignedDuration;
 use tidewater_api::units::parse_duration;
 
+use crate::fleet::UP_SECONDS;
+
 /// The options of `tidewater controller`.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "controller_config")]
@@ -31,6 +33,10 @@ pub struct Config {
     /// may then lack flushed writes that only that host holds
     #[arg(long, value_name = "DURATION", value_parser = parse_retention)]
     pub waive_after: Option<SignedDuration>,
+    /// Fail a host over once it has been silent for this long, as `failover --host` does. Only sync
+    /// standbys are used, and no host is failed over while too many are silent
+    #[arg(long, value_name = "DURATION", value_parser = parse_silence)]
+    pub failover_after: Option<SignedDuration>,
     /// Alertmanagers to push alerts to, such as http://10.0.0.9:9093
     #[arg(long = "alertmanager", value_name = "URL", value_delimiter = ',')]
     pub alertmanagers: Vec<reqwest::Url>,
@@ -50,6 +56,15 @@ fn parse_retention(text: &str) -> Result<SignedDuration, BadRetention> {
         .ok()
         .filter(|duration| !duration.is_negative())
         .ok_or(BadRetention)
+}
+
+/// Reads `--failover-after`. A host counts as down after 5 s. The minimum is twice that, so that hosts
+/// which fall silent together have all been counted before any of them is failed over.
+fn parse_silence(text: &str) -> Result<SignedDuration, String> {
+    let duration = parse_retention(text).map_err(|error| error.to_string())?;
+    (duration.as_secs_f64() >= 2.0 * UP_SECONDS)
+        .then_some(duration)
+        .ok_or_else(|| format!("it must be at least {}s", 2.0 * UP_SECONDS))
 }
 
 #[derive(Debug, thiserror::Error)]

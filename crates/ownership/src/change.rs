@@ -199,6 +199,9 @@ pub enum Change {
     /// Begins, ends or forgets a backup.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Backup(BackupChange),
+    /// Fences the host's attachment, if it has one. The host keeps its socket, so that a guest which
+    /// still runs there gets errors and does not hang.
+    Fence(HostName),
 }
 
 impl Change {

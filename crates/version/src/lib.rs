@@ -84,6 +84,8 @@ impl Version {
 
     /// The first version whose disk records list backups.
     pub const BACKUPS: Self = Self(9);
+    /// The first version that can store the failover of a whole host.
+    pub const HOST_FAILOVERS: Self = Self(9);
 
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);

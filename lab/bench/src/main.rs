@@ -5,6 +5,7 @@ mod content;
 mod direct;
 mod drives;
 mod evacuate;
+mod failover;
 mod footprint;
 mod guest;
 mod handoff;
@@ -70,6 +71,8 @@ enum Benchmark {
     Footprint(footprint::Options),
     /// A standby's true lag, and its cost
     Standby(standby::Options),
+    /// How long it takes to fail over a host whose disks have sync standbys
+    Failover(failover::Options),
     /// How soon a killed agent serves again, when a move and a standby are far behind
     Restart(restart::Options),
     /// A move of ten minutes: its rate, the agents' memory and the guest's latency over time
@@ -110,6 +113,7 @@ fn main() -> Result<()> {
         Benchmark::Memory(options) => memory::round(&setup, options, &mut report),
         Benchmark::Footprint(options) => footprint::round(&setup, options, &mut report),
         Benchmark::Standby(options) => standby::round(&setup, options, &mut report),
+        Benchmark::Failover(options) => failover::round(&setup, options, &mut report),
         Benchmark::Restart(options) => restart::round(&setup, options, &mut report),
         Benchmark::LongMove(options) => long_move::round(&setup, options, &mut report),
         Benchmark::Plot { .. } => unreachable!("plotting is no benchmark"),

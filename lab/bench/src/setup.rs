@@ -259,6 +259,11 @@ impl<'a> Imported<'a> {
         }
     }
 
+    /// An NBD guest on the first host that uses the disk's attachment to that host.
+    pub(crate) fn attached(&self) -> Result<Attachment> {
+        self.over_tcp(&self.attach("nbd_uri")?)
+    }
+
     /// The NBD URI through which a second client can write beside a guest of this kind.
     pub(crate) fn uri_beside(&self, protocol: Protocol) -> Result<String> {
         // An attached disk takes writes only through its attachment.

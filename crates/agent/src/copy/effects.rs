@@ -46,13 +46,21 @@ impl CopyTask {
         if epochs.validity == Validity::Stale {
             crash::point("source-before-retire");
         }
+        let is_failing_over = is_fencing && epochs.asked >= epochs.fence;
         self.retry_until_done("store its state", move |volume| {
+            if is_failing_over {
+                crash::point("standby-before-fence");
+            }
             if is_fencing {
                 volume.replica().reset_to_last_point()?;
             }
             volume.persist_epochs(epochs)
         })
         .await;
+        // The failover of a VM waits until all of its standbys have reported their fences.
+        if is_failing_over {
+            self.copy.context.report_due.notify_one();
+        }
     }
 
     /// Starts to serve guests at `epoch`, which the copy has won and stored.

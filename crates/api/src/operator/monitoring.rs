@@ -44,6 +44,8 @@ pub enum AlertKind {
     HostSpaceLow,
     /// A host has stopped reporting.
     HostDown,
+    /// So many hosts are silent that none of them is failed over automatically.
+    FailoverHeldBack,
     /// One of a host's drives is missing or has failed, or a `--drive` cannot be used.
     DriveUnavailable,
 
@@ -95,6 +97,7 @@ impl AlertKind {
         Self::HostFull,
         Self::HostSpaceLow,
         Self::HostDown,
+        Self::FailoverHeldBack,
         Self::DriveUnavailable,
         Self::RegistryUnhealthy,
         Self::CopyMissing,

@@ -6,6 +6,7 @@
 //! fails with a conflict.
 
 mod checks;
+pub(crate) mod failover;
 mod grants;
 mod kept;
 mod move_stats;
@@ -33,7 +34,10 @@ pub(crate) use planner_input::{
     bare_sites, placements, planner_disk, planner_input, planner_input_from, sites,
 };
 pub(crate) use preparation::{drop_needless_replacement, order_evacuation, take_over};
-pub(crate) use promotion::{PromotionObstacle, check_failover, check_promotion};
+pub(crate) use promotion::{
+    OWNER_TIMEOUT, PROMOTED_INSTEAD, PromotionObstacle, check_failover, check_promotion,
+    start_promotion,
+};
 pub(crate) use removal::{removal_steps, removed_hosts};
 pub(crate) use returns::{existing_return, order_return, returning_disks, uncordons};
 pub(crate) use revise::{revise, revise_within};

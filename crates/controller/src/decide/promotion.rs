@@ -4,10 +4,21 @@
 //! `standby promote` once the owner is gone. An operator is therefore shown what the command would
 //! do if the owner died now.
 
-use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Mode, Refusal, Standby};
+use std::time::Duration;
+
+use tidewater_ownership::{
+    Change, CopyLocation, DiskRecord, HostName, Mode, Move, MoveId, Refusal, Standby,
+};
 
 use crate::assess;
+use crate::changes::new_move;
 use crate::cluster::Cluster;
+
+/// How long an owner that counts as up gets to show that it is alive and serving. This is time for
+/// two of its reports.
+pub(crate) const OWNER_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The error of a move that a promotion has aborted.
+pub(crate) const PROMOTED_INSTEAD: &str = "the standby was promoted instead";
 
 /// Why a standby cannot be promoted now.
 #[derive(Debug, thiserror::Error)]
@@ -83,6 +94,28 @@ pub(crate) fn check_failover<'a>(
         return Err(PromotionObstacle::InDoubt(location.host.clone()));
     }
     Ok(location)
+}
+
+/// Returns the changes that start the promotion of `standby` and abort any other move of the disk, and
+/// the promotion's id. There are no changes if a promotion is under way already.
+pub(crate) fn start_promotion(
+    record: &DiskRecord,
+    standby: &CopyLocation,
+    held: bool,
+) -> (Vec<Change>, MoveId) {
+    if let Some(job) = record.moving.as_ref().filter(|job| job.may_fail_over) {
+        return (Vec::new(), job.id);
+    }
+    let in_the_way = record.foreground_move().map(|job| Change::Abort(job.id));
+    let job = Move {
+        may_fail_over: true,
+        held,
+        rank: 0,
+        ..new_move(record, &standby.host)
+    };
+    let id = job.id;
+    let changes = in_the_way.into_iter().chain([Change::StartMove(job)]);
+    (changes.collect(), id)
 }
 
 /// Returns the standby, unless something rules out its promotion with or without the owner.

@@ -5,6 +5,7 @@
 //! second. A new leader starts with none, and has it back after one round of reports.
 
 mod events;
+mod failovers;
 mod host_status;
 mod lag;
 mod roll_calls;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 pub(crate) use events::{EventLog, event};
+pub(crate) use failovers::{Failovers, Silence};
 pub(crate) use host_status::{FRESH_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use jiff::SignedDuration;
 pub(crate) use lag::{LAG_SECONDS_MAX, Lag, ReportedPosition};
@@ -56,6 +58,7 @@ pub(crate) struct Fleet {
     pub generation_since: Seconds,
     pub hosts: HashMap<HostName, HostStatus>,
     pub roll_calls: RollCalls,
+    pub failovers: Failovers,
     /// The moves that are under way, or ended within [`FINAL_STATS_TIMEOUT`].
     pub progress: HashMap<MoveId, MoveProgress>,
     /// The lag of each standby.
@@ -159,6 +162,7 @@ impl Fleet {
             generation_since: 0.0,
             hosts: HashMap::new(),
             roll_calls: RollCalls::default(),
+            failovers: Failovers::default(),
             progress,
             lags: HashMap::new(),
             seeding: HashMap::new(),

@@ -16,6 +16,7 @@ mod dashboard;
 mod destination;
 mod disks;
 mod evacuations;
+mod failovers;
 mod gate;
 mod hosts;
 mod metrics;
@@ -88,6 +89,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(disks::attachments::routes())
         .merge(standbys::routes())
         .merge(vms::routes())
+        .merge(failovers::routes())
         .merge(moves::routes())
         .merge(evacuations::routes())
         .merge(monitoring::routes())

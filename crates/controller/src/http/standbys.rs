@@ -1,31 +1,24 @@
 //! The calls that add, remove and promote standbys. A promotion is a move to the standby that may
 //! fail over if the owner is silent.
 
-use std::time::Duration;
-
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use tidewater_api::{AddStandby, Disk, MoveState, Standbys};
-use tidewater_ownership::{Change, DiskName, DiskRecord, Mode, Move, MoveId, Refusal};
+use tidewater_ownership::{Change, DiskName, DiskRecord, Mode, MoveId, Refusal};
 use utoipa_axum::routes;
 
 use super::destination;
 use super::disks::creation::once_serving;
 use super::reply::{Reply, Routes, Shared};
 use crate::changes::new_copy_on;
-use crate::changes::new_move;
 use crate::cluster::Cluster;
 use crate::controller::Caller;
 use crate::decide;
-use crate::decide::PromotionObstacle;
+use crate::decide::{OWNER_TIMEOUT, PromotionObstacle};
 use crate::failure::{ApiError, ApiResult};
 use crate::planner::Purpose;
 use crate::render;
 use crate::store::{LostStandby, RegistryUpdate, Versioned};
-
-/// How long an owner that counts as up gets to show that it is alive and serving. This is time for
-/// two of its reports.
-const OWNER_TIMEOUT: Duration = Duration::from_millis(2500);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -203,21 +196,11 @@ fn promotion(
         };
         ApiError::conflict(format!("cannot promote {disk}: {obstacle}{advice}"))
     })?;
-    if let Some(job) = record.moving.as_ref().filter(|job| job.may_fail_over) {
-        return Ok((cluster.new_update(), job.id));
+    let (changes, id) = decide::start_promotion(record, standby, false);
+    if changes.is_empty() {
+        return Ok((cluster.new_update(), id));
     }
-    let in_the_way = record.foreground_move().map(|job| Change::Abort(job.id));
-    let job = Move {
-        may_fail_over: true,
-        rank: 0,
-        ..new_move(record, &standby.host)
-    };
-    let id = job.id;
-    let changes: Vec<_> = in_the_way
-        .into_iter()
-        .chain([Change::StartMove(job)])
-        .collect();
-    let reason = Some("the standby was promoted instead");
+    let reason = Some(decide::PROMOTED_INSTEAD);
     Ok((
         decide::revise_within(cluster, cluster.new_update(), record, &changes, reason)?,
         id,

@@ -13,6 +13,7 @@ use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, HostName
 
 use super::disks::explain;
 use super::drives::{drive_alert, space_alert};
+use super::failovers::held_back_alert;
 use super::guest_alerts::check_guests;
 use super::standbys::lag_seconds;
 use super::waiting::explain_wait;
@@ -202,6 +203,9 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
     check_lost_standbys(cluster, &mut firing);
     check_differences(cluster, &mut firing);
     check_waiting_disks(cluster, &mut firing);
+    if let Some(message) = held_back_alert(cluster) {
+        firing.about_host(AlertKind::FailoverHeldBack, None, message);
+    }
     firing
 }
 
@@ -336,7 +340,10 @@ fn advice_for_owned_disks(cluster: &Cluster, host: &HostName) -> String {
     let groups = [
         (
             promotable,
-            "`tidewater standby promote DISK` brings these of its disks back",
+            &*format!(
+                "`tidewater failover --host {host}` or `tidewater standby promote DISK` brings \
+                 these of its disks back"
+            ),
         ),
         (
             others,
@@ -356,15 +363,7 @@ fn advice_for_owned_disks(cluster: &Cluster, host: &HostName) -> String {
 }
 
 fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
-    // A cordoned host with no live copies has probably been powered off on purpose.
-    let is_expected = cluster
-        .catalog
-        .hosts
-        .get(host)
-        .is_some_and(|entry| entry.cordoned)
-        && !cluster.is_up(host)
-        && cluster.catalog.live_copies_on(host).next().is_none();
-    if cluster.is_known_down(host) && !is_expected {
+    if cluster.is_known_down(host) && !cluster.is_off_on_purpose(host) {
         let message = format!(
             "{host} has stopped reporting. Check its agent and its network{}",
             advice_for_owned_disks(cluster, host)

@@ -18,6 +18,7 @@ use tidewater_version::Version;
 
 use super::compatibility::{self, Incompatible};
 use super::entries::*;
+use super::failovers::FailoverEntry;
 
 /// Every entry of the registry, decoded, as of one revision.
 ///
@@ -35,6 +36,7 @@ pub(crate) struct Catalog {
     pub lost_standbys: BTreeMap<DiskId, Versioned<LostStandby>>,
     pub moves: HashMap<MoveId, Versioned<MoveEntry>>,
     pub evacuations: BTreeMap<String, Versioned<EvacuationEntry>>,
+    pub failovers: BTreeMap<HostName, Versioned<FailoverEntry>>,
     pub hosts: BTreeMap<HostName, Versioned<HostEntry>>,
     pub racks: BTreeMap<String, Versioned<RackEntry>>,
     pub stored_high_water_marks: BTreeMap<HostName, Versioned<HighWaterMarksEntry>>,
@@ -176,6 +178,9 @@ impl Catalog {
             }
             Waiver::PREFIX => {
                 set(&mut self.waivers, change)?;
+            }
+            FailoverEntry::PREFIX => {
+                set(&mut self.failovers, change)?;
             }
             NameEntry::PREFIX => {
                 set(&mut self.names, change)?;

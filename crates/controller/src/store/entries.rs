@@ -51,6 +51,7 @@ entries! {
     "lost-standby" / DiskId => LostStandby,
     "move" / MoveId => MoveEntry,
     "evacuation" / str => EvacuationEntry,
+    "failover" / HostName => super::FailoverEntry,
     "host" / HostName => HostEntry,
     "rack" / str => RackEntry,
     "witness" / HostName => HighWaterMarksEntry,

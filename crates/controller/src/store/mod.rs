@@ -13,6 +13,7 @@ mod catalog;
 mod compatibility;
 mod edit;
 mod entries;
+mod failovers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub use compatibility::Incompatible;
 use edit::Note;
 pub(crate) use edit::{RegistryUpdate, ReportedFigures};
 pub(crate) use entries::*;
+pub(crate) use failovers::{FailoverEntry, FailoverGroup, FailoverStage};
 use tidewater_registry::{Outcome, Registry, Revision};
 use tidewater_version::Version;
 

@@ -17,7 +17,8 @@ use crate::cluster::{Cluster, State};
 use crate::config::Config;
 use crate::controller::Controller;
 use crate::store::{
-    Entry, EvacuationEntry, HighWaterMarksEntry, MoveEntry, RegistryUpdate, RequestEntry, Tombstone,
+    Entry, EvacuationEntry, FailoverEntry, HighWaterMarksEntry, MoveEntry, RegistryUpdate,
+    RequestEntry, Tombstone,
 };
 use crate::{assess, clock, decide};
 
@@ -164,7 +165,14 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
         .tombstones
         .iter()
         .filter(|(_, tombstone)| clock::age(tombstone.at) > KEEP_TOMBSTONES);
+    let failovers = (catalog.failovers.iter())
+        .filter(|(_, entry)| !entry.is_active() && clock::age(entry.ordered_at) > keep);
     let mut updates = deletions::<EvacuationEntry>(cluster, evacuations.collect());
+    // A host's next failover has the same key, so each deletion expects the entry that has expired.
+    updates.extend(failovers.map(|(host, entry)| {
+        let update = cluster.new_update().expect(host, Some(entry));
+        update.delete::<FailoverEntry>(host)
+    }));
     updates.extend(deletions::<MoveEntry>(
         cluster,
         moves.map(|(id, _)| id).collect(),

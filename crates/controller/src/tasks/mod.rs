@@ -2,7 +2,8 @@
 //!
 //! Every controller caches the registry (`registry_watch`), applies the reports that reach it
 //! (`ingest`) and stands for election (`election`). The leader also settles disks (`roll_calls`),
-//! plans and reconciles (`planning`, `reconcile`), raises alerts (`alerting`) and collects garbage (`gc`).
+//! plans and reconciles (`planning`, `reconcile`), fails hosts over (`failovers`), raises alerts
+//! (`alerting`) and collects garbage (`gc`).
 //!
 //! Safety does not depend on there being only one leader. Every write is conditional on what it was
 //! decided from, so a leader that has been replaced without knowing it does no harm.
@@ -10,6 +11,7 @@
 mod alerting;
 mod election;
 mod events;
+mod failovers;
 mod gc;
 mod ingest;
 mod planning;
@@ -36,6 +38,7 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
         tokio::join!(
             roll_calls::run(controller),
             planning::run(controller),
+            failovers::run(controller),
             alerting::run(controller),
             gc::run(controller)
         );

@@ -146,6 +146,7 @@ impl DiskRecord {
             Change::SetIoLimits(limits) => self.io_limits = *limits,
             Change::Attach(host, mode) => self.attach(host, *mode)?,
             Change::Detach(host) => self.detach(host),
+            Change::Fence(host) => self.attachments.detach(host),
             Change::Newcomer {
                 copy,
                 attachment,

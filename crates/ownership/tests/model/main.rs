@@ -160,6 +160,29 @@ fn a_promotion_survives_slow_and_failing_checks_at_the_owner_and_the_standby() {
     .keeps_every_promise();
 }
 
+/// The failover of a VM holds each promotion, so its standby fences the owner and is refused the disk. Any
+/// of those requests may still land after the hold has been released.
+#[test]
+fn a_held_promotion_is_released_or_aborted_after_its_standby_has_fenced_the_owner() {
+    let held = Change::StartMove(Move {
+        may_fail_over: true,
+        held: true,
+        ..job(FIRST, BIRCH)
+    });
+    let orders = [
+        add_standby(BIRCH, Mode::Sync),
+        held,
+        Change::ReleaseHold(FIRST),
+    ];
+    let scenario = Scenario {
+        interruptions: vec![Change::Abort(FIRST)],
+        interruptions_max: 1,
+        ..story(&orders, 1, 3)
+    };
+    scenario.clone().keeps_every_promise();
+    flawed(scenario, Flaw::DropStandbyAtOnce).breaks(NOTHING_LOST);
+}
+
 #[test]
 fn a_promotion_survives_an_abort_and_the_standbys_removal() {
     Scenario {

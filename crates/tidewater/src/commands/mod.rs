@@ -7,6 +7,7 @@ mod disk_io;
 mod disks;
 mod evacuations;
 mod events;
+mod failover;
 mod hook;
 mod hosts;
 mod manual;
@@ -58,6 +59,8 @@ pub(crate) enum OperatorCommand {
     /// Export one instant of a disk or a VM, with the blocks changed since an earlier one
     #[command(subcommand)]
     Backup(backups::BackupCommand),
+    /// Promote the standbys of a failed host's disks, and fence its guests. Exit 1 if any disk stays
+    Failover(failover::FailOver),
     /// Follow and finish an upgrade of the controllers and agents
     #[command(subcommand)]
     Upgrade(upgrades::UpgradeCommand),
@@ -80,6 +83,7 @@ impl OperatorCommand {
             Self::Evacuation(command) => command.run(client, output).await,
             Self::Standby(command) => command.run(client, output).await,
             Self::Backup(command) => command.run(client, output).await,
+            Self::Failover(command) => command.run(client, output).await,
             Self::Upgrade(command) => command.run(client, output).await,
             Self::Alerts => output.show(&client.alerts().await?),
             Self::Events(command) => command.run(client, output).await,

@@ -5,6 +5,7 @@ mod backups;
 mod certificates;
 mod disk_io;
 mod disks;
+mod failover;
 mod hosts;
 mod layout;
 mod monitoring;

@@ -41,6 +41,7 @@ mod full_hosts;
 mod handoff;
 mod harness;
 mod holding;
+mod host_failover;
 mod hosts;
 mod hung_drives;
 mod imports;

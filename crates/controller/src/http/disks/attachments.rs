@@ -91,7 +91,7 @@ fn ready_attachment(
     // restored registry could issue that number again.
     let is_alone = attachments.live().iter().all(|other| other.host == *host);
     let is_confirmed = if is_alone || attachments.writer() == Some(number) {
-        is_enforced(cluster, record)
+        cluster.are_fences_enforced(record)
     } else {
         let owner = cluster.copy_report(&record.owner);
         owner.is_some_and(|copy| {
@@ -117,13 +117,6 @@ fn ready_attachment(
         nbd_export,
         nbd_tls: cluster.uses_tls,
     })
-}
-
-/// Whether the owner has reported that it enforces every fence in the record. The report's age
-/// does not matter, because the owner reports only what it has stored.
-fn is_enforced(cluster: &Cluster, record: &DiskRecord) -> bool {
-    let owner = cluster.copy_report(&record.owner);
-    owner.is_some_and(|copy| copy.attachments.includes(&record.attachments))
 }
 
 /// Ends a host's attachment for good, and removes its socket. Refused while a guest there uses the
@@ -162,8 +155,9 @@ async fn detach_disk(
     // comes.
     let is_decided = |cluster: &Cluster| {
         let record = cluster.record(&disk).ok();
-        record
-            .is_none_or(|record| !cluster.is_up(&record.owner.host) || is_enforced(cluster, record))
+        record.is_none_or(|record| {
+            !cluster.is_up(&record.owner.host) || cluster.are_fences_enforced(record)
+        })
     };
     controller.wait_at_most(REPORT_TIMEOUT, is_decided).await;
     controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))

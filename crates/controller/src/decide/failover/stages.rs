@@ -1,0 +1,159 @@
+//! Takes one group of a failover from each stage to the next. The parent module describes the stages.
+
+use tidewater_api::MoveState;
+use tidewater_ownership::{Change, DiskRecord, HostName, Move};
+
+use super::Group;
+use crate::assess;
+use crate::cluster::Cluster;
+use crate::decide::{PROMOTED_INSTEAD, check_failover, revise_within, start_promotion};
+use crate::failure::ApiResult;
+use crate::store::{FailoverGroup, FailoverStage, RegistryUpdate};
+
+/// Starts the promotions of a group that has been accepted. The update is `None` if they were refused
+/// after all, and the group's stage then says why.
+pub(super) fn begin(cluster: &Cluster, group: &Group) -> (FailoverGroup, Option<RegistryUpdate>) {
+    let held = group.owned().count() > 1;
+    let attached =
+        (group.disks.iter()).filter(|record| record.attachments.on(group.host).is_some());
+    let mut begun = FailoverGroup {
+        vm: group.vm.cloned(),
+        promotions: Default::default(),
+        attached: attached.map(|record| record.id).collect(),
+        stage: if held {
+            FailoverStage::Preparing
+        } else {
+            FailoverStage::Promoting
+        },
+    };
+    let mut update = Ok(cluster.new_update());
+    for record in &group.disks {
+        let mut changes = Vec::new();
+        if let Some(standby) =
+            (record.standby.as_ref()).filter(|_| record.owner.host == *group.host)
+        {
+            let id;
+            (changes, id) = start_promotion(record, &standby.location, held);
+            begun.promotions.insert(record.id, id);
+        }
+        changes.extend(fence(record, group.host).filter(|_| !held));
+        let reason = Some(PROMOTED_INSTEAD);
+        update = update.and_then(|update| revise_within(cluster, update, record, &changes, reason));
+    }
+    if let Err(why) = &update {
+        begun.stage = FailoverStage::Failed(why.to_string());
+    }
+    (begun, update.ok())
+}
+
+/// Returns the group's next stage and the update that goes with it, or `None` if the group must wait.
+/// `is_needless` says that the failover is automatic, and that its host has come back.
+pub(super) fn advance(
+    cluster: &Cluster,
+    host: &HostName,
+    group: &FailoverGroup,
+    is_needless: bool,
+) -> Option<(FailoverStage, Option<RegistryUpdate>)> {
+    let disks = group.disks();
+    let records = Vec::from_iter(cluster.catalog.records(&disks).filter(|it| !it.deleted));
+    if !records
+        .iter()
+        .all(|record| cluster.catalog.is_settled(record))
+    {
+        return None;
+    }
+    let mut under_way =
+        (records.iter()).filter_map(|record| Some((record, promotion(group, record)?)));
+    let failure = records
+        .iter()
+        .find_map(|record| failure(cluster, host, group, record));
+    if group.stage == FailoverStage::Preparing {
+        let returned = || is_needless.then(|| format!("{host} has reported again"));
+        if let Some(why) = failure.or_else(returned) {
+            let abort = |record: &DiskRecord| {
+                let job = promotion(group, record).filter(|job| job.held);
+                Vec::from_iter(job.map(|job| Change::Abort(job.id)))
+            };
+            let update = change_each(cluster, group, abort, Some(&why)).ok()?;
+            return Some((FailoverStage::Failed(why), Some(update)));
+        }
+        if !under_way.all(|(record, job)| is_prepared(cluster, record, job)) {
+            return None;
+        }
+        let release = |record: &DiskRecord| {
+            let release = promotion(group, record).map(|job| Change::ReleaseHold(job.id));
+            Vec::from_iter(release.into_iter().chain(fence(record, host)))
+        };
+        let update = change_each(cluster, group, release, None).ok()?;
+        return Some((FailoverStage::Promoting, Some(update)));
+    }
+    if under_way.next().is_some() {
+        return None;
+    }
+    if let Some(why) = failure {
+        return Some((FailoverStage::Failed(why), None));
+    }
+    let is_ready =
+        |record: &DiskRecord| cluster.is_serving(record) && cluster.are_fences_enforced(record);
+    (records.iter().all(|record| is_ready(record))).then_some((FailoverStage::Done, None))
+}
+
+/// The change that fences the guest on `host`, if the disk has one there.
+fn fence(record: &DiskRecord, host: &HostName) -> Option<Change> {
+    (record.attachments.on(host)).map(|_| Change::Fence(host.clone()))
+}
+
+/// The promotion that `group` has started for the disk, unless it has ended.
+fn promotion<'a>(group: &FailoverGroup, record: &'a DiskRecord) -> Option<&'a Move> {
+    let id = group.promotions.get(&record.id)?;
+    record.moving.as_ref().filter(|job| job.id == *id)
+}
+
+/// Says why the disk's promotion has ended, if it has left the disk on `host`.
+fn failure(
+    cluster: &Cluster,
+    host: &HostName,
+    group: &FailoverGroup,
+    record: &DiskRecord,
+) -> Option<String> {
+    let id = group.promotions.get(&record.id)?;
+    if record.owner.host != *host || promotion(group, record).is_some() {
+        return None;
+    }
+    let ending = cluster
+        .catalog
+        .moves
+        .get(id)
+        .and_then(|it| it.ending.as_ref());
+    let cause = ending.and_then(|ending| ending.error.as_ref());
+    let cause = cause.map(|cause| format!(" ({cause})")).unwrap_or_default();
+    Some(format!(
+        "the promotion of {} was aborted{cause}",
+        record.name
+    ))
+}
+
+/// Whether nothing but its hold keeps the promotion from completing. Either the standby has fenced the
+/// owner and is fit to take over, or an owner that is alive is ready to hand over.
+fn is_prepared(cluster: &Cluster, record: &DiskRecord, job: &Move) -> bool {
+    let has_fenced = (cluster.copy_report(&job.to))
+        .is_some_and(|standby| standby.epochs.fence > record.epoch && standby.error.is_none());
+    !job.held
+        || (has_fenced && check_failover(cluster, record).is_ok())
+        || assess::move_state(cluster, record, job) == MoveState::Ready
+}
+
+/// One update that makes the `changes` to every disk of `group`, and holds only if none of them has
+/// changed meanwhile.
+fn change_each(
+    cluster: &Cluster,
+    group: &FailoverGroup,
+    changes: impl Fn(&DiskRecord) -> Vec<Change>,
+    reason: Option<&str>,
+) -> ApiResult<RegistryUpdate> {
+    let disks = group.disks();
+    let mut records = cluster.catalog.records(&disks).filter(|it| !it.deleted);
+    records.try_fold(cluster.new_update(), |update, record| {
+        revise_within(cluster, update, record, &changes(record), reason)
+    })
+}
