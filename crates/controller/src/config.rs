@@ -1,6 +1,7 @@
 //! The controller's command-line options.
 
 use std::net::SocketAddr;
+use std::str::FromStr;
 
 use jiff::SignedDuration;
 use tidewater_api::units::parse_duration;
@@ -37,9 +38,26 @@ pub struct Config {
     /// standbys are used, and no host is failed over while too many are silent
     #[arg(long, value_name = "DURATION", value_parser = parse_silence)]
     pub failover_after: Option<SignedDuration>,
+    /// Give a disk a new standby once its own has been out of service for this long, or `never`. It
+    /// should outlast a host's reboot
+    #[arg(long, value_name = "DURATION", default_value = "15m")]
+    pub replace_standby_after: OrNever,
     /// Alertmanagers to push alerts to, such as http://10.0.0.9:9093
     #[arg(long = "alertmanager", value_name = "URL", value_delimiter = ',')]
     pub alertmanagers: Vec<reqwest::Url>,
+}
+
+/// A time after which something happens, or `None` if the operator has written `never`.
+#[derive(Clone, Copy, Debug)]
+pub struct OrNever(pub Option<SignedDuration>);
+
+impl FromStr for OrNever {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let duration = (text != "never").then(|| parse_retention(text)).transpose();
+        (duration.map(Self)).map_err(|error| format!("{error}, or `never`"))
+    }
 }
 
 /// Reads how long something is kept, such as `0s`, `1h 30m` or `7d`. The unit must be given, since

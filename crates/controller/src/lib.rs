@@ -44,7 +44,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 
-pub use config::Config;
+pub use config::{Config, OrNever};
 use controller::Controller;
 pub use http::openapi_json;
 use store::Store;

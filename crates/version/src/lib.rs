@@ -87,6 +87,9 @@ impl Version {
     /// The first version that can store the failover of a whole host.
     pub const HOST_FAILOVERS: Self = Self(9);
 
+    /// The first version that can store the mode of a standby which was lost.
+    pub const LOST_STANDBY_MODES: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

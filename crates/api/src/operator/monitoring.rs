@@ -72,7 +72,7 @@ pub enum AlertKind {
     // What the trouble above does to guests, standbys and moves.
     /// A guest gets only errors, because it was fenced or its unflushed writes may have been lost.
     GuestFailing,
-    /// A disk has no standby any more, because the standby's host was removed.
+    /// A disk has no standby any more, or no host can take over from a standby that is out of service.
     StandbyLost,
     /// A standby that had a recovery point has lost it.
     StandbyReseeding,

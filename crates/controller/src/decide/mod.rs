@@ -9,6 +9,7 @@ mod checks;
 pub(crate) mod failover;
 mod grants;
 mod kept;
+pub(crate) mod mending;
 mod move_stats;
 mod planner_input;
 mod preparation;

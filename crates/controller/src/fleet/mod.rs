@@ -76,6 +76,8 @@ pub(crate) struct Fleet {
     pub grants: HashMap<HostName, u64>,
     /// Why the planner leaves a disk where it is.
     pub waiting: HashMap<DiskId, String>,
+    /// The disks that need a new standby, and have not been given one yet.
+    pub unprotected: HashMap<DiskId, Unprotected>,
     /// The alerts that are firing.
     pub alerts: BTreeMap<AlertKey, Alert>,
     pub events: EventLog,
@@ -107,6 +109,15 @@ pub(crate) struct MoveProgress {
     pub ended: Option<Seconds>,
     /// The state in the move's latest event.
     pub announced: Option<MoveState>,
+}
+
+/// What the leader remembers about a disk whose standby is lost or out of service.
+#[derive(Clone, Debug)]
+pub(crate) struct Unprotected {
+    /// Since when this leader has seen the disk served in that state, without interruption.
+    pub since: Seconds,
+    /// Why no host could take a new standby, at the last try.
+    pub obstacle: Option<String>,
 }
 
 /// A one-off task for a host, which a request is waiting for.
@@ -171,6 +182,7 @@ impl Fleet {
             creation_failures: VecDeque::new(),
             grants: HashMap::new(),
             waiting: HashMap::new(),
+            unprotected: HashMap::new(),
             alerts: BTreeMap::new(),
             events: EventLog::new(clock),
             announced_up: BTreeSet::new(),

@@ -105,7 +105,7 @@ pub(super) trait Traffic {
 }
 
 /// The [`Traffic`] of a network in which nothing is under way.
-struct Quiet;
+pub(super) struct Quiet;
 
 impl Traffic for Quiet {
     fn is_silent(&self, _: &HostName) -> bool {

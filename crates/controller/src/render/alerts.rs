@@ -269,6 +269,18 @@ fn check_lost_standbys(cluster: &Cluster, firing: &mut Firing) {
         );
         firing.about_disk(AlertKind::StandbyLost, record, host, message);
     }
+    for (id, unprotected) in &cluster.fleet.unprotected {
+        let lost = cluster.catalog.lost_standbys.get(id).map(|lost| &lost.host);
+        if let Some(why) = &unprotected.obstacle
+            && let Some(record) = cluster.catalog.disks.get(id)
+            && let Some(host) = lost.or(record.standby.as_ref().map(|it| &it.location.host))
+        {
+            let disk = &record.name;
+            let message =
+                format!("{disk} needs a new standby in place of that on {host}, but {why}");
+            firing.about_disk(AlertKind::StandbyLost, record, host, message);
+        }
+    }
 }
 
 /// Alerts on each copy that a verification found to differ, for as long as the disk relies on it.

@@ -52,8 +52,8 @@ pub(crate) fn store_settlement(
         .chain(found.map(|(at, _)| at))
         .next();
     if let Some(standby) = former_standby.filter(|_| next.standby.is_none() && !next.deleted) {
-        let host = standby.host.clone();
-        update = update.put(&read.id, &LostStandby { host });
+        let lost = LostStandby::new(&standby.host, read, cluster.catalog.cluster_version());
+        update = update.put(&read.id, &lost);
     }
     let owner = cluster.copy_report(&next.owner);
     if let Some(owner) = owner.filter(|_| read.is_written_off() && !next.is_written_off()) {

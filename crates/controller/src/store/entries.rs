@@ -15,8 +15,8 @@ use tidewater_api::agent::{CopyReport, Registration};
 use tidewater_api::drives::DriveList;
 use tidewater_api::{EvacuationState, Problem, Revocation};
 use tidewater_ownership::{
-    CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Move, MoveId, MoveStats,
-    Position,
+    CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Mode, Move, MoveId,
+    MoveStats, Position,
 };
 use tidewater_registry::Revision;
 use tidewater_version::Version;
@@ -112,6 +112,21 @@ impl Tombstone {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LostStandby {
     pub host: HostName,
+    /// The mode that the standby had. If that is not known, only an operator adds a new standby.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub mode: Option<Mode>,
+}
+
+impl LostStandby {
+    /// Describes the standby on `host` that `record` is about to lose, in a cluster of this `version`.
+    pub(crate) fn new(host: &HostName, record: &DiskRecord, version: Version) -> Self {
+        let mode = record.standby.as_ref().map(|standby| standby.mode);
+        Self {
+            host: host.clone(),
+            mode: mode.filter(|_| version >= Version::LOST_STANDBY_MODES),
+        }
+    }
 }
 
 /// The history of one move. It is written together with the disk's record when the move starts, and

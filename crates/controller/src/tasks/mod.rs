@@ -2,8 +2,8 @@
 //!
 //! Every controller caches the registry (`registry_watch`), applies the reports that reach it
 //! (`ingest`) and stands for election (`election`). The leader also settles disks (`roll_calls`),
-//! plans and reconciles (`planning`, `reconcile`), fails hosts over (`failovers`), raises alerts
-//! (`alerting`) and collects garbage (`gc`).
+//! plans and reconciles (`planning`, `reconcile`), fails hosts over (`failovers`), replaces lost
+//! standbys (`mending`), raises alerts (`alerting`) and collects garbage (`gc`).
 //!
 //! Safety does not depend on there being only one leader. Every write is conditional on what it was
 //! decided from, so a leader that has been replaced without knowing it does no harm.
@@ -14,6 +14,7 @@ mod events;
 mod failovers;
 mod gc;
 mod ingest;
+mod mending;
 mod planning;
 mod reconcile;
 mod registry_watch;
@@ -39,6 +40,7 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
             roll_calls::run(controller),
             planning::run(controller),
             failovers::run(controller),
+            mending::run(controller),
             alerting::run(controller),
             gc::run(controller)
         );

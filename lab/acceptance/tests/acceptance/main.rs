@@ -46,6 +46,7 @@ mod hosts;
 mod hung_drives;
 mod imports;
 mod kept_copies;
+mod mending;
 mod missing_drives;
 mod monitoring;
 mod moves;

@@ -1,0 +1,62 @@
+//! Chooses hosts for the new standbys of disks that have lost theirs.
+
+use tidewater_ownership::HostName;
+
+use super::model::{Disk, Sites};
+use super::placement::{NoPlace, Purpose, Quiet, place_together};
+
+/// A host keeps this fraction of its space free of new standbys that no operator has asked for. It is the
+/// level of `host_space_low`, and leaves room for the host's own thin disks to grow.
+const RESERVE_DIVISOR: u64 = 10;
+
+/// Places groups of standbys one after another, so that each choice sees the earlier ones.
+#[derive(Debug)]
+pub struct StandbyPlacer(Sites);
+
+impl StandbyPlacer {
+    /// Starts from `sites`, which must include the space that is promised already.
+    pub fn new(mut sites: Sites) -> Self {
+        for site in sites.hosts.values_mut() {
+            let reserve = site.capacity_bytes / RESERVE_DIVISOR;
+            site.free_bytes = site.free_bytes.saturating_sub(reserve);
+            if let Some(drives) = &mut site.drives {
+                let share = reserve / drives.free_bytes.len().max(1) as u64;
+                (drives.free_bytes.values_mut())
+                    .for_each(|free| *free = free.saturating_sub(share));
+            }
+        }
+        Self(sites)
+    }
+
+    /// Chooses one host for the standbys of all `disks`, and counts their data as promised to it. That
+    /// host is `beside` if it can take them.
+    pub fn place(
+        &mut self,
+        disks: &[Disk],
+        beside: Option<&HostName>,
+    ) -> Result<HostName, NoPlace> {
+        let place = |home: Option<&HostName>| {
+            let at_home = |disk: &Disk| Disk {
+                standby_home: home.cloned(),
+                ..disk.clone()
+            };
+            let disks = Vec::from_iter(disks.iter().map(at_home));
+            place_together(&self.0, &Vec::from_iter(&disks), Purpose::Standby, &Quiet)
+        };
+        let host = match beside.map(|host| place(Some(host))) {
+            Some(Ok(host)) => host,
+            _ => place(None)?,
+        };
+        let site = self
+            .0
+            .hosts
+            .get_mut(&host)
+            .expect("it was chosen from these");
+        for disk in disks {
+            site.incoming_bytes = (site.incoming_bytes).saturating_add(disk.bytes_needed_on(&host));
+            site.copies += 1;
+            site.expect_on_drives(&host, disk);
+        }
+        Ok(host)
+    }
+}
