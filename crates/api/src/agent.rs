@@ -434,6 +434,20 @@ pub enum HostTask {
     /// Closes this copy's export of this backup, if it has one.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     CloseBackup(CopyId, BackupId),
+    /// For the owner: compare a part of the standby at a low rate, and change nothing.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Scrub(DiskId, ScrubSlice),
+}
+
+/// The part of a disk's scrub that one task covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubSlice {
+    /// The block of 4 KiB at which to begin.
+    pub from_block: u64,
+    /// How fast each of the two hosts may read.
+    pub bytes_per_second: u64,
+    /// How long to go on for, unless the disk ends or a difference is found first.
+    pub seconds: u64,
 }
 
 /// The result of a [`HostTask`] that succeeded.
@@ -449,6 +463,10 @@ pub struct Verified {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub exports: Vec<BackupExport>,
+    /// For a scrub that has not reached the end of its disk, the block at which to go on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub resume_at: Option<u64>,
 }
 
 /// The export of one disk's backup.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::str::FromStr;
 
 use jiff::SignedDuration;
-use tidewater_api::units::parse_duration;
+use tidewater_api::units::{parse_duration, parse_rate};
 
 use crate::fleet::UP_SECONDS;
 
@@ -42,6 +42,12 @@ pub struct Config {
     /// should outlast a host's reboot
     #[arg(long, value_name = "DURATION", default_value = "15m")]
     pub replace_standby_after: OrNever,
+    /// Compare each disk with its standby this often, or `never`. A difference raises an alert
+    #[arg(long, value_name = "DURATION", default_value = "30d")]
+    pub scrub_interval: OrNever,
+    /// How fast a scrub reads. A host scrubs one of its disks, and one of its standbys, at a time
+    #[arg(long, value_name = "RATE", default_value = "20MB", value_parser = parse_rate)]
+    pub scrub_rate: u64,
     /// Alertmanagers to push alerts to, such as http://10.0.0.9:9093
     #[arg(long = "alertmanager", value_name = "URL", value_delimiter = ',')]
     pub alertmanagers: Vec<reqwest::Url>,

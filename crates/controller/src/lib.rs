@@ -15,6 +15,7 @@
 //! - `decide` checks changes and builds the registry updates for them.
 //! - `render` builds responses, alerts and the agents' orders.
 //! - `controller` holds the state behind a lock, and commits decisions. `reading` shares that lock.
+//! - `host_tasks` has a host do something once, and waits for the result.
 //! - `tasks` acts in the background, and `http` on request.
 //!
 //! The modules from `fleet` to `render` do no I/O. Every write to the registry is a
@@ -30,6 +31,7 @@ mod decide;
 mod failure;
 mod fleet;
 mod followers;
+mod host_tasks;
 mod http;
 mod inbox;
 pub mod planner;

@@ -49,4 +49,6 @@ pub use sender::handle::{Mirror, MirrorConfig, MirrorStats, Purpose, Status};
 pub use sender::move_queue::{MoveQueue, Place};
 pub use sender::planner::{IdleState, Item, Outbound, SendAllowance};
 pub use sender::reader::Reader;
-pub use sender::verification::{Comparison, HashedStep, StepReader, VerifyAction, VerifyMode};
+pub use sender::verification::{
+    Comparison, HashedStep, SCRUB_PART_BYTES, StepReader, VerifyAction, VerifyMode,
+};

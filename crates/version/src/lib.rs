@@ -90,6 +90,9 @@ impl Version {
     /// The first version that can store the mode of a standby which was lost.
     pub const LOST_STANDBY_MODES: Self = Self(9);
 
+    /// The first version whose agents scrub, and whose replicas keep the blocks that a repair replaces.
+    pub const SCRUBBING: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

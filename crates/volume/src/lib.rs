@@ -45,7 +45,7 @@ pub use gate::Gate;
 pub use image::Image;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
-pub use replica::{EarlyWrites, Replica, SnapshotReader};
+pub use replica::{EarlyWrites, Replica, SnapshotReader, is_unreadable};
 pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint};
 pub use storage::{block_on, unblock};
 pub use sync_ack::{StandbyProgress, SyncAckWaiter};

@@ -1,6 +1,7 @@
 //! A guest that waits for a sync standby, while that standby is verified or catching up.
 
 use std::cell::RefCell;
+use std::path::Path;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -11,7 +12,8 @@ use tidewater_mirror::{
     Comparison, Inbound, Item, Outbound, SendAllowance, Step, VerifyAction, VerifyMode,
 };
 use tidewater_ownership::CopyId;
-use tidewater_simulation::{Disk, interleaved, new_identity};
+use tidewater_simulation::{Disk, Fault, interleaved, new_identity};
+use tidewater_volume::storage::Directory;
 use tidewater_volume::{BLOCK_BYTES, BlockRange, Runs, Volume, WriteOp};
 
 const STANDBY: CopyId = CopyId(2);
@@ -139,6 +141,63 @@ fn a_block_that_differs_is_repaired_while_the_verification_is_still_under_way() 
     (0..3).for_each(|_| pair.exchange());
     assert!(request.now_or_never().is_some(), "the guest still waits");
     assert!(!pair.outbound.is_sync_wait_overdue());
+}
+
+/// Returns the ranges that the standby has listed as replaced, with their data.
+fn replaced_blocks(disk: &Disk) -> Vec<(u64, Vec<u8>)> {
+    let read = |name: &str, offset, length: Option<u64>| {
+        let file = disk.open(Path::new(name)).unwrap()?;
+        let mut data = vec![0; length.unwrap_or(file.length().unwrap()).try_into().unwrap()];
+        file.read_at(&mut data, offset).unwrap();
+        Some(data)
+    };
+    let list = String::from_utf8(read("replaced-0.txt", 0, None).unwrap_or_default()).unwrap();
+    let range = |line: &str| {
+        let (offset, length) = line.split_once(' ')?;
+        let (offset, length) = (offset.parse().ok()?, length.parse().ok()?);
+        Some((offset, read("replaced-0.raw", offset, Some(length))?))
+    };
+    list.lines().filter_map(range).collect()
+}
+
+#[test]
+fn a_block_is_replaced_only_once_the_standbys_version_would_survive_a_power_cut() {
+    for _ in 0..20 {
+        let mut pair = Pair::with_damaged_standby();
+        let damaged = pair.standby.image().read(0..BLOCK_BYTES).unwrap().to_vec();
+        pair.find_damage();
+        pair.standby_disk.crash(Fault::PowerCut);
+        pair.standby_disk.restart();
+        let kept = replaced_blocks(&pair.standby_disk);
+        assert!(kept == [(0, damaged)], "the standby's version is kept");
+    }
+}
+
+#[test]
+fn a_part_of_a_scrub_begins_where_it_is_told_to_and_changes_nothing() {
+    let mut pair = Pair::with_damaged_standby();
+    let mut parts = Vec::new();
+    for from in [0, 1, DISK_BYTES / BLOCK_BYTES] {
+        parts.push(loop {
+            let mode = VerifyMode::Scrub { from };
+            match (pair.outbound.verify(mode, pair.now, 0, &pair.allowance)).unwrap() {
+                VerifyAction::Wait => {}
+                VerifyAction::Read(reader) => pair.outbound.hashed(reader.run().unwrap()),
+                VerifyAction::Finish(part) => break (part.bytes_compared, part.bytes_different),
+            }
+            pair.exchange();
+        });
+    }
+    assert_eq!(
+        parts,
+        [
+            (DISK_BYTES, BLOCK_BYTES),
+            (DISK_BYTES - BLOCK_BYTES, 0),
+            (0, 0)
+        ]
+    );
+    (0..3).for_each(|_| pair.exchange());
+    assert_eq!(pair.standby.image().read(0..1).unwrap(), [2]);
 }
 
 #[test]

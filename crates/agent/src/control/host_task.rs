@@ -5,12 +5,12 @@
 
 use std::sync::Arc;
 
-use tidewater_api::agent::{HostTask, Verified};
+use tidewater_api::agent::{HostTask, ScrubSlice, Verified};
 use tidewater_mirror::VerifyMode;
 use tidewater_ownership::{BackupId, CopyId, DiskId};
 use tidewater_volume::unblock;
 
-use crate::copy::{self, BackupError, VerifyError};
+use crate::copy::{self, BackupError, LocalCopy, VerifyError};
 use crate::host::Host;
 use crate::host::copy_store::{CopyStore, StoreError};
 
@@ -34,6 +34,7 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
     let result = match host_task {
         HostTask::Verify(disk) => verify(&host, disk, VerifyMode::Count).await,
         HostTask::Repair(disk) => verify(&host, disk, VerifyMode::Repair).await,
+        HostTask::Scrub(disk, slice) => scrub(&host, id, disk, slice).await,
         HostTask::Fit { copy, size_bytes } => check_fit(&host, copy, size_bytes).await,
         HostTask::IoStats(copy) => io_stats(&host, copy),
         HostTask::BeginBackup { id, owners } => begin_backup(&host, id, &owners).await,
@@ -47,11 +48,23 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
 }
 
 async fn verify(host: &Host, disk: DiskId, mode: VerifyMode) -> Result<Verified, HostTaskError> {
-    let owner = host
-        .disk(disk)
+    Ok(copy::verify(&*owner(host, disk)?, mode).await?)
+}
+
+async fn scrub(
+    host: &Host,
+    id: u64,
+    disk: DiskId,
+    slice: ScrubSlice,
+) -> Result<Verified, HostTaskError> {
+    let is_wanted = || host.host_tasks.lock().contains_key(&id);
+    Ok(copy::scrub(&*owner(host, disk)?, slice, is_wanted).await?)
+}
+
+fn owner(host: &Host, disk: DiskId) -> Result<Arc<LocalCopy>, HostTaskError> {
+    host.disk(disk)
         .and_then(|disk| disk.copy(disk.record_cache.record()?.owner.copy))
-        .ok_or(HostTaskError::OwnerNotHere)?;
-    Ok(copy::verify(&owner, mode).await?)
+        .ok_or(HostTaskError::OwnerNotHere)
 }
 
 async fn check_fit(host: &Host, id: CopyId, size_bytes: u64) -> Result<Verified, HostTaskError> {

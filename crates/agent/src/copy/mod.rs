@@ -48,4 +48,4 @@ pub(crate) use inbound::{take_lane, take_stream};
 pub(crate) use rebuild::lend_point;
 pub(crate) use report::Meters;
 pub(crate) use task::{start, stop};
-pub(crate) use verify::{VerifyError, verify};
+pub(crate) use verify::{VerifyError, scrub, verify};

@@ -1,11 +1,12 @@
-//! Compares an owner with each of its replicas, for `tidewater disk verify`.
+//! Compares an owner with each of its replicas, for `tidewater disk verify` and for scrubbing.
 
 use std::time::Duration;
 
-use tidewater_api::agent::{Comparison, Verified};
-use tidewater_mirror::VerifyMode;
+use tidewater_api::agent::{Comparison, ScrubSlice, Verified};
+use tidewater_mirror::{CommandError, SCRUB_PART_BYTES, VerifyMode};
 use tidewater_ownership::{CopyLocation, HostName};
-use tokio::time::timeout;
+use tidewater_volume::block_count;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::handle::LocalCopy;
 
@@ -19,6 +20,10 @@ pub(crate) enum VerifyError {
     NotServing,
     #[error("the copy on {0} is out of reach; try again when it is back")]
     Unreachable(HostName),
+    #[error("the agent on {0} would not keep the blocks that are replaced; upgrade it first")]
+    TooOld(HostName),
+    #[error("it has no standby, or it is being moved")]
+    NotScrubbable,
 }
 
 /// Compares each replica with the owner, one after another.
@@ -33,7 +38,7 @@ pub(crate) async fn verify(copy: &LocalCopy, mode: VerifyMode) -> Result<Verifie
         // The destination of a move that waits for its turn has been sent nothing.
         let mirror = copy.mirror(replica.copy);
         if mirror.is_none_or(|mirror| !mirror.stats().is_waiting) {
-            compared.push(compare(copy, replica, mode).await?);
+            compared.push(report(replica, compare(copy, replica, mode).await?));
         }
     }
     Ok(Verified {
@@ -42,11 +47,58 @@ pub(crate) async fn verify(copy: &LocalCopy, mode: VerifyMode) -> Result<Verifie
     })
 }
 
+/// Compares the standby with the owner, in small parts with pauses between them. It stops early at a
+/// difference, and once `is_wanted` returns false.
+pub(crate) async fn scrub(
+    copy: &LocalCopy,
+    slice: ScrubSlice,
+    is_wanted: impl Fn() -> bool,
+) -> Result<Verified, VerifyError> {
+    let standby = || {
+        let record = copy.record_cache.record()?;
+        let standby = record.standby.as_ref()?.location.clone();
+        record.foreground_move().is_none().then_some(standby)
+    };
+    let replica = standby().ok_or(VerifyError::NotScrubbable)?;
+    let pause =
+        Duration::from_secs_f64(SCRUB_PART_BYTES as f64 / slice.bytes_per_second.max(1) as f64);
+    let started = Instant::now();
+    let mut total = tidewater_mirror::Comparison {
+        end_block: slice.from_block,
+        ..Default::default()
+    };
+    let has_reached_end = |block| block >= block_count(copy.volume.size_bytes());
+    loop {
+        let from = total.end_block;
+        let (part, ()) = tokio::join!(
+            compare(copy, &replica, VerifyMode::Scrub { from }),
+            sleep(pause)
+        );
+        let part = part?;
+        total = tidewater_mirror::Comparison {
+            bytes_compared: total.bytes_compared + part.bytes_compared,
+            ..part
+        };
+        let goes_on = total.bytes_different == 0
+            && !has_reached_end(total.end_block)
+            && started.elapsed().as_secs() < slice.seconds
+            && standby().as_ref() == Some(&replica)
+            && is_wanted();
+        if !goes_on {
+            return Ok(Verified {
+                compared: vec![report(&replica, total)],
+                resume_at: Some(total.end_block).filter(|block| !has_reached_end(*block)),
+                ..Verified::default()
+            });
+        }
+    }
+}
+
 async fn compare(
     copy: &LocalCopy,
     replica: &CopyLocation,
     mode: VerifyMode,
-) -> Result<Comparison, VerifyError> {
+) -> Result<tidewater_mirror::Comparison, VerifyError> {
     let unreachable = || VerifyError::Unreachable(replica.host.clone());
     let mirror = copy.mirror(replica.copy).ok_or_else(unreachable)?;
     let mut status = mirror.status();
@@ -54,14 +106,20 @@ async fn compare(
     if timeout(CONNECT_TIMEOUT, connected).await.is_err() {
         return Err(unreachable());
     }
-    let comparison = mirror.verify(mode).await.map_err(|error| {
+    mirror.verify(mode).await.map_err(|error| {
         tracing::debug!(%error, "the verification did not finish");
-        unreachable()
-    })?;
-    Ok(Comparison {
+        match error {
+            CommandError::PeerTooOld => VerifyError::TooOld(replica.host.clone()),
+            _ => unreachable(),
+        }
+    })
+}
+
+fn report(replica: &CopyLocation, comparison: tidewater_mirror::Comparison) -> Comparison {
+    Comparison {
         host: replica.host.clone(),
         copy: replica.copy,
         bytes_compared: comparison.bytes_compared,
         bytes_different: comparison.bytes_different,
-    })
+    }
 }

@@ -188,6 +188,10 @@ pub struct Standby {
     pub moving_to: Option<HostName>,
     /// What is wrong with the standby, or with the stream to it.
     pub error: Option<String>,
+    /// When a scrub of the disk last reached its end without finding a difference.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub scrubbed_at: Option<Timestamp>,
 }
 
 /// How close a standby is to its owner.

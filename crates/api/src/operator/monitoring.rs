@@ -66,7 +66,7 @@ pub enum AlertKind {
     DiskWaiting,
     /// A retired copy may hold flushed writes that no other copy has, and waits for an operator.
     CopyKept,
-    /// `disk verify` found that a replica differs from its owner.
+    /// `disk verify` or a scrub found that a replica differs from its owner.
     CopyDiffers,
 
     // What the trouble above does to guests, standbys and moves.

@@ -17,6 +17,7 @@ mod promotion;
 mod removal;
 mod returns;
 mod revise;
+pub(crate) mod scrubbing;
 mod upgrades;
 
 pub(crate) use checks::{

@@ -81,6 +81,7 @@ pub(crate) fn standby(cluster: &Cluster, record: &DiskRecord) -> Option<Standby>
             .as_ref()
             .map(|location| location.host.clone()),
         error: assess::standby_error(cluster, record, location).cloned(),
+        scrubbed_at: (cluster.catalog.scrubs.get(&record.id)).and_then(|scrub| scrub.finished_at),
     })
 }
 

@@ -34,6 +34,7 @@ pub(crate) struct Catalog {
     pub names: BTreeMap<DiskName, Versioned<NameEntry>>,
     pub tombstones: BTreeMap<DiskId, Versioned<Tombstone>>,
     pub lost_standbys: BTreeMap<DiskId, Versioned<LostStandby>>,
+    pub scrubs: BTreeMap<DiskId, Versioned<ScrubEntry>>,
     pub moves: HashMap<MoveId, Versioned<MoveEntry>>,
     pub evacuations: BTreeMap<String, Versioned<EvacuationEntry>>,
     pub failovers: BTreeMap<HostName, Versioned<FailoverEntry>>,
@@ -181,6 +182,9 @@ impl Catalog {
             }
             FailoverEntry::PREFIX => {
                 set(&mut self.failovers, change)?;
+            }
+            ScrubEntry::PREFIX => {
+                set(&mut self.scrubs, change)?;
             }
             NameEntry::PREFIX => {
                 set(&mut self.names, change)?;

@@ -49,6 +49,7 @@ entries! {
     "name" / DiskName => NameEntry,
     "deleted" / DiskId => Tombstone,
     "lost-standby" / DiskId => LostStandby,
+    "scrub" / DiskId => ScrubEntry,
     "move" / MoveId => MoveEntry,
     "evacuation" / str => EvacuationEntry,
     "failover" / HostName => super::FailoverEntry,
@@ -127,6 +128,15 @@ impl LostStandby {
             mode: mode.filter(|_| version >= Version::LOST_STANDBY_MODES),
         }
     }
+}
+
+/// How far the scrubbing of one disk has got.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ScrubEntry {
+    /// The block at which the present pass goes on, if one is under way.
+    pub resume_at: Option<u64>,
+    /// When a pass last reached the end of the disk.
+    pub finished_at: Option<Timestamp>,
 }
 
 /// The history of one move. It is written together with the disk's record when the move starts, and

@@ -18,7 +18,7 @@ use crate::config::Config;
 use crate::controller::Controller;
 use crate::store::{
     Entry, EvacuationEntry, FailoverEntry, HighWaterMarksEntry, MoveEntry, RegistryUpdate,
-    RequestEntry, Tombstone,
+    RequestEntry, ScrubEntry, Tombstone,
 };
 use crate::{assess, clock, decide};
 
@@ -181,6 +181,8 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
         cluster,
         requests.map(|(id, _)| id).collect(),
     ));
+    let scrubs = (catalog.scrubs.keys()).filter(|disk| !catalog.disks.contains_key(disk));
+    updates.extend(deletions::<ScrubEntry>(cluster, scrubs.collect()));
     updates.extend(deletions::<Tombstone>(
         cluster,
         tombstones.map(|(id, _)| id).collect(),

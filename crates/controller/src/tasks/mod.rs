@@ -3,7 +3,7 @@
 //! Every controller caches the registry (`registry_watch`), applies the reports that reach it
 //! (`ingest`) and stands for election (`election`). The leader also settles disks (`roll_calls`),
 //! plans and reconciles (`planning`, `reconcile`), fails hosts over (`failovers`), replaces lost
-//! standbys (`mending`), raises alerts (`alerting`) and collects garbage (`gc`).
+//! standbys (`mending`), scrubs (`scrubbing`), raises alerts (`alerting`) and collects garbage (`gc`).
 //!
 //! Safety does not depend on there being only one leader. Every write is conditional on what it was
 //! decided from, so a leader that has been replaced without knowing it does no harm.
@@ -19,6 +19,7 @@ mod planning;
 mod reconcile;
 mod registry_watch;
 mod roll_calls;
+mod scrubbing;
 
 pub(crate) use alerting::refresh_alerts;
 pub(crate) use election::await_resignation;
@@ -41,6 +42,7 @@ pub(crate) async fn run(controller: &std::sync::Arc<Controller>) {
             planning::run(controller),
             failovers::run(controller),
             mending::run(controller),
+            scrubbing::run(controller),
             alerting::run(controller),
             gc::run(controller)
         );

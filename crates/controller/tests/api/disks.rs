@@ -239,6 +239,7 @@ async fn verification_is_a_task_for_the_owner(cluster: Cluster) {
             task.1 = Ok(Verified {
                 io_stats: None,
                 exports: Vec::new(),
+                resume_at: None,
                 compared: compared.clone(),
             })
         });

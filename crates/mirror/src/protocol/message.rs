@@ -100,6 +100,16 @@ pub enum Message {
         /// The writes beyond that position.
         early: EarlyWrites,
     },
+    /// Compares blocks as [`Message::Blocks`] does, for a repair. The sender will replace those that
+    /// differ, so the receiver first makes a durable copy of them.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Repair {
+        /// Names the files that hold the copies. It is the Unix time at which the repair began, in
+        /// milliseconds.
+        id: u64,
+        /// What the payload holds.
+        spans: Vec<Span>,
+    },
 }
 
 impl Message {
@@ -246,6 +256,13 @@ impl Blocks {
 
     pub(crate) fn expect_zeroes(&mut self, bytes: ByteRange) {
         self.push_span(bytes, Content::ExpectZeroes, Bytes::new());
+    }
+
+    /// Returns the comparisons as a frame of the repair `id`.
+    pub(crate) fn into_repair(self, id: u64) -> Frame {
+        let Self { spans, payload } = self;
+        let message = Message::Repair { id, spans };
+        Frame { message, payload }
     }
 
     pub(crate) fn push_span(&mut self, bytes: ByteRange, content: Content, payload: Bytes) {

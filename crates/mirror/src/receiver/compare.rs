@@ -1,8 +1,13 @@
 //! The receiver's side of a comparison, which finds the blocks that differ from the sender's.
+//!
+//! Blocks that cannot be read count as different, so the owner sends them again. Ending the stream would not
+//! help, because ext4 keeps failing reads of blocks whose writes once failed, until they are rewritten.
 
 use std::io;
 
-use tidewater_volume::{BlockRange, ByteRange, Replica, Runs, Volume, WriteOp, pieces};
+use tidewater_volume::{
+    BlockRange, ByteRange, Replica, Runs, Volume, WriteOp, is_unreadable, pieces,
+};
 
 use crate::protocol::message::{HASH_BYTES, Key, hashes};
 
@@ -123,13 +128,4 @@ fn add(runs: &mut Runs, run: BlockRange) {
         }
         _ => runs.push(run),
     }
-}
-
-/// Returns whether `error` says that the device or the file system cannot produce some blocks.
-///
-/// Such blocks count as different, so the owner sends them again. Ending the stream would not help,
-/// because ext4 keeps failing reads of blocks whose writes once failed, until they are rewritten.
-fn is_unreadable(error: &io::Error) -> bool {
-    const EIO: i32 = 5;
-    error.raw_os_error() == Some(EIO)
 }

@@ -296,6 +296,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 | Message::Blocks(_)
                 | Message::BlocksOnLane { .. }
                 | Message::CatchUp
+                | Message::Repair { .. }
                 | Message::Reached(_)
                 | Message::Prepare(_)
                 | Message::Cutover(_) => false,
@@ -304,8 +305,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 move |_: &Volume| inbound.apply(message, payload).map(|step| (inbound, step));
             let step;
             (inbound, step) = self.run_in_order(is_quick, apply).await?;
+            let mut differing = Runs::new();
             match step {
-                Step::Done { .. } => {}
+                Step::Done { differing: found } => differing = found,
                 Step::Save(checkpoint) if inbound.saves_before_next_frame() => {
                     let saved =
                         self.run_in_order(false, move |volume| Inbound::save(volume, checkpoint));
@@ -323,7 +325,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 }
             }
             self.reply(Reply::Applied {
-                differing: Runs::new(),
+                differing,
                 durable: self.volume.durable_position(),
             })
             .await?;

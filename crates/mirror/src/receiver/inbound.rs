@@ -243,7 +243,7 @@ impl Inbound {
         let replica = self.volume.replica();
         let frames_before = self.frames;
         self.frames += 1;
-        let Some((lineage, _)) = self.start else {
+        let Some((lineage, key)) = self.start else {
             let Message::Start {
                 lineage,
                 resumes,
@@ -316,6 +316,17 @@ impl Inbound {
             }
             Message::Checkpoint(_) => return Err(ProtocolError::ForeignCheckpoint.into()),
             Message::Ping => {}
+            Message::Repair { id, spans } => {
+                let compares =
+                    |span: &Span| matches!(span.content, Content::Hashes | Content::ExpectZeroes);
+                if !spans.iter().all(compares) {
+                    return Err(ProtocolError::InvalidComparison.into());
+                }
+                let differing =
+                    self.apply_spans(&spans, payload, &key, &mut PendingWrites::default())?;
+                replica.keep_replaced(id, &differing)?;
+                return Ok(Step::Done { differing });
+            }
             Message::Reached(position) => replica.note_reached(position)?,
             Message::Prepare(epoch) => return replica.fold_all().map(|()| Step::Prepare(epoch)),
             Message::Cutover(cutover)

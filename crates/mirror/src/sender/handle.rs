@@ -103,7 +103,10 @@ pub(crate) enum Command {
     /// See [`Mirror::send_cutover`].
     Cutover(Cutover, oneshot::Sender<DiskRecord>),
     /// See [`Mirror::verify`].
-    Verify(VerifyMode, oneshot::Sender<Comparison>),
+    Verify(
+        VerifyMode,
+        oneshot::Sender<Result<Comparison, CommandError>>,
+    ),
     /// The read for a step of a verification has ended, on another thread.
     Hashed(io::Result<HashedStep>),
 }
@@ -288,7 +291,7 @@ impl Mirror {
 
     /// Compares the peer with this copy.
     pub async fn verify(&self, mode: VerifyMode) -> Result<Comparison, CommandError> {
-        self.request(|done| Command::Verify(mode, done)).await
+        self.request(|done| Command::Verify(mode, done)).await?
     }
 
     /// Gives a command to the running stream, and waits for its result.

@@ -27,13 +27,25 @@ const STEP_SPANS_MAX: usize = 256;
 /// After that the step gives up the far end of its range, which a later step covers.
 const CHANGED_RUNS_MAX: usize = 4096;
 
-/// What a verification does about the blocks that differ.
+/// The steps in one part of a scrub. Each part has to find its place in the image's extents anew, so it has
+/// more than one. It still takes an SSD only about 10 ms.
+const SCRUB_PART_STEPS: u64 = 8;
+/// The most data that a verification in [`VerifyMode::Scrub`] reads.
+pub const SCRUB_PART_BYTES: u64 = SCRUB_PART_STEPS * STEP_BLOCKS * BLOCK_BYTES;
+
+/// Which blocks a verification covers, and what it does about those that differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VerifyMode {
     /// It only counts them, because either copy may be the one that is wrong.
     Count,
-    /// It also marks them as dirty, so that this copy's blocks replace the peer's.
+    /// It also marks them as dirty, so that this copy's blocks replace the peer's. The peer keeps a copy
+    /// of its own.
     Repair,
+    /// It only counts them, and stops once it has read [`SCRUB_PART_BYTES`] of data at most.
+    Scrub {
+        /// The block at which to begin.
+        from: u64,
+    },
 }
 
 /// The result of a verification.
@@ -43,6 +55,8 @@ pub struct Comparison {
     pub bytes_compared: u64,
     /// The size of the blocks that differed.
     pub bytes_different: u64,
+    /// The first block that was not reached. It is the disk's number of blocks if all were.
+    pub end_block: u64,
 }
 
 /// What the caller of [`crate::Outbound::verify`] must do next.
@@ -82,8 +96,12 @@ pub struct HashedStep {
 #[derive(Debug)]
 pub(crate) struct Verification {
     pub mode: VerifyMode,
+    /// The Unix time at which the verification began, in milliseconds. It only names a repair's files.
+    pub began_at: u64,
     /// The blocks that no frame has covered yet.
     remaining: BlockRange,
+    /// How many more steps may be closed.
+    steps_left: u64,
     /// The end of the extent of data that the last step stopped in. Finding it again can be slow.
     data_end: u64,
     step: Option<OpenStep>,
@@ -143,11 +161,17 @@ impl StepReader {
 }
 
 impl Verification {
-    /// Starts a verification of `blocks`, all of which the first pass must have reached.
-    pub(crate) fn new(blocks: BlockRange, mode: VerifyMode) -> Self {
+    /// Starts a verification of the blocks before `end`, all of which the first pass must have reached.
+    pub(crate) fn new(end: u64, mode: VerifyMode, began_at: u64) -> Self {
+        let (start, steps_left) = match mode {
+            VerifyMode::Count | VerifyMode::Repair => (0, u64::MAX),
+            VerifyMode::Scrub { from } => (from, SCRUB_PART_STEPS),
+        };
         Self {
             mode,
-            remaining: blocks,
+            began_at,
+            remaining: BlockRange::new(start, end.max(start)),
+            steps_left,
             data_end: 0,
             step: None,
             unacknowledged: 0,
@@ -161,12 +185,19 @@ impl Verification {
 
     /// Returns the result, once every block has been covered and every step acknowledged.
     pub(crate) fn result(&self) -> Option<Comparison> {
-        (self.remaining.is_empty() && self.unacknowledged == 0).then_some(self.comparison)
+        (self.has_planned_all() && self.unacknowledged == 0).then_some(Comparison {
+            end_block: self.remaining.start,
+            ..self.comparison
+        })
+    }
+
+    fn has_planned_all(&self) -> bool {
+        self.remaining.is_empty() || self.steps_left == 0
     }
 
     /// Whether there are blocks left, and no step is open.
     pub(crate) fn needs_step(&self) -> bool {
-        self.step.is_none() && !self.remaining.is_empty()
+        self.step.is_none() && !self.has_planned_all()
     }
 
     /// Opens the next step, which is planned only after the peer has applied `frames_before`.
@@ -246,6 +277,7 @@ impl Verification {
             ..
         } = self.step.take()?;
         let hashed = hashed?;
+        self.steps_left -= 1;
         let mut frame = Blocks::default();
         for (span, hashes) in &hashed.spans {
             let end = span.end.min(watched.end);

@@ -118,7 +118,8 @@ pub(crate) enum DiskCommand {
     Verify {
         /// The disk's name
         disk: DiskName,
-        /// Overwrite each block that differs with the owner's. Without this, no copy is changed
+        /// Overwrite each block that differs with the owner's, and keep the replica's version in a file.
+        /// Without this, no copy is changed
         #[arg(long)]
         repair: bool,
     },
@@ -243,7 +244,8 @@ impl DiskCommand {
                 let verification = client.verify_disk(&disk, VerifyOptions { repair }).await?;
                 output.show(&verification)?;
                 let advice = if repair {
-                    "The owner is sending those blocks again. Verify again to confirm the repair"
+                    "The owner is sending those blocks again, and each replica keeps its own version in the \
+                     files `replaced-*` of its copy's directory. Verify again to confirm the repair"
                 } else {
                     "Nothing was changed. `tidewater alerts` says what to do"
                 };

@@ -86,6 +86,10 @@ impl ForPeople for Disk {
             ("Move", self.moving.map(|id| id.to_string())),
             ("Standby", self.standby.as_ref().map(standby)),
             ("Promotable", self.standby.as_ref().map(promotable)),
+            (
+                "Scrubbed",
+                (self.standby.as_ref()).and_then(|it| it.scrubbed_at.map(moment)),
+            ),
             ("Made from", origin),
         ]);
         let copies = self.copies.iter().map(|copy| {

@@ -21,4 +21,4 @@ mod standby;
 pub use early::EarlyWrites;
 pub(crate) use snapshot::CopyOnWriteImage;
 pub use snapshot::SnapshotReader;
-pub use standby::Replica;
+pub use standby::{Replica, is_unreadable};

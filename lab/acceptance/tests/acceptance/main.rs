@@ -67,6 +67,7 @@ mod reverted_images;
 mod reverted_machines;
 mod reverted_registries;
 mod rollbacks;
+mod scrubbing;
 mod second_boots;
 mod security;
 mod standbys;

@@ -11,9 +11,9 @@ use tidewater_ownership::{Change, DiskName};
 use tidewater_version::Version;
 use utoipa_axum::routes;
 
-use super::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::controller::Caller;
 use crate::failure::ApiError;
+use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{Reply, Routes, Shared};
 use crate::{decide, render};
 

@@ -4,7 +4,6 @@ pub(super) mod attachments;
 pub(super) mod backups;
 pub(super) mod creation;
 pub(super) mod force_start;
-mod host_tasks;
 mod in_use;
 pub(super) mod io;
 pub(super) mod recovery;

@@ -9,11 +9,11 @@ use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord};
 use utoipa_axum::routes;
 
 use super::creation::check_size;
-use super::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::decide;
 use crate::failure::{ApiError, ApiResult};
+use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::render;
 

@@ -6,10 +6,10 @@ use tidewater_api::agent::HostTask;
 use tidewater_api::{Verification, VerifyOptions};
 use tidewater_ownership::{Change, CopyLocation, Difference, DiskName};
 
-use super::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::controller::Caller;
 use crate::decide;
 use crate::failure::ApiError;
+use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{Reply, Shared};
 
 /// Has the owner compare each replica with what it should hold. A difference raises an alert, which

@@ -6,6 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidewater_version::Version;
 use tidewater_volume::{Buffer, crash};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -13,7 +14,7 @@ use super::budget::SLEEP_MAX;
 use super::{Queued, SILENCE_TIMEOUT, Stream, respond};
 use crate::pacing::awake::Awake;
 use crate::protocol::compression::free_spare_encoders;
-use crate::sender::error::Error;
+use crate::sender::error::{CommandError, Error};
 use crate::sender::handle::{Command, Purpose, Status, unix_millis};
 use crate::sender::planner::pre_sync::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
 use crate::sender::planner::{Item, Outbound, SendAllowance};
@@ -43,7 +44,10 @@ pub(super) struct ControlLoop<'a> {
     prepared: Option<(oneshot::Sender<()>, Instant)>,
     final_throttle: Option<FinalThrottle>,
     /// The verification that is running has the mode of the first of these.
-    verified: Vec<(VerifyMode, oneshot::Sender<Comparison>)>,
+    verified: Vec<(
+        VerifyMode,
+        oneshot::Sender<Result<Comparison, CommandError>>,
+    )>,
     has_sent_cutover: bool,
 }
 
@@ -169,6 +173,11 @@ impl<'a> ControlLoop<'a> {
                     arrived: outbound.arrived(),
                 });
             }
+            Some(Command::Verify(VerifyMode::Repair, done))
+                if self.stream.version < Version::SCRUBBING =>
+            {
+                respond(done, Err(CommandError::PeerTooOld));
+            }
             Some(Command::Verify(mode, done)) => self.verified.push((mode, done)),
             Some(Command::Hashed(step)) => outbound.hashed(step?),
             Some(Command::Cutover(cutover, cas_result)) => {
@@ -235,7 +244,7 @@ impl<'a> ControlLoop<'a> {
             VerifyAction::Finish(comparison) => {
                 let finished = self.verified[0].0;
                 for (_, done) in self.verified.extract_if(.., |(mode, _)| *mode == finished) {
-                    respond(done, comparison);
+                    respond(done, Ok(comparison));
                 }
             }
         }

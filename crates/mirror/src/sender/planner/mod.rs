@@ -463,7 +463,10 @@ impl Outbound {
         let mode = self.verification.as_ref().map(|running| running.mode);
         if !matches!(
             (&action, mode),
-            (AckAction::Comparison, Some(VerifyMode::Count))
+            (
+                AckAction::Comparison,
+                Some(VerifyMode::Count | VerifyMode::Scrub { .. })
+            )
         ) {
             differing.iter().for_each(|run| backlog.mark(*run));
         }

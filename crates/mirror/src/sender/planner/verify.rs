@@ -7,8 +7,6 @@ use super::in_flight::AckAction;
 use super::{Outbound, SendAllowance};
 use crate::sender::verification::{HashedStep, Verification, VerifyAction, VerifyMode};
 
-use tidewater_volume::BlockRange;
-
 /// Three steps keep the peer's disk busy across a round trip. A guest that waits for a sync standby
 /// also waits for the steps ahead of its request, so then there is only one.
 const UNACKNOWLEDGED_STEPS_MAX: usize = 3;
@@ -24,8 +22,8 @@ impl Outbound {
         allowance: &SendAllowance,
     ) -> io::Result<VerifyAction> {
         if self.verification.is_none() {
-            let scanned = BlockRange::new(0, self.peer_tracker.backlog().unscanned().start);
-            self.verification = Some(Verification::new(scanned, mode));
+            let scanned = self.peer_tracker.backlog().unscanned().start;
+            self.verification = Some(Verification::new(scanned, mode, unix_millis));
         }
         // The pre-sync of a handoff goes first. A step would add a checkpoint to each of its
         // rounds.
@@ -42,10 +40,14 @@ impl Outbound {
             self.plan_round(now, unix_millis, allowance, None, true)?;
             let size_bytes = self.volume.size_bytes();
             let frame = (self.verification.as_mut()).and_then(|verification| {
-                verification.close_step(&self.peer_tracker.backlog(), size_bytes)
+                let blocks = verification.close_step(&self.peer_tracker.backlog(), size_bytes)?;
+                Some(match verification.mode {
+                    VerifyMode::Repair => blocks.into_repair(verification.began_at),
+                    VerifyMode::Count | VerifyMode::Scrub { .. } => blocks.into(),
+                })
             });
             if let Some(frame) = frame {
-                self.plan(frame.into(), AckAction::Comparison);
+                self.plan(frame, AckAction::Comparison);
             }
         }
         if let Some(comparison) = self.verification.as_ref().and_then(Verification::result) {

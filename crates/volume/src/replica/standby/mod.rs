@@ -3,6 +3,9 @@
 mod fold;
 mod points;
 mod reload;
+mod replaced;
+
+pub use replaced::is_unreadable;
 
 use std::io;
 use std::path::Path;

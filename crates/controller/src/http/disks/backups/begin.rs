@@ -17,7 +17,7 @@ use super::{records_of, revise_each};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
-use crate::http::disks::host_tasks::{HostTaskHandle, HostTaskState};
+use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{Reply, Shared};
 use crate::{changes, decide, render};
 

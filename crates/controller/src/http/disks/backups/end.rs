@@ -10,7 +10,7 @@ use tidewater_ownership::{Backup, BackupChange, DiskRecord, HostName};
 use super::{records_of, revise_each};
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
-use crate::http::disks::host_tasks::{HostTaskHandle, HostTaskState};
+use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Shared};
 
 /// Closes a backup's exports, and frees the space that they held. Unless the backup is abandoned, the

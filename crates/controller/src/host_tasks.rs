@@ -1,4 +1,4 @@
-//! Asks a host to do something once, on behalf of a request. The task travels in the host's orders,
+//! Asks a host to do something once, for a request or a scrub. The task travels in the host's orders,
 //! and its result in a report. Tasks are soft state, so a new leader knows none.
 
 use tidewater_api::agent::{HostTask, Verified};
@@ -12,14 +12,14 @@ use crate::fleet::PendingHostTask;
 const TASKS_PER_HOST_MAX: usize = 64;
 
 /// Keeps a task in a host's orders. Dropping the handle withdraws the task.
-pub(super) struct HostTaskHandle<'a> {
+pub(crate) struct HostTaskHandle<'a> {
     controller: &'a Controller,
-    host: &'a HostName,
+    host: HostName,
     id: u64,
 }
 
 /// How far a host task has got.
-pub(super) enum HostTaskState {
+pub(crate) enum HostTaskState {
     /// The host has not reported a result yet.
     Running,
     /// The host has reported this result, or this error message.
@@ -30,9 +30,9 @@ pub(super) enum HostTaskState {
 
 impl<'a> HostTaskHandle<'a> {
     /// Adds a task to the host's orders. Returns `None` if the host already has too many.
-    pub(super) fn new(
+    pub(crate) fn new(
         controller: &'a Controller,
-        host: &'a HostName,
+        host: &HostName,
         host_task: HostTask,
     ) -> Option<Self> {
         let id = fastrand::u64(..);
@@ -49,17 +49,17 @@ impl<'a> HostTaskHandle<'a> {
             controller.notify([host]);
             Self {
                 controller,
-                host,
+                host: host.clone(),
                 id,
             }
         })
     }
 
-    pub(super) fn state(&self, cluster: &Cluster) -> HostTaskState {
+    pub(crate) fn state(&self, cluster: &Cluster) -> HostTaskState {
         match cluster
             .fleet
             .host_tasks
-            .get(self.host)
+            .get(&self.host)
             .and_then(|all| all.get(&self.id))
         {
             Some(pending) => pending
@@ -79,10 +79,10 @@ impl Drop for HostTaskHandle<'_> {
             .write()
             .fleet
             .host_tasks
-            .get_mut(self.host)
+            .get_mut(&self.host)
         {
             host_tasks.remove(&self.id);
         }
-        self.controller.notify([self.host]);
+        self.controller.notify([&self.host]);
     }
 }
