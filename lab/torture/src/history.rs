@@ -82,6 +82,9 @@ pub struct History {
     /// How many extra connections of streams were open as rounds began, summed over all rounds.
     #[serde(default)]
     pub lanes_seen: u64,
+    /// How often the controllers have failed a host over, replaced a standby or scrubbed a disk, by name.
+    #[serde(default)]
+    pub controllers_work: BTreeMap<String, u64>,
     /// What happened to each disk, by its name. Names are never reused.
     pub disks: BTreeMap<String, DiskHistory>,
 }

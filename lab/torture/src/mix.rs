@@ -11,7 +11,20 @@ pub enum Mix {
     Usual,
     /// The controllers and etcd members share the agents' machines, and rollbacks are common.
     Rollbacks,
+    /// Whole hosts are failed over, and the controllers replace standbys and scrub by themselves.
+    Failovers,
 }
+
+/// A scrub would rightly find differences after the first three. The others keep hosts silent for long
+/// enough to be failed over, without that being recorded.
+const NOT_WITH_FAILOVERS: [FaultKind; 6] = [
+    FailingReads,
+    FailingSyncs,
+    FailingDevice,
+    DeviceRolledBack,
+    RegistryRestored,
+    RegistryLost,
+];
 
 /// These assume that an agent's storage holds no part of the registry.
 const ONLY_USUAL: [FaultKind; 3] = [Emptied, RolledBack, DeviceRolledBack];
@@ -34,6 +47,7 @@ impl Mix {
         let left_out: &[FaultKind] = match self {
             Self::Usual => &ONLY_ROLLBACKS,
             Self::Rollbacks => &ONLY_USUAL,
+            Self::Failovers => &[&ONLY_ROLLBACKS[..], &NOT_WITH_FAILOVERS].concat(),
         };
         let mut kinds = FaultKind::all();
         kinds.retain(|kind| !left_out.contains(kind));

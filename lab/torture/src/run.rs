@@ -21,7 +21,7 @@ use crate::{
     harness::{Aftermath, Harness, Phase, sleep_ms},
     history::{FaultKind, History, RECOVERY, Recovery},
     mix::Mix,
-    nemesis::Nemesis,
+    nemesis::{Nemesis, failover},
     operator::operate,
 };
 
@@ -232,6 +232,9 @@ fn torture(
                     .try_for_each(|node| nemesis.revive(node))
             };
             let has_recovered = await_recovery(&harness, plan.disks, aftermath, revive);
+            if plan.mix == Mix::Failovers {
+                failover::count_controllers_work(&cluster, &harness)?;
+            }
             let counts = Counts::of(&harness.history.lock());
             if is_enough(counts) || !has_recovered {
                 return revive();
@@ -291,6 +294,9 @@ fn start_cluster(plan: &Plan, index: usize, random: &mut Rng) -> Result<Cluster>
     }
     if plan.second_drives {
         builder = builder.second_drive("ash").second_drive("cedar");
+    }
+    if plan.mix == Mix::Failovers {
+        builder = builder.args(Role::Controller, &failover::CONTROLLER_FLAGS);
     }
     if plan.mix == Mix::Rollbacks {
         // This is the guide's layout. Names of nodes that the cluster lacks are ignored.

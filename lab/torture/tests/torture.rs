@@ -16,6 +16,8 @@ const TARGETS: &str = "handoffs=150,faults=40,power-cuts=10,standby-images=100,p
 const ROLLBACK_TARGETS: &str =
     "handoffs=50,faults=25,rollbacks=3,faults:MachineRolledBack=1,writes=10000";
 
+const FAILOVER_TARGETS: &str = "failovers=5,mendings=1,scrubs=10,faults=15,writes=10000";
+
 fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> {
     if !have_root() {
         return Ok(());
@@ -25,6 +27,7 @@ fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> 
     let targets = match mix {
         Mix::Usual => TARGETS,
         Mix::Rollbacks => ROLLBACK_TARGETS,
+        Mix::Failovers => FAILOVER_TARGETS,
     };
     let report = run(&Plan {
         binary: built_binary()?,
@@ -64,4 +67,9 @@ fn promises_hold_under_rollbacks_with_the_embedded_registry() -> anyhow::Result<
 #[test]
 fn promises_hold_under_rollbacks_with_etcd_and_tls() -> anyhow::Result<()> {
     promises_hold(Mix::Rollbacks, Registry::Etcd, true)
+}
+
+#[test]
+fn promises_hold_while_hosts_are_failed_over_and_standbys_replaced() -> anyhow::Result<()> {
+    promises_hold(Mix::Failovers, Registry::Etcd, false)
 }

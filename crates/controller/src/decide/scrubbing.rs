@@ -96,5 +96,12 @@ pub(crate) fn conclude(
             None => Some(Timestamp::now()),
         },
     };
-    Some(cluster.new_update().replace(&slice.disk, read, &entry))
+    let update = cluster.new_update().replace(&slice.disk, read, &entry);
+    Some(match result.resume_at {
+        Some(_) => update,
+        None => update.note(format!(
+            "a scrub of {} has found no difference",
+            record.name
+        )),
+    })
 }

@@ -79,16 +79,19 @@ fn refusals(cluster: &Cluster, entry: &FailoverEntry, group: &Group) -> Vec<Refu
         let disk = &record.name;
         let stage = entry.group_of(record.id).map(|group| &group.stage);
         let again = format!("Run `tidewater failover --host {host}` again");
-        Some(match (obstacle(record), culprit, stage) {
-            (Some(obstacle), ..) => explain_obstacle(cluster, host, record, &obstacle),
+        let reason = match (obstacle(record), culprit) {
+            (Some(obstacle), _) => explain_obstacle(cluster, host, record, &obstacle),
             _ if record.owner.host != *host => return None,
-            (None, Some(culprit), _) => format!(
+            (None, Some(culprit)) => format!(
                 "{}, which belongs to the same VM, cannot be failed over. Deal with that disk first. \
                  To promote this one alone, run `tidewater standby promote {disk}`",
                 culprit.name
             ),
-            (None, None, Some(FailoverStage::Failed(why))) => format!("{why}. {again}"),
-            (None, None, _) => format!("it could not be promoted then, but can be now. {again}"),
+            (None, None) => format!("it can be promoted now. {again}"),
+        };
+        Some(match stage {
+            Some(FailoverStage::Failed(why)) => format!("{why}; {reason}"),
+            _ => reason,
         })
     };
     let refusal = |record: &DiskRecord| {

@@ -41,7 +41,7 @@ pub(super) async fn run(controller: &Controller) {
 
 async fn commit(controller: &Controller, updates: Vec<RegistryUpdate>) {
     if !updates.is_empty()
-        && let Err(error) = controller.commit_all(updates, "controller").await
+        && let Err(error) = controller.commit_all(updates, "failover").await
     {
         tracing::warn!(%error, "cannot go on with a failover");
     }

@@ -37,7 +37,7 @@ async fn mend_once(controller: &Controller, delay: Seconds) -> ApiResult<()> {
     });
     let groups = controller.read(|cluster| mending::admit(cluster, &due));
     if groups.is_empty() {
-        return controller.commit_all(updates, "controller").await;
+        return controller.commit_all(updates, "mending").await;
     }
 
     // An evacuation must not be promised the same space meanwhile.
@@ -62,7 +62,7 @@ async fn mend_once(controller: &Controller, delay: Seconds) -> ApiResult<()> {
                 .and_modify(|known| known.obstacle = obstacle);
         }
     }
-    controller.commit_all(updates, "controller").await
+    controller.commit_all(updates, "mending").await
 }
 
 /// Brings the fleet's list of unprotected disks up to date, and returns those that have been on it for

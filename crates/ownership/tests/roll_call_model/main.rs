@@ -20,7 +20,9 @@ mod steps;
 mod world;
 
 use promises::{NOTHING_DESTROYED, NOTHING_LOST, ONE_WRITER, Promise};
-use scenario::Order::{Abort, AddStandby, Attach, Move, Promote, RemoveStandby};
+use scenario::Order::{
+    Abort, AddStandby, Attach, Move, Promote, Rehome, RemoveStandby, ReplaceStandby,
+};
 use scenario::{ASH, BIRCH, CEDAR, Flaw, Machine, Order, Scenario};
 use search::{Random, in_parallel, search, walk};
 use tidewater_ownership::Mode::{Async, Sync};
@@ -146,6 +148,19 @@ fn an_operator_overrules_the_roll_call_beside_a_sync_standby() {
     story(&[AddStandby(BIRCH, Sync)], &[], 1)
         .with_rash_operator()
         .keeps_every_promise();
+}
+
+/// The controllers replace a standby that is out of service. If the owner was rolled back and an operator
+/// has waived that standby's host, the old standby may hold the only flushed writes.
+#[test]
+fn a_standby_is_replaced_after_an_operator_has_overruled_the_roll_call() {
+    story(
+        &[AddStandby(BIRCH, Sync)],
+        &[Rehome(CEDAR), ReplaceStandby],
+        0,
+    )
+    .with_rash_operator()
+    .keeps_every_promise();
 }
 
 fn random_scenario(random: &mut Random) -> Scenario {

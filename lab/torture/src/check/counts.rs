@@ -88,6 +88,7 @@ impl Counts {
             counts.add("power-cuts", is_cut.into());
         }
         counts.add("lanes", history.lanes_seen);
+        (history.controllers_work.iter()).for_each(|(name, count)| counts.add(name, *count));
         let restores = Restores::new(history);
         for disk in history.disks.values() {
             counts.add("disks", 1);

@@ -3,6 +3,7 @@
 //! Faults come in rounds, and each kind of round has a module of its own. To add a kind of fault,
 //! name it in [`FaultKind`], make it in one of those modules, and say in `check` what it excuses.
 
+pub(crate) mod failover;
 mod hang;
 mod machine;
 mod outage;
@@ -72,6 +73,7 @@ enum Round {
     RebootInTurn,
     CutAllPower,
     LoseHostForGood,
+    FailHostOver,
 }
 
 /// Each kind of round, the kind of fault that it is there for, and its weights in the usual mix and
@@ -189,6 +191,7 @@ impl<'a> Nemesis<'a> {
             Round::FillRegistry => self.fill_registry(random),
             Round::RebootInTurn => self.reboot_in_turn(random),
             Round::CutAllPower => self.cut_all_power(random),
+            Round::FailHostOver => self.fail_host_over(random),
             Round::LoseHostForGood => self.lose_host_for_good(random),
         }?;
         self.log(&format!("{round:?} leaves {aftermath:?}"))?;
@@ -217,7 +220,7 @@ impl<'a> Nemesis<'a> {
     /// shares an agent's device does so when that device is full or fails.
     pub(crate) fn revive(&self, node: &Node) -> Result<()> {
         if let Some(status) = node.exit_status() {
-            if node.role() != Role::Etcd || self.mix == Mix::Usual {
+            if node.role() != Role::Etcd || self.mix != Mix::Rollbacks {
                 self.harness
                     .surprise(format!("{} ended by itself: {status}", node.name()));
             }
@@ -233,6 +236,13 @@ impl<'a> Nemesis<'a> {
     }
 
     fn choose_round(&self, random: &mut Rng) -> Round {
+        if self.mix == Mix::Failovers {
+            return if random.bool() {
+                Round::FailHostOver
+            } else {
+                Round::Storm
+            };
+        }
         let has_etcd = self.cluster.with_role(Role::Etcd).next().is_some();
         let wanted = ROUNDS.into_iter().filter(|(round, kind, ..)| {
             let needs_etcd = matches!(
@@ -243,7 +253,7 @@ impl<'a> Nemesis<'a> {
                 && kind.map_or_else(|| self.wants_storms(), |kind| self.wants(kind))
         });
         let weights = wanted.map(|(round, _, usual, rollbacks)| match self.mix {
-            Mix::Usual => (round, usual),
+            Mix::Usual | Mix::Failovers => (round, usual),
             Mix::Rollbacks => (round, rollbacks),
         });
         weighted(weights, random).unwrap_or(Round::Storm)
