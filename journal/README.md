@@ -21,6 +21,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [large-writes](large-writes.md) | why moves of thin disks under 32 MiB writes never ended; a trip back that survives a crash |
 | [forwarding](forwarding.md) | forwarded requests are paced, and no sender runs a link into debt |
 | [verification](verification.md) | `disk verify` holds no lock, and repairs only on request; a guest's wait for a sync standby is bounded |
+| [host-failover](host-failover.md) | a stored order; a VM's promotions are held until all its standbys have fenced; when automatic failover holds back |
+| [mending-and-scrubbing](mending-and-scrubbing.md) | a lost standby is replaced before it is retired; scrubs run in slices; what a repair keeps |
 | [data-path](data-path.md) | direct or cached I/O, huge pages, io_uring; the rivals are in f142a75 and 9c090a1 |
 | [compression](compression.md) | LZ4 and the levels of zstd on realistic images; a budget of idle CPU time for each host; the rivals are 3d804c2 and c9b753a |
 | [lanes](lanes.md) | one ordered stream over several connections; aws-lc-rs; checkpoints that scale with the link |

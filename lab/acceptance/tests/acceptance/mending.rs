@@ -170,6 +170,7 @@ fn a_disk_whose_standby_was_on_a_removed_host_gets_one_of_the_same_mode() -> Res
         cluster.operate("host cordon cedar")?;
         cluster.node("birch").kill();
         await_alert(cluster, "standby_lost", "no host can take it")?;
+        await_alert(cluster, "host_down", "birch")?;
         cluster.operate("host remove birch")?;
         await_standby(cluster, "db", Value::is_null)?;
 
