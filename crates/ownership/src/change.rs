@@ -201,6 +201,7 @@ pub enum Change {
     Backup(BackupChange),
     /// Fences the host's attachment, if it has one. The host keeps its socket, so that a guest which
     /// still runs there gets errors and does not hang.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     Fence(HostName),
 }
 

@@ -51,9 +51,9 @@ fn measure(cluster: &Cluster, options: &Options, size_mib: u64) -> Result<Figure
     let cli = cluster.cli();
     let disks = in_parallel(0..options.disks, |number| {
         let content = Content::full(size_mib, number);
-        let disk = Imported::new(cluster, &format!("disk-{number}"), FAILING, &content)?;
         let vm = number / options.disks_per_vm;
-        cli.run(&["disk", "set", &disk.name, "--vm", &format!("vm-{vm}")])?;
+        let (name, flags) = (format!("disk-{number}"), ["--vm", &format!("vm-{vm}")]);
+        let disk = Imported::with_flags(cluster, &name, FAILING, &content, &flags)?;
         let to = STANDBYS[usize::from(vm % 2 == 1)];
         cli.standby_add(&disk.name, &["--to", to, "--sync"])?;
         cli.wait_for_standby(&disk.name, StandbyState::Current)?;

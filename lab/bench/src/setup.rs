@@ -218,10 +218,23 @@ impl<'a> Imported<'a> {
         host: &str,
         content: &Content,
     ) -> Result<Self> {
+        Self::with_flags(cluster, name, host, content, &[])
+    }
+
+    /// Like `new`, with further `flags` for `disk import`.
+    pub(crate) fn with_flags(
+        cluster: &'a Cluster,
+        name: &str,
+        host: &str,
+        content: &Content,
+        flags: &[&str],
+    ) -> Result<Self> {
         let node = cluster.node(host);
         let path = node.import_dir().join(name);
         content.write(&path)?;
-        cluster.cli().disk_import(name, &path, host)?;
+        let file = path.to_string_lossy();
+        let command = ["disk", "import", name, "--path", &file, "--host", host];
+        cluster.cli().run(&[&command, flags].concat())?;
         Ok(Self {
             cluster,
             name: name.into(),

@@ -54,7 +54,7 @@ impl Nemesis<'_> {
         let mut owned = self.views();
         owned.retain(|view| view.owner == node.name());
         self.protect(&owned);
-        let is_vm = random.bool() && owned.iter().all(|view| self.label(view, "vm"));
+        let is_vm = random.bool() && owned.iter().all(|view| self.label(view, &["--vm", "vm"]));
 
         let kinds = [
             FaultKind::Kill,
@@ -101,13 +101,13 @@ impl Nemesis<'_> {
         };
         // An evacuation would end the moves of all disks with one label together.
         let is_alone = |view: &Disk| {
-            self.label(view, &view.name)
+            self.label(view, &["--no-vm"])
                 || self
                     .harness
                     .view(&view.name)
                     .is_err_and(|it| it.is_refusal())
         };
-        wait_until("the disks' labels to be changed", AUTOMATIC_TIMEOUT, || {
+        wait_until("the disks' labels to be removed", AUTOMATIC_TIMEOUT, || {
             Ok(owned.iter().all(is_alone))
         })?;
         Ok(aftermath)
@@ -121,10 +121,10 @@ impl Nemesis<'_> {
         .collect()
     }
 
-    fn label(&self, disk: &Disk, vm: &str) -> bool {
+    fn label(&self, disk: &Disk, flags: &[&str]) -> bool {
         let set = self
             .harness
-            .ask(|cli| cli.run(&["disk", "set", &disk.name, "--vm", vm]));
+            .ask(|cli| cli.run(&[&["disk", "set", &disk.name], flags].concat()));
         set.value.is_ok()
     }
 
