@@ -95,3 +95,10 @@ fn guests_that_follow_their_disks_lose_nothing_across_handoffs() {
         assert_eq!(figures["handoffs"], 6.0);
     }
 }
+
+#[test]
+fn a_host_is_failed_over_with_every_acknowledged_write_checked() {
+    for figures in bench("failover --disks=4 --scale=0.1 --guest-mb-s=1") {
+        assert_eq!(figures["disks_promoted"], 4.0);
+    }
+}

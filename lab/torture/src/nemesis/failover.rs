@@ -25,8 +25,8 @@ pub(crate) const CONTROLLER_FLAGS: [&str; 3] = [
 ];
 /// How long an automatic failover may take from the start of the fault.
 const AUTOMATIC_TIMEOUT: Duration = Duration::from_secs(35);
-/// How long the round waits for the standbys that it has added. It goes on in any case.
-const PROTECTION_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long the round waits for new standbys, or to remove its labels. It goes on in any case.
+const SETUP_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// What `failover` prints.
 #[derive(Deserialize)]
@@ -43,7 +43,7 @@ struct Refused {
 }
 
 impl Nemesis<'_> {
-    /// In half of these rounds, all of the host's disks belong to one VM.
+    /// In half of these rounds, the host's disks belong to one VM.
     pub(super) fn fail_host_over(&self, random: &mut Rng) -> Result<Aftermath> {
         self.harness.stop_operators();
         self.harness.await_stopped_operators();
@@ -54,7 +54,14 @@ impl Nemesis<'_> {
         let mut owned = self.views();
         owned.retain(|view| view.owner == node.name());
         self.protect(&owned);
-        let is_vm = random.bool() && owned.iter().all(|view| self.label(view, &["--vm", "vm"]));
+        // A disk that is moving cannot be labelled.
+        let vm = format!("vm-{}", self.harness.now());
+        let wants_vm = random.bool();
+        let labelled = owned
+            .iter()
+            .take_while(|view| wants_vm && self.label(view, &["--vm", &vm]));
+        let labelled = Vec::from_iter(labelled);
+        let is_vm = !labelled.is_empty();
 
         let kinds = [
             FaultKind::Kill,
@@ -67,7 +74,7 @@ impl Nemesis<'_> {
         let before = self.views();
         let strikes_controller = random.u8(..4) == 0;
         let printed = if !strikes_controller && random.u8(..4) == 0 {
-            self.await_automatic_failover(node, is_vm);
+            self.await_automatic_failover(node, &vm);
             None
         } else {
             self.order_failover(node, strikes_controller, random)?
@@ -81,8 +88,8 @@ impl Nemesis<'_> {
             printed.as_ref(),
             is_exact,
         );
-        if let Some(printed) = printed.filter(|_| is_vm && !strikes_controller) {
-            let of_vm = |disk: &String| owned.iter().any(|view| view.name == *disk);
+        if let Some(printed) = printed.filter(|_| !strikes_controller) {
+            let of_vm = |disk: &String| labelled.iter().any(|view| view.name == *disk);
             let refused = printed.refused.iter().find(|it| of_vm(&it.disk));
             if let Some((promoted, refused)) =
                 printed.promoted.iter().find(|it| of_vm(it)).zip(refused)
@@ -100,16 +107,17 @@ impl Nemesis<'_> {
             ..self.aftermath(None)
         };
         // An evacuation would end the moves of all disks with one label together.
-        let is_alone = |view: &Disk| {
-            self.label(view, &["--no-vm"])
-                || self
-                    .harness
-                    .view(&view.name)
-                    .is_err_and(|it| it.is_refusal())
-        };
-        wait_until("the disks' labels to be removed", AUTOMATIC_TIMEOUT, || {
-            Ok(owned.iter().all(is_alone))
-        })?;
+        may_fail(wait_until(
+            "the labels to be removed",
+            SETUP_TIMEOUT,
+            || {
+                Ok(labelled
+                    .iter()
+                    .filter(|view| !self.label(view, &["--no-vm"]))
+                    .count()
+                    == 0)
+            },
+        ));
         Ok(aftermath)
     }
 
@@ -137,7 +145,7 @@ impl Nemesis<'_> {
                     .order(name, order, |cli| cli.standby_add(name, &["--sync"])),
             );
         }
-        may_fail(wait_until("the standbys", PROTECTION_TIMEOUT, || {
+        may_fail(wait_until("the standbys", SETUP_TIMEOUT, || {
             let mut standbys = self.views().into_iter().filter_map(|view| view.standby);
             Ok(standbys.all(|standby| standby.state == StandbyState::Current))
         }));
@@ -173,7 +181,7 @@ impl Nemesis<'_> {
     }
 
     /// Waits until every disk that can be promoted has left `node`, and checks that no other disk has.
-    fn await_automatic_failover(&self, node: &Node, is_vm: bool) {
+    fn await_automatic_failover(&self, node: &Node, vm: &str) {
         // By then no request of the host is still on its way, and the standbys have reported.
         sleep_ms(6000);
         let mut owned = self.views();
@@ -182,8 +190,9 @@ impl Nemesis<'_> {
             (view.standby.as_ref())
                 .is_some_and(|it| it.mode == StandbyMode::Sync && it.other["can_promote"] == true)
         };
-        let must_leave =
-            |view: &Disk| can_promote(view) && (!is_vm || owned.iter().all(can_promote));
+        let is_of_vm = |view: &Disk| view.other["vm"] == vm;
+        let can_vm_leave = owned.iter().filter(|view| is_of_vm(view)).all(can_promote);
+        let must_leave = |view: &Disk| can_promote(view) && (can_vm_leave || !is_of_vm(view));
         let has_left = |view: &Disk| {
             self.harness
                 .view(&view.name)
@@ -193,11 +202,7 @@ impl Nemesis<'_> {
             sleep_ms(200);
             Ok(owned.iter().filter(|view| must_leave(view)).all(has_left))
         });
-        if left.is_err()
-            || owned
-                .iter()
-                .any(|view| !can_promote(view) && has_left(view))
-        {
+        if left.is_err() || owned.iter().any(|view| !must_leave(view) && has_left(view)) {
             let now = self.views();
             (self.harness).surprise(format!(
                 "an automatic failover turned {owned:?} into {now:?}"
