@@ -49,6 +49,9 @@ An imported disk goes back into its file, if the final checkpoint shows that not
 
 A return gives way to a new evacuation of its hosts, and goes ahead of a preparation. A disk that has come back once is not fetched again if an operator moves it away.
 
+The first version got that order wrong in three ways, which reading and directed tests found, and torture did not. A return that waited for its host made the controller refuse to evacuate
+the disk's present owner. A prepared move could keep a standby from returning for good. And while only a disk's standby was returning, a preparation's move of that disk was stored as the return's.
+
 ## How it is checked
 
 `lab/acceptance/tests/acceptance/returns.rs` has a story for each of the cases above but the oversized record, and counts how many records were used. The simulation returns copies at random

@@ -338,7 +338,10 @@ pub(crate) fn planner_input_from(
                 .standby_must_leave = true;
         }
     }
-    add_returns(cluster, &mut disks);
+    // A return that is waiting for its host is no reason to refuse a new evacuation.
+    if proposed.is_none() {
+        add_returns(cluster, &mut disks);
+    }
     (sites, disks.into_values().collect())
 }
 

@@ -68,6 +68,7 @@ pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
     round.promote_standbys(&groups);
     round.admit(&groups);
     round.settle_background_replacements();
+    round.make_way_for_returning_standbys();
     round.rehome_standbys();
 
     let alone = (0..round.disks.len()).map(|index| vec![index]);

@@ -300,6 +300,13 @@ impl Sites {
 }
 
 impl Disk {
+    /// Whether a move to `host` would keep the standby from returning. It would either take the
+    /// standby's new place, or be a promotion, during which no standby is replaced.
+    pub(super) fn would_hold_up_returning_standby(&self, host: &HostName) -> bool {
+        let home = self.standby_home.as_ref();
+        home.is_some_and(|home| home == host || self.standby.as_ref() == Some(host))
+    }
+
     /// The load that the guest puts on its host's device, expressed as the bytes per second of a
     /// plain copy that would cost the same.
     pub fn load(&self) -> f64 {

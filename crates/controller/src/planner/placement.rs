@@ -209,6 +209,7 @@ fn is_occupied(disk: &Disk, host: &HostName, purpose: Purpose) -> bool {
     (disk.replacement.as_ref() == Some(host) && !is_returning)
         || match purpose {
             Purpose::Standby => is_standby || is_destination,
+            Purpose::Move if disk.would_hold_up_returning_standby(host) => true,
             Purpose::Move if disk.standby_differs => is_standby,
             // A new move may go to the standby's host, but an existing move cannot be redirected
             // there.

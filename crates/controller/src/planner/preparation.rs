@@ -66,6 +66,19 @@ impl Round {
         }
     }
 
+    /// Withdraws each prepared move that keeps its disk's standby from returning.
+    pub(super) fn make_way_for_returning_standbys(&mut self) {
+        for index in 0..self.disks.len() {
+            let disk = &self.disks[index];
+            if let Some((job, home)) = disk.job.as_ref().zip(disk.standby_home.as_ref())
+                && disk.would_hold_up_returning_standby(&job.to)
+            {
+                let reason = format!("the disk's standby is returning to {home}");
+                self.withdraw(&vec![index], &reason);
+            }
+        }
+    }
+
     fn withdraw(&mut self, group: &Group, reason: &str) {
         for &index in group {
             if (self.disks[index].job.as_ref()).is_some_and(|job| job.background) {

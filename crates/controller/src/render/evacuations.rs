@@ -127,10 +127,11 @@ pub(crate) fn dry_run(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation 
         state: EvacuationState::Planned,
         bytes_remaining: planner::bytes_left(&sites, &plan.disks),
         seconds_left: planner::seconds_left(&sites, &plan.disks),
+        // What other evacuations are waiting for does not block this one.
+        blocked: unplaced.collect(),
         ..evacuation(cluster, entry)
     };
     planned.moves.extend(queued);
-    planned.blocked.extend(unplaced);
     planned
 }
 

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use tidewater_ownership::{Change, HostName, Move};
+use tidewater_ownership::{Change, DiskId, HostName, Move};
 use tidewater_registry::Revision;
 use tokio::time::{Instant, sleep};
 
@@ -71,17 +71,14 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
                 .iter()
                 .map(|(disk, wait)| (*disk, wait.to_string())),
         );
-        let returns: HashMap<_, _> = controller.read(|cluster| {
-            let returning = decide::returning_disks(cluster).into_iter();
-            (returning.map(|(disk, (entry, _))| (disk, entry.id.clone()))).collect()
-        });
+        let returns = controller.read(|cluster| returns_of(cluster, &plan.disks));
         for together in &plan.decisions {
             let update = controller.read(|cluster| {
                 together
                     .iter()
                     .try_fold(cluster.new_update(), |update, decision| {
-                        let return_id = returns.get(&decision.disk);
-                        carry_out(cluster, as_of, update, decision, return_id)
+                        let returning = returns.get(&decision.disk);
+                        carry_out(cluster, as_of, update, decision, returning)
                     })
             });
             match update {
@@ -125,15 +122,34 @@ fn planner_input_if_due(controller: &Controller) -> Option<(Revision, (Sites, Ve
     })
 }
 
+/// A return that wants to change one disk.
+struct Returning {
+    id: String,
+    /// False while it is bringing back only the disk's standby. The disk may then have a move of a
+    /// preparation.
+    moves_disk: bool,
+}
+
+/// The return that each of the `planned` disks is part of, for those that are part of one.
+fn returns_of(cluster: &Cluster, planned: &[Disk]) -> HashMap<DiskId, Returning> {
+    let returning = decide::returning_disks(cluster);
+    let of_disk = |disk: &Disk| {
+        let id = returning.get(&disk.id)?.0.id.clone();
+        let moves_disk = disk.home.is_some();
+        Some((disk.id, Returning { id, moves_disk }))
+    };
+    planned.iter().filter_map(of_disk).collect()
+}
+
 /// Adds one of the planner's decisions to `update`. It fails if the disk or its evacuation has
-/// changed since the revision `as_of`, which the plan was made from. That evacuation is the return
-/// `return_id`, if there is one, and otherwise the one that covers the owner's host.
+/// changed since the revision `as_of`, which the plan was made from. The disk's move belongs to its
+/// return if that is bringing the disk itself back, and otherwise to the evacuation of the owner's host.
 fn carry_out(
     cluster: &Cluster,
     as_of: Revision,
     update: RegistryUpdate,
     decision: &Decision,
-    return_id: Option<&String>,
+    returning: Option<&Returning>,
 ) -> ApiResult<RegistryUpdate> {
     let outdated = || ApiError::conflict("it has just changed, and is being planned again");
     let record = cluster.catalog.disks.get(&decision.disk);
@@ -148,11 +164,13 @@ fn carry_out(
             waiting.reason
         )));
     }
-    let evacuation = match return_id {
-        Some(id) => cluster.catalog.evacuations.get(id),
-        None => cluster.catalog.evacuation_of(&record.owner.host),
+    let its_return = returning.and_then(|it| cluster.catalog.evacuations.get(&it.id));
+    let evacuation = match returning.is_some_and(|it| it.moves_disk) {
+        true => its_return,
+        false => cluster.catalog.evacuation_of(&record.owner.host),
     };
-    let evacuation = evacuation.filter(|evacuation| evacuation.version <= as_of);
+    let [evacuation, its_return] =
+        [evacuation, its_return].map(|entry| entry.filter(|it| it.version <= as_of));
     let mut changes = Vec::new();
     let mut job_id = record.moving.as_ref().map(|job| job.id);
     for step in &decision.steps {
@@ -192,10 +210,8 @@ fn carry_out(
     }
     // This condition ensures that nothing is started or admitted after an operator has been told
     // that the evacuation is paused or cancelled.
-    let update = match evacuation {
-        Some(evacuation) => update.expect(evacuation.id.as_str(), Some(evacuation)),
-        None => update,
-    };
+    let entries = evacuation.into_iter().chain(its_return);
+    let update = entries.fold(update, |update, it| update.expect(it.id.as_str(), Some(it)));
     decide::revise_within(cluster, update, record, &changes, None)
 }
 

@@ -89,6 +89,14 @@ fn ensure_returned(cluster: &Cluster, guest: &Guest, records_used: usize) -> Res
     Ok(())
 }
 
+/// Kills ash, and waits until it is shown as down.
+fn kill_ash(cluster: &Cluster) -> Result<()> {
+    cluster.node("ash").kill();
+    wait_until("ash to be down", TIMEOUT, || {
+        Ok(cluster.cli().hosts()?.iter().any(|host| !host.up))
+    })
+}
+
 fn is_cordoned(cluster: &Cluster, name: &str) -> Result<bool> {
     let hosts = cluster.cli().hosts()?;
     let host = hosts.iter().find(|host| host.name == name);
@@ -186,10 +194,7 @@ fn a_return_waits_for_its_host_and_gives_way_to_another_evacuation_of_it() -> Re
         cluster.move_to("db", "ash")?;
         ensure!(again.moves.is_empty(), "{again:?}");
         let id = evacuate(cluster, &guest)?;
-        cluster.node("ash").kill();
-        wait_until("ash to be down", TIMEOUT, || {
-            Ok(cluster.cli().hosts()?.iter().any(|host| !host.up))
-        })?;
+        kill_ash(cluster)?;
         let waiting = cluster.operate(&format!("evacuation return {id}"))?;
         let reason = waiting["blocked"][0]["reason"].as_str();
         ensure!(
@@ -477,4 +482,61 @@ fn a_return_goes_ahead_of_a_preparation_of_the_host_that_it_leaves() -> Result<(
         })?;
     }
     Ok(())
+}
+
+/// Empties ash of a protected disk, which goes to its standby on cedar. Returns the evacuation's id.
+fn hand_to_standby(cluster: &Cluster, guest: &Guest) -> Result<String> {
+    cluster.cli().standby_add("db", &["--to", "cedar"])?;
+    (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+    let id = evacuate(cluster, guest)?;
+    assert_eq!(owner(cluster)?, "cedar");
+    Ok(id)
+}
+
+#[test]
+fn a_preparation_that_is_ordered_while_a_return_waits_makes_only_background_moves() -> Result<()> {
+    run_scenario(three_hosts()?.host("dogwood", "south"), |cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let id = hand_to_standby(cluster, &guest)?;
+        kill_ash(cluster)?;
+        cluster.operate(&format!("evacuation return {id}"))?;
+        let prepared = (cluster.cli()).evacuate(&["--host", "cedar", "--prepare", "--wait"])?;
+        let job = &prepared.moves[0].other;
+        assert_eq!(job["evacuation"], prepared.id);
+        assert_eq!(job["background"], true);
+
+        cluster.node("ash").start()?;
+        return_and_wait(cluster, &id)?;
+        cluster.ensure_owner("db", "ash", &guest)
+    })
+}
+
+#[test]
+fn a_prepared_move_makes_way_for_a_standby_that_returns_to_its_destination() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let id = hand_to_standby(cluster, &guest)?;
+        cluster.operate("host uncordon ash")?;
+        let prepared = (cluster.cli()).evacuate(&["--host", "cedar", "--prepare", "--wait"])?;
+        assert_eq!(prepared.moves[0].to.as_deref(), Some("ash"));
+
+        return_and_wait(cluster, &id)?;
+        cluster.ensure_owner("db", "ash", &guest)
+    })
+}
+
+#[test]
+fn a_return_that_waits_for_its_host_holds_up_no_evacuation_of_the_disks_owner() -> Result<()> {
+    with_cluster(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let id = evacuate(cluster, &guest)?;
+        let away = owner(cluster)?;
+        kill_ash(cluster)?;
+        cluster.operate(&format!("evacuation return {id}"))?;
+        cluster.cli().evacuate(&["--host", &away, "--wait"])?;
+
+        cluster.node("ash").start()?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest, 1)
+    })
 }

@@ -109,5 +109,6 @@ pub(super) fn has_given_way(
     let is_returning = returns.iter().any(|(host, _)| **host != job.from);
     says("took its place") && (was_ordered("move start") || is_returning)
         || says("was chosen for the disk's standby") && was_ordered("standby add")
+        || says("the disk's standby is returning") && !returns.is_empty()
         || job.to.as_ref().is_some_and(is_evacuated)
 }

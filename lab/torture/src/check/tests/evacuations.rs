@@ -79,17 +79,20 @@ fn a_returns_move_ends_only_if_its_destination_is_evacuated_after_the_return() {
 }
 
 #[test]
-fn a_return_replaces_only_a_prepared_move() {
-    let abort = |background| {
+fn only_a_prepared_move_gives_way_to_a_return_and_only_to_one_that_was_ordered() {
+    let abort = |error, outcome, background| {
         breaches(|scenario| {
             show_prepared(scenario, "ready", None, background);
-            scenario.order(Order::Return("cedar".into()), Outcome::Done);
-            let error = Some("move 7 took its place");
-            show_prepared(scenario, "aborted", error, background);
+            scenario.order(Order::Return("cedar".into()), outcome);
+            show_prepared(scenario, "aborted", Some(error), background);
         })
     };
-    assert_eq!(abort(true), []);
-    assert_eq!(abort(false), [MoveFaked]);
+    for error in ["move 7 took its place", "the disk's standby is returning"] {
+        assert_eq!(abort(error, Outcome::Done, true), []);
+        assert_eq!(abort(error, Outcome::Done, false), [MoveFaked]);
+        let refused = Outcome::Refused(String::new());
+        assert_eq!(abort(error, refused, true), [MoveFaked]);
+    }
 }
 
 #[test]
