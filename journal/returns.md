@@ -29,6 +29,7 @@ A wrong record would corrupt the disk silently, so both ends must name the same 
 image's inode and the time of its last change (`volume/volume/final_checkpoint.rs`). In each of these cases the return compares hashes instead:
 
 - The old host crashed before it stored the final checkpoint. An evacuation waits up to 10 s for that before it ends, and the host is not called safe meanwhile.
+- The old copy was a standby in the middle of a catch-up, so its checkpoint covers blocks that are not in its image.
 - The old image was written, replaced or put back from a backup, or its host was reverted to another time.
 - The new owner's files were restored, or its standby took the disk from it in a failover.
 - The disk moved on again, and its record was too large to pass on. The guest is paused while records are sent, so they are limited to 1 MiB, or about 350,000 scattered blocks.
@@ -54,5 +55,5 @@ the disk's present owner. A prepared move could keep a standby from returning fo
 
 ## How it is checked
 
-`lab/acceptance/tests/acceptance/returns.rs` has a story for each of the cases above but the oversized record, and counts how many records were used. The simulation returns copies at random
+`lab/acceptance/tests/acceptance/returns.rs` has a story for most of the cases above, and counts how many records were used. The simulation returns copies at random
 under power cuts, and torture returns evacuations under all its faults. `tidewater-bench return` measures the time and the bytes read.

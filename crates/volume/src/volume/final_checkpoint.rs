@@ -80,10 +80,14 @@ impl Volume {
         let early_blocks = self.replica.early_blocks()?;
         let state = self.state.get();
         // A standby's checkpoint may cover a catch-up that is staged beside the image.
+        if state.staging != Staging::Nothing {
+            tracing::info!("a catch-up is unfinished, so a return will compare hashes");
+            return Ok(());
+        }
         let own = state.checkpoint.filter(|_| state.point.is_some());
         let checkpoint = handed_over
             .or(own.filter(|_| state.epochs.won == Epoch::UNINITIALIZED))
-            .filter(|_| state.staging == Staging::Nothing && state.intents.is_none());
+            .filter(|_| state.intents.is_none());
         // Without a sync counter, nothing would show that the image's own file system was rolled back.
         let hides_rollback = self.image.has_sync_counter() && state.sync_counter == 0;
         let Some((checkpoint, image)) = checkpoint.zip(self.image_version()) else {

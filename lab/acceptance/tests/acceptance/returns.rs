@@ -416,24 +416,29 @@ fn a_standby_returns_with_only_its_changes() -> Result<()> {
 
 #[test]
 fn a_protected_disk_and_its_standby_end_where_they_began() -> Result<()> {
-    with_cluster(|cluster| {
-        let (_, guest) = import(cluster)?;
-        cluster.cli().standby_add("db", &["--to", "cedar"])?;
-        cluster
-            .cli()
-            .wait_for_standby("db", StandbyState::Current)?;
-        let id = evacuate(cluster, &guest)?;
-        cluster.node("ash").restart()?;
-        change(cluster, &guest)?;
+    for is_guest_busy in [false, true] {
+        with_cluster(|cluster| {
+            let (_, guest) = import(cluster)?;
+            cluster.cli().standby_add("db", &["--to", "cedar"])?;
+            (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+            let id = match is_guest_busy {
+                true => evacuate(cluster, &guest)?,
+                false => cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id,
+            };
+            // The standby on ash is replaced so soon that it may still be catching up with the guest.
+            let log = cluster.node("ash").log()?;
+            let has_record = !(is_guest_busy && log.contains("a catch-up is unfinished"));
+            cluster.node("ash").restart()?;
+            change(cluster, &guest)?;
 
-        return_and_wait(cluster, &id)?;
-        assert_eq!(standby_host(cluster)?, "cedar");
-        cluster
-            .cli()
-            .wait_for_standby("db", StandbyState::Current)?;
-        cluster.operate("disk verify db")?;
-        ensure_returned(cluster, &guest, 1)
-    })
+            return_and_wait(cluster, &id)?;
+            assert_eq!(standby_host(cluster)?, "cedar");
+            (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+            cluster.operate("disk verify db")?;
+            ensure_returned(cluster, &guest, usize::from(has_record))
+        })?;
+    }
+    Ok(())
 }
 
 #[test]
