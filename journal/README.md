@@ -56,6 +56,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [tls](tls.md) | identity |
 | [authorization](authorization.md) | what one host may make another do |
 | [import](import.md) | what `disk import` refuses, the locks that keep QEMU out, and the reader of qcow2 |
+| [templates](templates.md) | a new disk is filled from a snapshot of its template before it is a copy; sharing blocks |
 | [reverted-images](reverted-images.md) | an imported image on a volume of its own carries a counter, so that a revert is noticed |
 | [package](package.md) | testing the package under real systemd; doing without `openat2` |
 | [clocks](clocks.md) | lag without a wall clock, and what else a wrong clock can do |

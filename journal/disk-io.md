@@ -33,4 +33,5 @@ for each disk, or 1.2 million for 40,000 disks. Buckets a factor of two apart wo
 
 ## What it costs
 
-Each request reads the clock twice and makes three atomic additions. A disk without limits pays one atomic load for them.
+Each request reads the clock twice and makes three atomic additions. Those took 70 ns in a loop of their own, which is 0.5% of a core at 75,000 requests
+a second. The serving benchmark was not repeated. A disk without limits pays one atomic load for them.

@@ -26,7 +26,7 @@ pub(crate) static SEND: ThreadPool = ThreadPool::new("send", 8, 12);
 /// Receives streams from owners. These threads sync standbys' journals themselves, so there are more.
 /// A stream that decompresses uses four helpers.
 pub(crate) static RECEIVE: ThreadPool = ThreadPool::new("receive", 16, 8);
-/// Sends a standby's data to an owner that is being rebuilt from it, which is rare.
+/// Sends a standby's data to an owner that is being rebuilt from it, and a template's to a new disk.
 pub(crate) static LEND: ThreadPool = ThreadPool::new("lend", 8, 8);
 /// Copies the first contents of new disks. Each has up to eight reads and one write under way.
 pub(crate) static FILL: ThreadPool = ThreadPool::new("fill", 4, 12);

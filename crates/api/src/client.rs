@@ -197,7 +197,7 @@ impl Client {
             .await
     }
 
-    /// Makes a thin disk of zeroes, and waits until its owner has claimed it.
+    /// Makes a thin disk of zeroes or a copy of a template, and waits until its owner has claimed it.
     pub async fn create_disk(&self, request: &CreateDisk) -> ClientResult<Disk> {
         self.send(Method::POST, "/v1/disks", request).await
     }

@@ -23,6 +23,11 @@ pub const DISK_BYTES_MAX: u64 = 64 << 40;
 /// this maximum when a server states none.
 pub const PAYLOAD_BYTES_MAX: u32 = 32 << 20;
 
+/// Returns whether a disk can have this size.
+pub fn is_disk_size(size_bytes: u64) -> bool {
+    (1..=DISK_BYTES_MAX).contains(&size_bytes) && size_bytes.is_multiple_of(SECTOR_BYTES)
+}
+
 /// A disk as one guest connection sees it.
 ///
 /// A connection's requests all run on one thread, which it may share with a few other connections. So

@@ -130,6 +130,14 @@ pub enum Origin {
         /// The image's path on the first copy's host.
         path: PathBuf,
     },
+    /// The data is that of another disk at one instant. The two are independent afterwards.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Template {
+        /// The disk to copy.
+        disk: DiskId,
+        /// Its name, by which its owner is looked up.
+        name: DiskName,
+    },
 }
 
 /// One copy of a disk, and the host that stores it.
@@ -574,7 +582,7 @@ impl DiskRecord {
 
     /// Returns whether the disk is still being created, from data that takes a while to copy.
     pub fn is_being_filled(&self) -> bool {
-        let is_copied = matches!(self.origin, Origin::Qcow2 { .. });
+        let is_copied = matches!(self.origin, Origin::Qcow2 { .. } | Origin::Template { .. });
         is_copied && self.epoch == Epoch::UNINITIALIZED && !self.deleted
     }
 

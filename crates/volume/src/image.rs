@@ -363,19 +363,19 @@ impl Image {
         if self.has_blocks(bytes.clone())? {
             return Ok(());
         }
-        match self
-            .reserve
-            .refill()
-            .and_then(|()| self.file.allocate(bytes))
-        {
+        let allocate = |()| match self.file.is_shared(&bytes) {
+            true => self.file.unshare(bytes),
+            false => self.file.allocate(bytes),
+        };
+        match self.reserve.refill().and_then(allocate) {
             // Nothing can be promised on such a file system, but it must still take writes.
             Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
             result => result,
         }
     }
 
-    /// Whether every block of `bytes` holds data. This asks about each block, because a search for
-    /// the next hole may walk the whole file.
+    /// Whether every block of `bytes` holds data that no other file shares. This asks about each block,
+    /// because a search for the next hole may walk the whole file.
     pub(crate) fn has_blocks(&self, bytes: ByteRange) -> io::Result<bool> {
         for block in BlockRange::covering(bytes.clone()).numbers() {
             let offset = bytes.start.max(block * BLOCK_BYTES);
@@ -383,7 +383,7 @@ impl Image {
                 return Ok(false);
             }
         }
-        Ok(true)
+        Ok(!self.file.is_shared(&bytes))
     }
 
     /// Punches a hole. Part of a block cannot become a hole, so it is overwritten like any data.

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use crate::drive_queue::{CopyQueue, DriveQueue};
 use crate::image::Image;
+use crate::replica::SnapshotReader;
 use crate::storage::Directory;
+use crate::units::{ByteRange, pieces};
 use crate::write_op::WriteOp;
 
 /// An image in a directory that holds no copy yet. Every method blocks.
@@ -40,11 +42,35 @@ impl NewImage {
     /// Makes `writes`. It fails before the file system is full, when that has no more free space than
     /// its reserve, because the guests of thin disks would get errors too.
     pub fn write(&self, writes: &[WriteOp]) -> io::Result<()> {
-        let data_bytes: u64 = writes.iter().map(|it| it.payload().len() as u64).sum();
-        if self.directory.free_bytes()? < self.directory.reserve().wanted_bytes() + data_bytes {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
+        self.expect_room(writes.iter().map(|it| it.payload().len() as u64).sum())?;
         self.image.apply_in_turns(writes, &self.turns)
+    }
+
+    /// Gives `bytes`, which are whole blocks, the contents that `snapshot` sees, by sharing the blocks
+    /// of its image. After an error, which is certain on a file system that cannot share, `bytes` may
+    /// hold anything until [`NewImage::erase`].
+    pub fn share(&self, snapshot: &SnapshotReader, bytes: ByteRange) -> io::Result<()> {
+        self.expect_room(0)?;
+        (self.image.file()).share_from(snapshot.image().file(), bytes.clone())?;
+        // A block is saved before it changes. So each one that was shared too late is listed by now,
+        // unless the reader has been disconnected.
+        for piece in (snapshot.saved_in(&bytes)).flat_map(|run| pieces(run, 1 << 20)) {
+            let data = snapshot.read(piece.clone()).map_err(io::Error::other)?;
+            self.write(&Vec::from_iter(WriteOp::sparse(piece.start, &data.into())))?;
+        }
+        (snapshot.failure()).map_or(Ok(()), |why| Err(io::Error::other(why.to_owned())))
+    }
+
+    /// Makes `bytes` a hole again.
+    pub fn erase(&self, bytes: ByteRange) -> io::Result<()> {
+        self.image.apply(&WriteOp::zero(bytes))
+    }
+
+    fn expect_room(&self, bytes: u64) -> io::Result<()> {
+        match self.directory.free_bytes()? >= self.directory.reserve().wanted_bytes() + bytes {
+            true => Ok(()),
+            false => Err(io::ErrorKind::StorageFull.into()),
+        }
     }
 
     /// Makes the image durable. A later sync through another descriptor might not hear of a failure.

@@ -113,9 +113,10 @@ impl Population {
                 let size_bytes = self.random.u64(200..=2000) * 1_000_000_000;
                 requests.push(CreateDisk {
                     name: disk_name(host, index)?,
-                    size_bytes: size_bytes.next_multiple_of(4096),
-                    host: host.clone(),
+                    size_bytes: Some(size_bytes.next_multiple_of(4096)),
+                    host: Some(host.clone()),
                     vm: None,
+                    from: None,
                 });
             }
         }
@@ -127,14 +128,13 @@ impl Population {
         let requests = self.disks_for(hosts)?.into_iter();
         let requests = Vec::from_iter(requests.map(|request| (request, self.random.u64(..))));
         let settled = for_each(requests, async |(request, seed)| {
-            let guest = Guest::new(seed, request.size_bytes, BLOCK_BYTES, self.security.clone());
-            guest
-                .install(&self.client.create_disk(&request).await?.attach_uri)
-                .await?;
+            let disk = self.client.create_disk(&request).await?;
+            let guest = Guest::new(seed, disk.size_bytes, BLOCK_BYTES, self.security.clone());
+            guest.install(&disk.attach_uri).await?;
             Ok((
                 request.name,
                 Tenant {
-                    home: request.host,
+                    home: disk.owner,
                     is_protected: false,
                     guest,
                 },

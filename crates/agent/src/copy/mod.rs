@@ -38,6 +38,7 @@ mod report;
 mod seed;
 mod standby;
 mod task;
+mod template;
 #[cfg(test)]
 mod tests;
 mod verify;
@@ -48,4 +49,5 @@ pub(crate) use inbound::{take_lane, take_stream};
 pub(crate) use rebuild::lend_point;
 pub(crate) use report::Meters;
 pub(crate) use task::{start, stop};
+pub(crate) use template::{FrozenTemplate, lend_template};
 pub(crate) use verify::{VerifyError, scrub, verify};

@@ -293,7 +293,7 @@ impl CopyTask {
                 .volume
                 .gate()
                 .learn_attachments(&record.attachments);
-            self.set_limits(record);
+            self.set_limits();
         }
         let no_loss_since = record.map(|record| record.no_loss_since);
         let names_another_owner =
@@ -307,7 +307,11 @@ impl CopyTask {
 
     /// Applies the disk's limits, also to a replica, which may open its gate at any moment. A copy that
     /// no longer has a role has none, so that its waiting requests are refused and go to the next owner.
-    fn set_limits(&self, record: &DiskRecord) {
+    fn set_limits(&self) {
+        // The record in a late result of a compare-and-swap may have older limits than the cached one.
+        let Some(record) = self.copy.record_cache.record() else {
+            return;
+        };
         self.copy.limiter.set(match record.role(self.copy.id()) {
             Some(Role::Owner | Role::Incoming | Role::Standby) => record.io_limits,
             Some(Role::Retired | Role::Discarded) | None => IoLimits::default(),

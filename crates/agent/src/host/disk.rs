@@ -426,6 +426,7 @@ impl Disk {
                 self.make(drive, make).await
             }
             Origin::Qcow2 { path } => self.convert_qcow2(record, path).await,
+            Origin::Template { disk, name } => self.copy_template(record, disk, name, find).await,
             Origin::Recovery { from } => {
                 let source = find(from).ok_or(StoreError::SourceGone)?;
                 let drive = drives.choose(id, source.volume.image().allocated_bytes(), None)?;

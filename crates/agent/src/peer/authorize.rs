@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tidewater_mirror::LaneId;
 use tidewater_ownership::{
-    AttachmentNumber, Backup, BackupState, DiskRecord, Epoch, Position, Requester, Role,
+    AttachmentNumber, Backup, BackupState, DiskId, DiskName, DiskRecord, Epoch, Origin, Position,
+    Requester, Role,
 };
 use tidewater_transport::{ClientCertProof, Connection, Identity};
 use tokio::time::timeout;
@@ -48,6 +49,11 @@ pub(super) enum Grant {
     },
     /// Read this standby's recovery point, to rebuild the owner.
     Fetch { copy: Arc<LocalCopy>, epoch: Epoch },
+    /// Read one instant of this owner's disk, to fill the disk of `new`.
+    Template {
+        copy: Arc<LocalCopy>,
+        new: Arc<DiskRecord>,
+    },
     /// Have this standby export a backup, at this position or later.
     Backup {
         copy: Arc<LocalCopy>,
@@ -145,6 +151,10 @@ impl PeerAuthorizer {
                     position,
                 });
             }
+            PeerRequest::Template(ref name) => {
+                let new = self.check_new_disk(name, hello.disk, peer).await?;
+                return Ok(Grant::Template { copy, new });
+            }
             PeerRequest::Mirror { from, epoch, .. } | PeerRequest::Lane { from, epoch, .. } => {
                 (from, epoch)
             }
@@ -173,6 +183,22 @@ impl PeerAuthorizer {
             PeerRequest::Lane { id, .. } => Ok(Grant::Lane { copy, id }),
             _ => unreachable!("handled above"),
         }
+    }
+
+    /// Returns the record of the disk `name`, if the peer is making that disk from `template`.
+    async fn check_new_disk(
+        &self,
+        name: &DiskName,
+        template: DiskId,
+        peer: Option<&Identity>,
+    ) -> Result<Arc<DiskRecord>, PeerResponse> {
+        let located = self.host.context.locate(name).await;
+        let new = (located.map_err(|error| PeerResponse::Refused(error.to_string()))?).record;
+        let is_requested = new.is_being_filled()
+            && matches!(new.origin, Origin::Template { disk, .. } if disk == template)
+            && is_owner(peer, new.owner.copy, &new);
+        let refusal = PeerResponse::Forbidden("the registry asks for no such copy".into());
+        is_requested.then_some(new).ok_or(refusal)
     }
 
     /// Tells a disk's owner whether the guest of an attachment to this host is running.

@@ -29,6 +29,7 @@ pub(crate) struct Pacer {
     context: Arc<Context>,
     peer: HostName,
     overhead: f64,
+    class: Class,
     traffic: Arc<Traffic>,
     /// Held by the request that is paying. A connection with hundreds of requests in flight thus
     /// competes for a link as one sender, like a connection with a single request.
@@ -54,9 +55,15 @@ impl Pacer {
             context: Arc::clone(context),
             peer: peer.clone(),
             overhead,
+            class: Class::Forwarded,
             traffic,
             path: path.into(),
         }
+    }
+
+    /// Gives the traffic another priority than that of a forwarded guest.
+    pub(crate) fn in_class(self, class: Class) -> Self {
+        Self { class, ..self }
     }
 
     /// Tells the links that a guest now depends on their latency.
@@ -84,16 +91,13 @@ impl Pacer {
                     found_at: now,
                 };
             }
-            let delays = path
-                .links
-                .iter()
-                .map(|link| link.delay(Class::Forwarded, now));
+            let delays = path.links.iter().map(|link| link.delay(self.class, now));
             let delay = delays.max().unwrap_or_default();
             if delay.is_zero() {
                 let slices = path.links.iter().filter_map(|link| link.slice_bytes());
                 let slice = slices.fold(bytes, u64::min);
                 for link in &path.links {
-                    link.charge(Class::Forwarded, slice, self.overhead, now);
+                    link.charge(self.class, slice, self.overhead, now);
                     link.note_sending(slice, self.overhead, now);
                 }
                 self.traffic.paid_bytes.fetch_add(slice, Ordering::Relaxed);

@@ -15,8 +15,8 @@ use socket2::SockRef;
 use tidewater_mirror::LaneId;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
-    AttachmentNumber, BackupId, CopyId, CopyLocation, DiskId, Epoch, Gaps, HostName, Position,
-    Requester,
+    AttachmentNumber, BackupId, CopyId, CopyLocation, DiskId, DiskName, Epoch, Gaps, HostName,
+    Position, Requester,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_version::Version;
@@ -94,6 +94,10 @@ pub enum PeerRequest {
         /// The standby's snapshot must be at this position or later.
         position: Position,
     },
+    /// The host that is making this new disk wants the owner of its template to serve one instant of
+    /// that, as NBD.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Template(DiskName),
 }
 
 /// What an owner tells a replica about the disk's history, as it opens a stream.
@@ -159,6 +163,12 @@ pub enum PeerResponse {
     /// The standby takes part in the backup.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Backup,
+    /// The owner serves one instant of its disk.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Template {
+        /// The size of the disk at that instant.
+        size_bytes: u64,
+    },
 }
 
 /// Why a connection to a peer was not established.

@@ -70,6 +70,7 @@ async fn serve_grant(connection: Connection, grant: Grant, host: &Host) -> io::R
             backup,
             position,
         } => copy::export_for_owner(copy, &backup, position, connection).await,
+        Grant::Template { copy, new } => copy::lend_template(copy, new, connection).await,
         Grant::Fetch { copy, epoch } => copy::lend_point(copy, epoch, connection).await,
     }
 }

@@ -310,20 +310,27 @@ pub struct DiskFilter {
     pub prefix: Option<String>,
 }
 
-/// A request to make a thin disk of zeroes.
+/// A request to make a thin disk of zeroes, or a copy of another disk.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateDisk {
     /// A name that no other disk has.
     #[schema(value_type = String)]
     pub name: DiskName,
-    /// A multiple of 512, up to 64 TiB.
-    pub size_bytes: u64,
-    /// The host that is to own the disk.
-    #[schema(value_type = String)]
-    pub host: HostName,
+    /// A multiple of 512, up to 64 TiB. With `from` it may be left out, and must not be below that
+    /// disk's size.
+    pub size_bytes: Option<u64>,
+    /// The host that is to own the disk. By default that is the host of its VM, or else one of the
+    /// emptiest.
+    #[schema(value_type = Option<String>)]
+    pub host: Option<HostName>,
     /// Disks with one label are evacuated to one host, and hand over together.
     pub vm: Option<String>,
+    /// The template: a disk whose contents at one instant the new disk is to have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    #[schema(value_type = Option<String>)]
+    pub from: Option<DiskName>,
 }
 
 /// A request to make a disk of an existing image. A raw image is used in place.

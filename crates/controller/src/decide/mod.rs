@@ -11,6 +11,7 @@ mod grants;
 mod kept;
 pub(crate) mod mending;
 mod move_stats;
+mod new_disks;
 mod planner_input;
 mod preparation;
 mod promotion;
@@ -32,6 +33,7 @@ pub(crate) use kept::{
 pub(crate) use move_stats::{
     LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats,
 };
+pub(crate) use new_disks::{NewDisk, new_disk};
 pub(crate) use planner_input::{
     bare_sites, placements, planner_disk, planner_input, planner_input_from, sites,
 };

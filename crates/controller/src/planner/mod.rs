@@ -23,5 +23,5 @@ pub use evacuation::plan;
 pub use grants::{Demand, share_uplink};
 pub use mending::StandbyPlacer;
 pub use model::{Decision, Disk, Job, MoveStage, Order, Plan, Site, Sites, Step, Wait};
-pub use placement::{NoPlace, Purpose, place};
+pub use placement::{NoPlace, Purpose, place, place_new};
 pub use transfers::bytes_left;

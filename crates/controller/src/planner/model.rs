@@ -267,6 +267,12 @@ impl Site {
         self.free_bytes.saturating_sub(self.incoming_bytes)
     }
 
+    /// Whether a new image of `bytes` fits on one of this host's drives.
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        let fits_on_one = |drives: &Drives| drives.free_bytes.values().any(|free| *free > bytes);
+        self.room_bytes() > bytes && self.drives.as_ref().is_none_or(fits_on_one)
+    }
+
     /// Whether this host, whose name is `host`, has room for copies of all of `disks`.
     pub fn can_take(&self, host: &HostName, disks: &[&Disk]) -> bool {
         let Some(drives) = &self.drives else {

@@ -122,6 +122,31 @@ pub fn place(sites: &Sites, disk: &Disk, purpose: Purpose) -> Result<HostName, N
     place_together(sites, &[disk], purpose, &Quiet)
 }
 
+/// Chooses the host for a new disk that will have `data_bytes` from the start.
+///
+/// A thin disk takes no space yet, so the number of copies decides among hosts that are about equally
+/// full. Otherwise all new disks would go to one host.
+pub fn place_new(sites: &Sites, data_bytes: u64) -> Result<HostName, NoPlace> {
+    let mut no_place = NoPlace::default();
+    let is_candidate = |(_, site): &(&HostName, &Site)| {
+        let ruled_out = match site {
+            Site { up: false, .. } => &mut no_place.down,
+            _ if !site.is_open() => &mut no_place.cordoned,
+            _ if !site.has_room_for(data_bytes) => &mut no_place.full,
+            _ => return true,
+        };
+        *ruled_out += 1;
+        false
+    };
+    let cost = |(_, site): &(&HostName, &Site)| {
+        let taken_bytes = site.capacity_bytes.saturating_sub(site.room_bytes());
+        let tenths_full = taken_bytes / (site.capacity_bytes / 10).max(1);
+        (site.preparation.is_some(), tenths_full, site.copies)
+    };
+    let best = sites.hosts.iter().filter(is_candidate).min_by_key(cost);
+    best.map(|(host, _)| host.clone()).ok_or(no_place)
+}
+
 /// Chooses one host for all of `disks`. The caller must first subtract the space that these disks
 /// have reserved from [`Site::incoming_bytes`].
 pub(super) fn place_together(

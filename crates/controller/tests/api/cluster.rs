@@ -218,9 +218,10 @@ impl Cluster {
         let vm = vm.map(str::to_owned);
         let request = CreateDisk {
             name: name(disk),
-            size_bytes: 2 << 40,
-            host: name(host),
+            size_bytes: Some(2 << 40),
+            host: Some(name(host)),
             vm,
+            from: None,
         };
         self.client.create_disk(&request).await.unwrap();
         self.disk_until(disk, |disk| disk.serving).await

@@ -24,9 +24,10 @@ on_both_registries! {
 fn request(disk: &str, size_bytes: u64, host: &str) -> CreateDisk {
     CreateDisk {
         name: name(disk),
-        size_bytes,
-        host: name(host),
+        size_bytes: Some(size_bytes),
+        host: Some(name(host)),
         vm: None,
+        from: None,
     }
 }
 

@@ -34,13 +34,14 @@ async fn a_client_gets_past_dead_and_paused_controllers(mut cluster: Cluster) {
     let client = || Client::new(list.clone(), &cluster.security);
     let create = CreateDisk {
         name: name("db"),
-        size_bytes: 512,
-        host: name("ash"),
+        size_bytes: Some(512),
+        host: Some(name("ash")),
         vm: None,
+        from: None,
     };
     client().create_disk(&create).await.unwrap();
     assert_eq!(
-        client().locate(&create.name).await.unwrap().peers[&create.host],
+        client().locate(&create.name).await.unwrap().peers[&name("ash")],
         "ash:7001"
     );
 

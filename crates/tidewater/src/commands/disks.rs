@@ -17,15 +17,21 @@ use crate::wait::until_created;
 
 #[derive(Debug, Subcommand)]
 pub(crate) enum DiskCommand {
-    /// Make a disk that reads as zeroes, and takes no space yet
+    /// Make a disk that reads as zeroes and takes no space yet, or a copy of another disk
     Create {
         /// The disk's name
         disk: DiskName,
-        /// Such as 200G or 2T
-        #[arg(long, value_parser = parse_size)]
-        size: u64,
+        /// Such as 200G or 2T [default with --from: the size of that disk]
+        #[arg(long, value_parser = parse_size, required_unless_present = "from")]
+        size: Option<u64>,
+        /// The disk's first owner [default: the host of its VM, or else one of the emptiest]
+        #[arg(long)]
+        host: Option<HostName>,
         #[command(flatten)]
-        home: Home,
+        label: VmLabel,
+        /// Copy this disk as it is at one instant. It may be in use, and on another host
+        #[arg(long, value_name = "DISK")]
+        from: Option<DiskName>,
     },
     /// Adopt a raw image that is already on a host in place, or convert a qcow2 image there
     Import {
@@ -38,8 +44,11 @@ pub(crate) enum DiskCommand {
         /// if it looks like another format, because a guest has written such a header to its own disk
         #[arg(long, value_parser = ["raw", "qcow2"])]
         format: Option<String>,
+        /// The host that has the file, and is to own the disk
+        #[arg(long)]
+        host: HostName,
         #[command(flatten)]
-        home: Home,
+        label: VmLabel,
     },
     /// Show a disk, its copies, and where to attach it
     Show {
@@ -153,11 +162,8 @@ pub(crate) enum DiskCommand {
 }
 
 #[derive(Debug, Args)]
-// The flags that `disk create` and `disk import` share.
-pub(crate) struct Home {
-    /// The disk's first owner
-    #[arg(long)]
-    host: HostName,
+// The flag that `disk create` and `disk import` share.
+pub(crate) struct VmLabel {
     /// The disk's VM. Disks with the same label are evacuated to one host, and handed off together
     #[arg(long, value_name = "LABEL")]
     vm: Option<String>,
@@ -169,21 +175,26 @@ impl DiskCommand {
             Self::Create {
                 disk,
                 size,
-                home: Home { host, vm },
+                host,
+                label: VmLabel { vm },
+                from,
             } => {
                 let request = CreateDisk {
                     name: disk,
                     size_bytes: size,
                     host,
                     vm,
+                    from,
                 };
-                output.show(&client.create_disk(&request).await?)
+                let creation = client.create_disk(&request);
+                output.show(&until_created(client, &request.name, creation).await?)
             }
             Self::Import {
                 disk,
                 path,
                 format,
-                home: Home { host, vm },
+                host,
+                label: VmLabel { vm },
             } => {
                 let request = ImportDisk {
                     name: disk,

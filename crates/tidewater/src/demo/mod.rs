@@ -143,9 +143,10 @@ async fn boot(
     let host = SOURCE.parse()?;
     let request = CreateDisk {
         name: disk.clone(),
-        size_bytes: DISK_BYTES,
-        host,
+        size_bytes: Some(DISK_BYTES),
+        host: Some(host),
         vm: None,
+        from: None,
     };
     let uri = client.create_disk(&request).await?.attach_uri;
     let security = Security::load(cluster.issue(Role::Guest, name)?)?;

@@ -192,7 +192,13 @@ impl SnapshotReader {
         })
     }
 
-    fn saved_in(&self, bytes: &ByteRange) -> impl Iterator<Item = ByteRange> {
+    /// Returns the image, which has moved on from the snapshot in the parts that have been saved.
+    pub(crate) fn image(&self) -> &Image {
+        &self.image
+    }
+
+    /// Returns the parts of `bytes` that have been saved, because the image has changed or is about to.
+    pub(crate) fn saved_in(&self, bytes: &ByteRange) -> impl Iterator<Item = ByteRange> {
         let runs = self.saved.runs(BlockRange::covering(bytes.clone()));
         runs.filter_map(|run| overlap(&run.to_bytes(self.size_bytes()), bytes))
     }

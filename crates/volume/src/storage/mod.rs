@@ -19,6 +19,7 @@ mod slot;
 use std::fmt::Debug;
 use std::io;
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -107,6 +108,27 @@ pub trait File: Debug + Send + Sync {
     /// file's content nor its length changes.
     fn allocate(&self, _bytes: ByteRange) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Makes `bytes`, which are whole blocks, equal to those of `source` by sharing its blocks. Fails if
+    /// the file system cannot do that, or does not hold both files.
+    fn share_from(&self, _source: &dyn File, _bytes: ByteRange) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Whether another file may share any block of `bytes`, so that a write to it needs free space.
+    fn is_shared(&self, _bytes: &ByteRange) -> bool {
+        false
+    }
+
+    /// Like [`File::allocate`], but also gives the file its own copy of the blocks that are shared.
+    fn unshare(&self, _bytes: ByteRange) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Returns the file's descriptor, if it has one.
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
     }
 
     /// Makes all finished writes and the file's length durable. After an error, any unsynced write

@@ -91,6 +91,16 @@ impl Volume {
         self.track(|tracker| tracker.open_snapshot(pinned_bytes_max))
     }
 
+    /// Like [`Volume::open_owner_snapshot`], but returns `None` unless the gate is open. No handoff can
+    /// retire the copy before the snapshot exists.
+    pub fn open_snapshot_if_serving(
+        &self,
+        pinned_bytes_max: u64,
+    ) -> io::Result<Option<Arc<SnapshotReader>>> {
+        let permit = self.gate().try_enter();
+        (permit.map(|_inside| self.open_owner_snapshot(pinned_bytes_max))).transpose()
+    }
+
     /// Like [`Volume::open_owner_snapshot`], for one instant of all of `volumes`, which must be tracked.
     /// If there are several, their guests' writes wait until the staged ones have reached the images.
     pub fn open_owner_snapshots(

@@ -71,6 +71,7 @@ mod scrubbing;
 mod second_boots;
 mod security;
 mod standbys;
+mod templates;
 mod timeouts;
 mod upgrades;
 mod verifying;

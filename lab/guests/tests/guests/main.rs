@@ -22,6 +22,7 @@ mod evacuation;
 mod fencing;
 mod growth;
 mod harness;
+mod limits;
 mod moves;
 mod power;
 mod second_boots;

@@ -5,6 +5,7 @@
 //! no copy, and the filling starts again. If it fails, the leader deletes the disk.
 
 mod qcow2;
+mod template;
 mod transfer;
 
 use std::io;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_api::Filling;
-use tidewater_ownership::DiskRecord;
+use tidewater_ownership::{DiskName, DiskRecord};
 use tidewater_volume::storage::is_out_of_space;
 
 use crate::drives::Drive;
@@ -25,6 +26,8 @@ use crate::threads;
 pub(crate) enum FillError {
     #[error("it was deleted while it was being filled")]
     Deleted,
+    #[error("its template, {0}, has been deleted")]
+    TemplateDeleted(DiskName),
     #[error("its host has too little free space")]
     NoSpace,
     #[error("cannot write its image: {0}")]

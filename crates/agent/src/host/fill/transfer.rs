@@ -15,6 +15,9 @@ const PIECE_BYTES: u64 = 1 << 20;
 /// How many reads are under way at once. As many again are written together, so a transfer holds at
 /// most 16 MiB.
 const PIECES_IN_FLIGHT: usize = 8;
+/// The most that is shared in one step. A template's guest waits for each, and for longer the more
+/// fragmented its image is.
+const SHARED_BYTES_MAX: u64 = 16 << 20;
 /// How much of the disk one question about extents covers.
 const EXTENTS_SPAN_BYTES: u64 = 1 << 30;
 
@@ -26,6 +29,12 @@ pub(super) trait Source {
     async fn extents(&self, bytes: ByteRange) -> Result<Vec<Extent>, FillError>;
 
     async fn read(&self, bytes: ByteRange) -> Result<Bytes, FillError>;
+
+    /// Tries to give `image` the contents of `bytes` without copying them. If this returns false,
+    /// `bytes` are still a hole.
+    async fn share(&self, _bytes: ByteRange, _image: &Arc<NewImage>) -> Result<bool, FillError> {
+        Ok(false)
+    }
 }
 
 impl Filler {
@@ -42,9 +51,20 @@ impl Filler {
         let size_bytes = source.size_bytes().max(self.record.size_bytes);
         let (store, copy) = (self.store.clone(), self.record.owner.copy);
         let image = Arc::new(unblock(move || store.begin_filling(copy, size_bytes)).await?);
-        self.copy(source, data_in(source), &image).await?;
-        crash::point("filled-before-sync");
-        unblock(move || image.sync()).await?;
+        let share = async |bytes: ByteRange| {
+            if !source.share(bytes.clone(), &image).await? {
+                return Ok(Some(bytes));
+            }
+            self.count_copied(bytes.end - bytes.start);
+            Ok(None)
+        };
+        let unshared = cut(data_in(source), SHARED_BYTES_MAX).try_filter_map(share);
+        self.copy(source, unshared, &image).await?;
+        let sync = move || {
+            crash::point("filled-before-sync");
+            image.sync()
+        };
+        unblock(sync).await?;
         Ok(size_bytes)
     }
 
@@ -56,9 +76,7 @@ impl Filler {
         image: &Arc<NewImage>,
     ) -> Result<(), FillError> {
         let read = async |piece: ByteRange| Ok((piece.start, source.read(piece).await?));
-        let batches = ranges
-            .map_ok(|bytes| stream::iter(pieces(bytes, PIECE_BYTES)).map(Ok::<_, FillError>))
-            .try_flatten()
+        let batches = cut(ranges, PIECE_BYTES)
             .map_ok(read)
             .try_buffered(PIECES_IN_FLIGHT)
             .ready_chunks(PIECES_IN_FLIGHT);
@@ -86,6 +104,15 @@ fn write_data(image: &NewImage, pieces: &[(u64, Bytes)]) -> std::io::Result<()> 
     image.write(&Vec::from_iter(writes.filter(|it| it.data().is_some())))?;
     crash::point("while-filling");
     Ok(())
+}
+
+/// Cuts each of `ranges` into pieces of at most `bytes_max`.
+fn cut(
+    ranges: impl Stream<Item = Result<ByteRange, FillError>>,
+    bytes_max: u64,
+) -> impl Stream<Item = Result<ByteRange, FillError>> {
+    let in_pieces = move |bytes| stream::iter(pieces(bytes, bytes_max)).map(Ok);
+    ranges.map_ok(in_pieces).try_flatten()
 }
 
 /// Yields the parts of `source` that are not holes, in order.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io, thread};
 
-use tidewater_device::{DISK_BYTES_MAX, SECTOR_BYTES};
+use tidewater_device::is_disk_size;
 use tidewater_ownership::{DiskId, DiskName};
 use tidewater_volume::Identity;
 use tidewater_volume::storage::{ImportedFile, OtherUsers};
@@ -168,7 +168,7 @@ impl ImportPolicy<'_> {
 }
 
 fn check_size(size_bytes: u64) -> Result<(), ImportError> {
-    if !(1..=DISK_BYTES_MAX).contains(&size_bytes) || !size_bytes.is_multiple_of(SECTOR_BYTES) {
+    if !is_disk_size(size_bytes) {
         return Err(ImportError::BadSize(size_bytes));
     }
     Ok(())

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use futures_util::future::OptionFuture;
 use tidewater_api::{CreateDisk, Disk, ImportDisk};
-use tidewater_device::DISK_BYTES_MAX;
+use tidewater_device::is_disk_size;
 use tidewater_ownership::{CopyLocation, DiskId, DiskName, DiskRecord, Epoch, Origin};
 use tidewater_version::Version;
 use utoipa_axum::routes;
@@ -17,12 +18,11 @@ use utoipa_axum::routes;
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
-use crate::decide;
+use crate::decide::{self, NewDisk};
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::store::RegistryUpdate;
 
-const SECTOR_BYTES: u64 = 512;
 /// Linux's `PATH_MAX`.
 const PATH_BYTES_MAX: usize = 4096;
 /// How long to wait for a new owner's report that it serves. The wait only makes the response more
@@ -35,22 +35,32 @@ pub(in crate::http) fn routes() -> Routes {
         .routes(routes!(import_disk))
 }
 
-/// Makes a thin disk of zeroes, and waits until its owner has claimed it.
+/// Makes a thin disk of zeroes or a copy of a template, and waits until its owner has claimed it. While
+/// the answer is awaited, the disk's `filling` shows the progress of a copy.
 #[utoipa::path(post, path = "/v1/disks", tag = "disks", responses((status = OK, body = Disk)))]
 async fn create_disk(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Json(request): Json<CreateDisk>,
 ) -> Reply<Disk> {
-    check_size(request.size_bytes)?;
-    let CreateDisk {
-        name,
-        size_bytes,
-        host,
-        vm,
-    } = request;
-    let record = new_record(name, size_bytes, Origin::Zeroes, new_copy_on(&host), vm)?;
-    create_and_wait(&controller, &caller, &record)
+    request.size_bytes.map(check_size).transpose()?;
+    controller.await_hosts().await;
+    // Two disks of one VM that are made at once must not each be placed as if it were the first.
+    let placing = OptionFuture::from(request.host.is_none().then(|| controller.planning.lock()));
+    let placing = placing.await;
+    let id = controller.decide(&caller, |cluster| {
+        let NewDisk {
+            size_bytes,
+            origin,
+            host,
+        } = decide::new_disk(cluster, &request)?;
+        let (name, vm) = (request.name.clone(), request.vm.clone());
+        let record = new_record(name, size_bytes, origin, new_copy_on(&host), vm)?;
+        Ok((insertion(cluster, &record)?, record.id))
+    });
+    let id = id.await?;
+    drop(placing);
+    await_created(&controller, id, &request.name)
         .await
         .map(Json)
 }
@@ -87,14 +97,19 @@ async fn import_disk(
         },
     };
     let record = new_record(name, 0, origin, owner, vm)?;
-    create_and_wait(&controller, &caller, &record)
+    controller.await_hosts().await;
+    let id = controller.decide(&caller, |cluster| {
+        decide::expect_usable(cluster, &host)?;
+        Ok((insertion(cluster, &record)?, record.id))
+    });
+    await_created(&controller, id.await?, &record.name)
         .await
         .map(Json)
 }
 
 /// Refuses a size that no disk can have.
 pub(super) fn check_size(size_bytes: u64) -> ApiResult<()> {
-    if size_bytes == 0 || size_bytes > DISK_BYTES_MAX || !size_bytes.is_multiple_of(SECTOR_BYTES) {
+    if !is_disk_size(size_bytes) {
         return Err(ApiError::invalid(format!(
             "a disk cannot have {size_bytes} bytes: give a multiple of 512, from 512 up to 64T"
         )));
@@ -119,19 +134,6 @@ pub(super) fn new_record(
         vm,
         ..DiskRecord::new(DiskId::now_v7(), name, size_bytes, origin, owner)
     })
-}
-
-async fn create_and_wait(
-    controller: &Controller,
-    caller: &Caller,
-    record: &DiskRecord,
-) -> ApiResult<Disk> {
-    controller.await_hosts().await;
-    let id = controller.decide(caller, |cluster| {
-        decide::expect_usable(cluster, &record.owner.host)?;
-        Ok((insertion(cluster, record)?, record.id))
-    });
-    await_created(controller, id.await?, &record.name).await
 }
 
 /// Decides the update that stores a new record, provided that its name and any imported image are

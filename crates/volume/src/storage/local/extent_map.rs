@@ -1,4 +1,5 @@
-//! Finds where a file's data ends, at a cost that does not depend on the size of the file.
+//! Finds where a file's data ends, and whether it is shared, at a cost that does not depend on the size
+//! of the file.
 //!
 //! `SEEK_HOLE` has no upper bound, so in a file with no holes it walks every extent up to the end.
 //! `FIEMAP` takes both a range and a number of extents.
@@ -12,6 +13,8 @@ use crate::units::ByteRange;
 const FIEMAP: u32 = 0xc020_660b;
 /// `FIEMAP_EXTENT_UNWRITTEN`: the extent has its blocks, but may read as a hole.
 const UNWRITTEN: u32 = 0x800;
+/// `FIEMAP_EXTENT_SHARED`: another file, or a snapshot, has the same blocks.
+const SHARED: u32 = 0x2000;
 /// How many extents one call looks at. The value is a judgement.
 const EXTENTS_MAX: u32 = 128;
 
@@ -42,6 +45,37 @@ struct Extent {
 /// Returns an offset up to which the start of `bytes` is certainly not a hole. More data may follow
 /// it. Returns `None` if the file system has no map, or if the map shows no data there.
 pub(super) fn data_end(file: &fs::File, bytes: &ByteRange) -> Option<u64> {
+    let mut end = bytes.start;
+    for extent in extents(file, bytes)? {
+        if extent.logical > end || extent.flags & UNWRITTEN != 0 {
+            break;
+        }
+        end = end.max(extent.logical.saturating_add(extent.length));
+    }
+    (end > bytes.start).then_some(end)
+}
+
+/// Returns whether any block of `bytes` is shared with another file, as far as the file system tells.
+pub(super) fn is_shared(file: &fs::File, bytes: &ByteRange) -> bool {
+    let mut rest = bytes.clone();
+    while let Some(found) = extents(file, &rest) {
+        let mut count = 0;
+        for extent in found {
+            if extent.flags & SHARED != 0 {
+                return true;
+            }
+            count += 1;
+            rest.start = extent.logical.saturating_add(extent.length);
+        }
+        if count < EXTENTS_MAX || rest.is_empty() {
+            break;
+        }
+    }
+    false
+}
+
+/// Returns the first [`EXTENTS_MAX`] extents in `bytes`, or `None` if the file system has no map.
+fn extents(file: &fs::File, bytes: &ByteRange) -> Option<impl Iterator<Item = Extent> + use<>> {
     let mut request = Request {
         start: bytes.start,
         length: bytes.end - bytes.start,
@@ -55,12 +89,5 @@ pub(super) fn data_end(file: &fs::File, bytes: &ByteRange) -> Option<u64> {
     if unsafe { libc::ioctl(file.as_raw_fd(), FIEMAP as _, &raw mut request) } != 0 {
         return None;
     }
-    let mut end = bytes.start;
-    for extent in request.extents.iter().take(request.mapped_extents as usize) {
-        if extent.logical > end || extent.flags & UNWRITTEN != 0 {
-            break;
-        }
-        end = end.max(extent.logical.saturating_add(extent.length));
-    }
-    (end > bytes.start).then_some(end)
+    Some((request.extents.into_iter()).take(request.mapped_extents as usize))
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io;
 use std::num::NonZeroU64;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -223,6 +223,36 @@ impl File for LocalFile {
         Ok(rustix::io::retry_on_intr(|| {
             rustix::fs::fallocate(&self.plain, FallocateFlags::KEEP_SIZE, bytes.start, length)
         })?)
+    }
+
+    fn share_from(&self, source: &dyn File, bytes: ByteRange) -> io::Result<()> {
+        let source = source.descriptor().ok_or(io::ErrorKind::Unsupported)?;
+        let range = libc::file_clone_range {
+            src_fd: source.as_raw_fd().into(),
+            src_offset: bytes.start,
+            src_length: bytes.end - bytes.start,
+            dest_offset: bytes.start,
+        };
+        // SAFETY: both descriptors are open, and the call only reads `range`.
+        match unsafe { libc::ioctl(self.plain.as_raw_fd(), libc::FICLONERANGE, &raw const range) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    fn is_shared(&self, bytes: &ByteRange) -> bool {
+        extent_map::is_shared(&self.plain, bytes)
+    }
+
+    fn unshare(&self, bytes: ByteRange) -> io::Result<()> {
+        let flags = FallocateFlags::UNSHARE_RANGE | FallocateFlags::KEEP_SIZE;
+        Ok(rustix::io::retry_on_intr(|| {
+            rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start)
+        })?)
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.plain.as_fd())
     }
 
     fn sync(&self) -> io::Result<()> {

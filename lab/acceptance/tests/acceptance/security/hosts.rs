@@ -13,7 +13,7 @@ use tokio::net::TcpListener;
 
 use super::rogue::{Rogue, speak, swap};
 use super::{refused, reissue, tenant, under_tls};
-use crate::harness::ClusterExt;
+use crate::harness::{ClusterExt, finish};
 
 #[test]
 fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Result<()> {
@@ -74,6 +74,39 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
                 .map(drop)
                 .map_err(anyhow::Error::msg)
         })
+    })
+}
+
+#[test]
+fn a_host_is_lent_only_the_template_of_a_disk_that_it_is_filling() -> Result<()> {
+    under_tls(|cluster| {
+        tenant(cluster, "base", "ash")?;
+        tenant(cluster, "other", "ash")?;
+        let is_lent = |host: &str, template: &str| {
+            let rogue = Rogue::new(cluster, "host", host)?;
+            speak(async {
+                let record = rogue.record(template).await?;
+                let wish = PeerRequest::Template("db".parse()?);
+                let (_, answer) = rogue.ask(&record, &record.owner, wish).await?;
+                Ok(matches!(answer, PeerResponse::Template { .. }))
+            })
+        };
+        ensure!(!is_lent("cedar", "base")?);
+
+        let cedar = cluster.node("cedar");
+        cedar.stall_at("filled-before-sync", TIMEOUT)?;
+        let command = cluster.begin("disk create db --from base --host cedar")?;
+        wait_until("the copy to stall", TIMEOUT, || {
+            Ok(!cedar.is_stall_pending("filled-before-sync"))
+        })?;
+        ensure!(is_lent("cedar", "base")?);
+        ensure!(!is_lent("birch", "base")? && !is_lent("cedar", "other")?);
+
+        cedar.kill();
+        cedar.start()?;
+        assert_eq!(finish(command)?.0, Some(0));
+        ensure!(!is_lent("cedar", "base")?);
+        Ok(())
     })
 }
 

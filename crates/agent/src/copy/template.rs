@@ -1,0 +1,114 @@
+//! Holds one instant of a disk, for a new disk that is being copied from it.
+//!
+//! The disk's guests carry on. What they overwrite is saved until the instant is dropped. Nothing about
+//! it is stored, so a copy starts again if this owner crashes or hands the disk over.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_mirror::Class;
+use tidewater_ownership::{DiskRecord, Epoch};
+use tidewater_transport::Connection;
+use tidewater_volume::{SnapshotReader, unblock};
+use tokio::time::sleep;
+
+use super::handle::LocalCopy;
+use crate::context::Context;
+use crate::export::snapshot::SnapshotDevice;
+use crate::peer::forwarding::{PacedReads, Pacer};
+use crate::peer::handshake::{PeerResponse, send_response};
+use crate::peer::socket_route::overhead;
+use crate::threads;
+
+/// How often a lender checks that the new disk is still being made. Its host may have gone without
+/// closing the connection. The value is a judgement.
+const WANTED_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Why a copy has no instant of its disk to offer.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum FreezeError {
+    #[error("its owner is not serving it")]
+    NotServing,
+    #[error(transparent)]
+    Device(#[from] tidewater_device::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// One instant of a disk that this host owns. Dropping it frees what was saved for it.
+#[derive(Debug)]
+pub(crate) struct FrozenTemplate {
+    copy: Arc<LocalCopy>,
+    pub snapshot: Arc<SnapshotReader>,
+}
+
+impl FrozenTemplate {
+    /// Takes an instant that has every write which was acknowledged before the call.
+    pub(crate) async fn take(copy: Arc<LocalCopy>) -> Result<Self, FreezeError> {
+        // The saved blocks are bounded by the disk's size, and by the free space.
+        let open = move || {
+            let snapshot = copy.volume.open_snapshot_if_serving(u64::MAX)?;
+            io::Result::Ok(snapshot.map(|snapshot| Self { copy, snapshot }))
+        };
+        let frozen = unblock(open).await?.ok_or(FreezeError::NotServing)?;
+        // An owner whose sync standby has replaced it may hold writes that the disk never had.
+        frozen.copy.volume.wait_for_standby(false).await?;
+        Ok(frozen)
+    }
+}
+
+impl Drop for FrozenTemplate {
+    fn drop(&mut self) {
+        let (volume, snapshot) = (Arc::clone(&self.copy.volume), Arc::clone(&self.snapshot));
+        self.copy.context.runtime.spawn_blocking(move || {
+            snapshot.disconnect("the copy of the template has ended");
+            if let Err(error) = volume.stop_tracking_if_unused() {
+                tracing::debug!(%error, "cannot stop tracking a template's writes");
+            }
+        });
+    }
+}
+
+/// Serves one instant of `copy` as NBD, to the host that is making the disk of `new`. The data shares
+/// the link with moves, and gives way to guests and standbys.
+pub(crate) async fn lend_template(
+    copy: Arc<LocalCopy>,
+    new: Arc<DiskRecord>,
+    mut connection: Connection,
+) -> io::Result<()> {
+    let (context, drive) = (Arc::clone(&copy.context), copy.drive.device);
+    let frozen = match FrozenTemplate::take(copy).await {
+        Ok(frozen) => frozen,
+        Err(error) => {
+            let refusal = PeerResponse::Refused(error.to_string());
+            return send_response(&mut connection, &refusal).await;
+        }
+    };
+    let rank = (0, new.owner.copy.0);
+    let pacer = Pacer::new(&context, &new.owner.host, overhead(&connection));
+    let device = SnapshotDevice(Arc::clone(&frozen.snapshot));
+    let device = PacedReads::new(device, pacer.in_class(Class::Bulk { rank }));
+    let revoked = context.security.revoked(connection.peer());
+    let size_bytes = frozen.snapshot.size_bytes();
+    let serve = async move |mut connection| {
+        send_response(&mut connection, &PeerResponse::Template { size_bytes }).await?;
+        tokio::select! {
+            served = tidewater_nbd::transmit(connection, &device, revoked) => served,
+            () = until_unwanted(&context, &new) => Ok(()),
+        }
+    };
+    threads::LEND.serve(drive, connection, serve).await?
+}
+
+/// Waits until the registry says that the disk of `new` is no longer being made.
+async fn until_unwanted(context: &Arc<Context>, new: &DiskRecord) {
+    loop {
+        sleep(WANTED_CHECK_INTERVAL).await;
+        match context.locate(&new.name).await {
+            Ok(now) if now.record.id != new.id || now.record.epoch > Epoch::UNINITIALIZED => return,
+            Err(error) if error.is_not_found() => return,
+            _ => {}
+        }
+    }
+}

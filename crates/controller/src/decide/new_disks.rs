@@ -1,0 +1,90 @@
+//! Decides what a new disk is made from, how large it is, and which host gets it.
+
+use tidewater_api::CreateDisk;
+use tidewater_ownership::{DiskRecord, Epoch, HostName, Origin};
+
+use super::checks::{expect_settled, expect_usable};
+use super::planner_input::sites;
+use crate::cluster::Cluster;
+use crate::failure::{ApiError, ApiResult};
+use crate::{assess, planner};
+
+/// What a request to create a disk has left open.
+#[derive(Debug)]
+pub(crate) struct NewDisk {
+    pub size_bytes: u64,
+    pub origin: Origin,
+    pub host: HostName,
+}
+
+/// Completes `request`, or says why no such disk can be made.
+pub(crate) fn new_disk(cluster: &Cluster, request: &CreateDisk) -> ApiResult<NewDisk> {
+    let template = match &request.from {
+        Some(name) => Some(&cluster.record(name)?.value),
+        None => None,
+    };
+    let size_bytes = (request.size_bytes.or(template.map(|it| it.size_bytes)))
+        .ok_or_else(|| ApiError::invalid("give the disk's size, or a disk to copy"))?;
+    let origin = template.map_or(Ok(Origin::Zeroes), |it| copy_of(cluster, it, size_bytes))?;
+    let data_bytes = template.map_or(0, |it| cluster.allocated_bytes(&it.owner));
+
+    let name = &request.name;
+    let with_vm = || host_of_vm(cluster, request.vm.as_deref()?);
+    let host = match request.host.as_ref().or_else(with_vm) {
+        Some(host) => host.clone(),
+        None => planner::place_new(&sites(cluster, cluster.catalog.hosts.keys()), data_bytes)
+            .map_err(|why| ApiError::conflict(format!("no host can take {name}: {why}")))?,
+    };
+    expect_usable(cluster, &host)?;
+    // On the template's own host the copy may share its blocks, and so need no space.
+    let needs_room = template.is_some_and(|template| template.owner.host != host);
+    let has_room = || {
+        let sites = sites(cluster, [&host].into_iter());
+        sites.hosts.values().all(|it| it.has_room_for(data_bytes))
+    };
+    if needs_room && !has_room() {
+        return Err(ApiError::conflict(format!(
+            "{host} has no room for {name}, which needs {data_bytes} bytes. Free some space, or \
+             choose another host"
+        )));
+    }
+    Ok(NewDisk {
+        size_bytes,
+        origin,
+        host,
+    })
+}
+
+/// Returns the origin of a copy of `template`, if one of `size_bytes` can be made now.
+fn copy_of(cluster: &Cluster, template: &DiskRecord, size_bytes: u64) -> ApiResult<Origin> {
+    let (name, owner) = (&template.name, &template.owner.host);
+    let refuse = |why: String| Err(ApiError::conflict(format!("cannot copy {name}: {why}")));
+    expect_settled(cluster, template)?;
+    if template.epoch == Epoch::UNINITIALIZED {
+        refuse("it is still being created".to_owned())
+    } else if !cluster.is_up(owner) {
+        refuse(format!("its owner, {owner}, is down"))
+    } else if size_bytes < template.size_bytes {
+        let bytes = template.size_bytes;
+        refuse(format!(
+            "it has {bytes} bytes, and a copy cannot be smaller"
+        ))
+    } else {
+        Ok(Origin::Template {
+            disk: template.id,
+            name: name.clone(),
+        })
+    }
+}
+
+/// The host on which the VM runs, unless that is being evacuated. Otherwise it is the host that has the
+/// VM's largest disk, or is about to get it.
+fn host_of_vm<'a>(cluster: &Cluster<'a>, vm: &str) -> Option<&'a HostName> {
+    let runs_on = assess::vm_host(cluster, vm);
+    let runs_on = runs_on.filter(|host| cluster.catalog.emptying(host).is_none());
+    runs_on.or_else(|| {
+        let largest = cluster.catalog.of_vm(vm).max_by_key(|it| it.size_bytes)?;
+        let destination = largest.foreground_move().map(|job| &job.to.host);
+        Some(destination.unwrap_or(&largest.owner.host))
+    })
+}
