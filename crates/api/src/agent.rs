@@ -378,6 +378,9 @@ pub struct Orders {
     pub high_water_marks: BTreeMap<CopyId, Position>,
     /// This host's share of its rack's uplink, and the peers that are behind it.
     pub rack_grant: Option<RackGrant>,
+    /// The part of this host's uplink that is set aside for migrations of VMs, in bytes per second.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migration_share: Option<u64>,
     /// The drives that the registry knows this host to have, or to have had.
     #[serde(default, skip_serializing_if = "DriveList::is_empty")]
     pub drives: DriveList,

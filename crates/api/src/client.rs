@@ -1,6 +1,7 @@
 //! The client, which has one method for each call of the HTTP API.
 
 mod backups;
+mod libvirt;
 mod vms;
 
 use std::sync::Arc;

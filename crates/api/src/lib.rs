@@ -2,12 +2,13 @@
 //!
 //! The types at the crate's root are what operators send and are shown. Their doc comments become
 //! the descriptions in `docs/openapi.json`. [`agent`] holds the protocol between agents and
-//! controllers. [`Client`] makes the calls of both kinds, and fails over between controllers.
+//! controllers, and [`libvirt`] that of the hosts' libvirt services. [`Client`] makes all these calls, and fails over between controllers.
 
 pub mod agent;
 mod client;
 pub mod drives;
 mod failover;
+pub mod libvirt;
 pub mod metrics;
 mod operator;
 pub mod units;

@@ -30,7 +30,7 @@ pub(crate) const GIVE_UP_SECONDS: u64 = 600;
 
 /// A random id from the operating system's generator. A repeated id would confuse two copies, so a
 /// seeded generator is not good enough.
-fn random_id() -> u64 {
+pub(crate) fn random_id() -> u64 {
     let (high, low) = uuid::Uuid::new_v4().as_u64_pair();
     high ^ low.rotate_left(32)
 }
@@ -111,4 +111,9 @@ pub(crate) fn reported_figures(cluster: &Cluster, id: MoveId) -> ReportedFigures
             .and_then(|entry| cluster.under_way(entry))
             .is_none_or(|(record, _)| assess::is_move_reported(cluster, record)),
     }
+}
+
+/// An id for a new evacuation.
+pub(crate) fn new_evacuation_id() -> String {
+    format!("{:012x}", random_id() & 0xffff_ffff_ffff)
 }

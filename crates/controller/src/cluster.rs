@@ -12,7 +12,7 @@ use tidewater_ownership as ownership;
 use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, HostName, MoveId, Position};
 
 use crate::failure::{ApiError, ApiResult};
-use crate::fleet::{Fleet, HostStatus, Seconds, UP_SECONDS};
+use crate::fleet::{Fleet, HostStatus, LIBVIRT_UP_SECONDS, LibvirtStatus, Seconds, UP_SECONDS};
 use crate::store::{Catalog, EvacuationEntry, HostEntry, MoveEntry, RegistryUpdate, Versioned};
 
 /// Everything that a controller knows. It lives behind one lock, and is read through [`State::at`].
@@ -96,6 +96,18 @@ impl Cluster<'_> {
     /// The latest report of `host`, however old it is.
     pub(crate) fn host_status(&self, host: &HostName) -> Option<&HostStatus> {
         self.fleet.hosts.get(host)
+    }
+
+    /// The report of the libvirt service on `host`, if it is recent and libvirt has answered the service.
+    pub(crate) fn libvirt(&self, host: &HostName) -> Option<&LibvirtStatus> {
+        let status = self.fleet.libvirt.get(host)?;
+        (status.is_heard(self.now) && status.report.problem.is_none()).then_some(status)
+    }
+
+    /// Whether the libvirt service on `host` has had time to report to this leader, and there is no
+    /// usable report.
+    pub(crate) fn is_libvirt_down(&self, host: &HostName) -> bool {
+        self.seconds_in_generation() >= LIBVIRT_UP_SECONDS && self.libvirt(host).is_none()
     }
 
     /// Whether `host` has reported recently. A new leader knows of no host that is up, so the

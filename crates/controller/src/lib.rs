@@ -16,6 +16,7 @@
 //! - `render` builds responses, alerts and the agents' orders.
 //! - `controller` holds the state behind a lock, and commits decisions. `reading` shares that lock.
 //! - `host_tasks` has a host do something once, and waits for the result.
+//!   `libvirt` waits for the hosts' libvirt services.
 //! - `tasks` acts in the background, and `http` on request.
 //!
 //! The modules from `fleet` to `render` do no I/O. Every write to the registry is a
@@ -34,6 +35,7 @@ mod followers;
 mod host_tasks;
 mod http;
 mod inbox;
+mod libvirt;
 pub mod planner;
 mod reading;
 mod relay;

@@ -40,6 +40,11 @@ pub(crate) enum Command {
     Controller(Daemon<tidewater_controller::Config>),
     /// Run an agent: one host's disks, guests and mirrors
     Agent(Daemon<tidewater_agent::Config>),
+    /// Run the service that reports a host's libvirt domains, and migrates them. It needs root
+    Libvirt(Daemon<tidewater_libvirt::Config>),
+    /// Attach a domain's disks as libvirt starts it. libvirt runs this, with the domain's XML on stdin
+    #[command(hide = true)]
+    LibvirtHook(tidewater_libvirt::HookConfig),
     #[command(flatten)]
     Operate(OperatorCommand),
     /// Serve the dashboard to a browser on this machine, which then needs no certificate

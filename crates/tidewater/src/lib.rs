@@ -18,10 +18,12 @@ mod output;
 mod present;
 mod wait;
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{CommandFactory, Parser};
+use tidewater_api::Client;
 use tokio::runtime::Builder;
 
 use crate::arguments::{Arguments, Command};
@@ -68,6 +70,20 @@ fn run(arguments: Arguments, output: &Output) -> anyhow::Result<()> {
             };
             run_on(Builder::new_current_thread(), serve)
         }
+        Command::Libvirt(daemon) => {
+            let client = Client::for_host(access.controllers()?, &access.security()?);
+            let config = daemon.prepare();
+            let serve = async {
+                tidewater_libvirt::run(config, client, stop_requested()?).await;
+                Ok(())
+            };
+            run_on(Builder::new_current_thread(), serve)
+        }
+        Command::LibvirtHook(config) => run_on(Builder::new_current_thread(), async {
+            let xml = io::read_to_string(io::stdin())?;
+            let edited = tidewater_libvirt::run_hook(&config, &xml, || access.client()).await?;
+            Ok(io::stdout().write_all(edited.unwrap_or_default().as_bytes())?)
+        }),
         Command::Demo(demo) => run_on(Builder::new_multi_thread(), demo.run(output)),
         Command::Dashboard(command) => {
             run_on(Builder::new_current_thread(), command.run(&access, output))

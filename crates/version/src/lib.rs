@@ -93,6 +93,9 @@ impl Version {
     /// The first version whose agents scrub, and whose replicas keep the blocks that a repair replaces.
     pub const SCRUBBING: Self = Self(9);
 
+    /// The first version that can store where libvirt's domains are, and the move of a whole VM.
+    pub const VMS: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

@@ -11,6 +11,8 @@ use tidewater_ownership::HostName;
 #[derive(Debug)]
 pub(crate) struct Links {
     uplink: Arc<PriorityTokenBucket>,
+    /// The rate that the uplink was configured with.
+    uplink_rate: Option<u64>,
     rack: Arc<PriorityTokenBucket>,
     /// The peers that are in other racks. Only traffic to them is charged to the rack's bucket.
     other_racks: Mutex<Vec<HostName>>,
@@ -19,6 +21,7 @@ pub(crate) struct Links {
 impl Links {
     pub(super) fn new(uplink: PriorityTokenBucket) -> Self {
         Self {
+            uplink_rate: uplink.rate(),
             uplink: Arc::new(uplink),
             rack: Arc::default(),
             other_racks: Mutex::default(),
@@ -30,6 +33,16 @@ impl Links {
         self.rack
             .set_rate(grant.as_ref().map(|grant| grant.bytes_per_second));
         *self.other_racks.lock() = grant.map(|grant| grant.other_racks).unwrap_or_default();
+    }
+
+    /// Leaves `bytes_per_second` of the uplink to the hypervisor's migrations. The agent always keeps a
+    /// tenth for itself.
+    pub(crate) fn set_aside(&self, bytes_per_second: u64) {
+        let rest = |rate: u64| rate.saturating_sub(bytes_per_second).max(rate.div_ceil(10));
+        let rate = self.uplink_rate.map(rest);
+        if rate != self.uplink.rate() {
+            self.uplink.set_rate(rate);
+        }
     }
 
     /// Returns the buckets that traffic to `host` must be charged to.

@@ -50,6 +50,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         peers,
         high_water_marks,
         rack_grant,
+        migration_share,
         drives,
         placements,
         peers_with_drives,
@@ -64,6 +65,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
     context.drives.learn_orders(&drives, placements);
     *context.peers_with_drives.lock() = peers_with_drives;
     context.links.set_rack_grant(rack_grant);
+    context.links.set_aside(migration_share.unwrap_or(0));
     let leaving = records.iter().filter_map(|record| {
         let job = record.foreground_move().filter(|job| job.admitted)?;
         (record.owner.host == *context.name() && !record.is_promotion(job)).then_some(job.rank)

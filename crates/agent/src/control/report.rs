@@ -100,7 +100,7 @@ pub(crate) async fn keep_reporting(host: Arc<Host>, registration: Registration) 
             }
             Err(error) => {
                 if !std::mem::replace(&mut is_failing, true) {
-                    tracing::warn!(%error, "cannot report to a controller; guests and mirrors carry on");
+                    tracing::warn!(%error, "cannot report to a controller. Guests and mirrors carry on, except that a guest which has just migrated waits for one");
                 }
                 // A leader that has missed this report asks for a full one. Until then, reports stay
                 // small, so that a fleet without a leader does not flood the other controllers.

@@ -4,7 +4,7 @@ use reqwest::Method;
 use tidewater_ownership::DiskName;
 
 use super::{Client, ClientResult, segment};
-use crate::operator::{Disk, SetVm, Vm};
+use crate::operator::{Disk, Evacuation, MoveVm, RestartVm, SetVm, Vm};
 
 impl Client {
     /// All VMs, ordered by name.
@@ -16,6 +16,18 @@ impl Client {
     pub async fn vm(&self, vm: &str) -> ClientResult<Vm> {
         self.send_without_body(Method::GET, &format!("/v1/vms/{}", segment(vm)?))
             .await
+    }
+
+    /// Starts to move a VM's disks and its machine. The result is followed as an evacuation is.
+    pub async fn move_vm(&self, vm: &str, request: &MoveVm) -> ClientResult<Evacuation> {
+        let path = format!("/v1/vms/{}/move", segment(vm)?);
+        self.send(Method::POST, &path, request).await
+    }
+
+    /// Has another host start the machine of a VM whose host is down.
+    pub async fn restart_vm(&self, vm: &str, request: &RestartVm) -> ClientResult<Vm> {
+        let path = format!("/v1/vms/{}/restart", segment(vm)?);
+        self.send(Method::POST, &path, request).await
     }
 
     /// Makes a disk part of a VM, or of none.

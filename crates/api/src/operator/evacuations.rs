@@ -6,6 +6,7 @@ use tidewater_ownership::{DiskName, HostName};
 use utoipa::ToSchema;
 
 use super::moves::Move;
+use super::vms::Vm;
 
 /// An order to move every disk and standby off some hosts, and its progress.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -20,6 +21,12 @@ pub struct Evacuation {
     /// For a return, the id of the evacuation whose disks and standbys it brings back.
     #[serde(default)]
     pub returns: Option<String>,
+    /// The VM, if this only moves one VM to the host in `hosts`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vm: Option<String>,
+    /// The VMs whose machines have yet to be migrated.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub vms_left: Vec<Vm>,
     /// The hosts that are to be emptied or, by a return, filled again.
     #[schema(value_type = Vec<String>)]
     pub hosts: Vec<HostName>,

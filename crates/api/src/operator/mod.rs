@@ -66,6 +66,7 @@ display_as_json!(
     CopyRole,
     EvacuationState,
     EventKind,
+    MachineState,
     MoveState,
     StandbyState
 );

@@ -160,6 +160,8 @@ pub enum EventKind {
     Host,
     /// An alert has begun or ceased to fire.
     Alert,
+    /// A VM's machine has begun or ended a migration, or has been started on another host.
+    Vm,
 }
 
 /// The events that follow a cursor.

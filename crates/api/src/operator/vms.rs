@@ -21,6 +21,57 @@ pub struct Vm {
     pub disk_hosts: Vec<HostName>,
     /// The sum of the disks' sizes.
     pub size_bytes: u64,
+    /// The machine, if libvirt has a domain of this name.
+    pub machine: Option<Machine>,
+    /// The id of the evacuation that is moving this VM alone, as `vm move` starts it.
+    pub moving: Option<String>,
+}
+
+/// The libvirt domain of a VM.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Machine {
+    /// What the machine is doing.
+    pub state: MachineState,
+    /// The memory that it has while it runs.
+    pub memory_bytes: u64,
+    /// The destination of the migration that is under way.
+    #[schema(value_type = Option<String>)]
+    pub migrating_to: Option<HostName>,
+    /// How far the migration has got, or what the machine is waiting for.
+    pub note: Option<String>,
+    /// Why the latest attempt to migrate or restart the machine failed.
+    pub error: Option<String>,
+    /// Whether the registry has the domain's definition, without which a failover cannot restart it.
+    pub has_definition: bool,
+}
+
+/// What a VM's machine is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MachineState {
+    /// The guest runs.
+    Running,
+    /// The guest is paused.
+    Paused,
+    /// The domain is only defined.
+    ShutOff,
+    /// The machine is on its way to another host.
+    Migrating,
+    /// The machine is being defined and started on a new host, because its old one has failed.
+    Restarting,
+    /// The libvirt service on its host does not report.
+    Unknown,
+}
+
+/// A request to move a VM's disks and its machine to one host.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct MoveVm {
+    /// The destination. If it is left out, the controller chooses one.
+    #[schema(value_type = Option<String>)]
+    pub to: Option<HostName>,
+    /// How long a disk's move may be without its peer before it fails. The default is 600.
+    pub give_up_seconds: Option<u64>,
 }
 
 /// A request to say which VM a disk belongs to.
@@ -29,4 +80,13 @@ pub struct Vm {
 pub struct SetVm {
     /// The label, or `null` to take the disk out of its VM.
     pub vm: Option<String>,
+}
+
+/// A request to restart the machine of a VM whose host has failed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestartVm {
+    /// The machine's new host.
+    #[schema(value_type = String)]
+    pub host: HostName,
 }

@@ -27,4 +27,6 @@ pub(crate) use standbys::{
     is_lag_reported, is_seeded, is_seeding, measured_lag, point_taken_at, promotable_standby_lacks,
     standby_error, standby_report,
 };
-pub(crate) use vms::vm_host;
+pub(crate) use vms::{
+    are_disks_settled, is_attached, libvirt_problem, machine_homes, machines_left, vm_host,
+};

@@ -1,6 +1,6 @@
 //! What keeps a host from being powered off.
 
-use tidewater_ownership::{DiskName, HostName, Role};
+use tidewater_ownership::{HostName, Role};
 
 use super::returns::has_retiring_copies;
 use crate::cluster::Cluster;
@@ -16,17 +16,19 @@ pub(crate) enum Obstacle {
     Standby,
     Incoming,
     Guest,
+    /// libvirt runs a domain on the host, whose disks need not be Tidewater's.
+    Domain,
     /// The agent has just started, and does not know yet whether a disk's guest will reconnect.
     UnknownGuest,
     /// A copy that has just been retired is storing what a return needs. This only saves time later.
     Retiring,
 }
 
-/// Each obstacle to powering `host` off, with the disk that it concerns, if it concerns one.
+/// Each obstacle to powering `host` off, with the name of the disk or the domain that it concerns.
 pub(crate) fn power_off_obstacles<'a>(
     cluster: &'a Cluster,
     host: &'a HostName,
-) -> impl Iterator<Item = (Obstacle, Option<&'a DiskName>)> {
+) -> impl Iterator<Item = (Obstacle, Option<&'a str>)> {
     let status = cluster.host_status(host);
     let copies = cluster.catalog.on_host(host).flat_map(move |record| {
         let here = record.copies().filter(|(at, _)| at.host == *host);
@@ -39,10 +41,12 @@ pub(crate) fn power_off_obstacles<'a>(
         let is_listening = status.is_some_and(|status| status.sockets.contains_key(&record.name));
         let is_unknown = record.attached.contains(host) && !is_listening;
         let obstacles = obstacles.chain(is_unknown.then_some(Obstacle::UnknownGuest));
-        obstacles.map(|obstacle| (obstacle, Some(&record.name)))
+        obstacles.map(|obstacle| (obstacle, Some(record.name.as_str())))
     });
     let guests = status.into_iter().flat_map(|status| &status.guests);
     let guests = guests.filter(|(_, connections)| **connections > 0);
+    let domains = (cluster.libvirt(host).into_iter()).flat_map(|status| &status.report.domains);
+    let active = domains.filter(|(_, domain)| domain.state.is_active());
     let general = [
         (!cluster.is_up(host)).then_some(Obstacle::Silent),
         (cluster.has_unsettled_disks(host)).then_some(Obstacle::Unsettled),
@@ -50,5 +54,6 @@ pub(crate) fn power_off_obstacles<'a>(
     ];
     (general.into_iter().flatten().map(|it| (it, None)))
         .chain(copies)
-        .chain(guests.map(|(disk, _)| (Obstacle::Guest, Some(disk))))
+        .chain(guests.map(|(disk, _)| (Obstacle::Guest, Some(disk.as_str()))))
+        .chain(active.map(|(name, _)| (Obstacle::Domain, Some(name.as_str()))))
 }

@@ -65,16 +65,24 @@ fn completed_moves<'a>(
     })
 }
 
-/// The hosts to which a return still has to bring each disk and each standby. No entry is empty.
-pub(crate) fn destinations(cluster: &Cluster, entry: &EvacuationEntry) -> BTreeMap<DiskId, Home> {
-    // A host that has been evacuated again is not to be filled, even once that has ended.
+/// Returns a test of whether the return `entry` may still bring anything to a host. A host that has been
+/// evacuated again is not to be filled, even once that has ended.
+pub(super) fn may_be_filled<'a>(
+    cluster: &Cluster<'a>,
+    entry: &EvacuationEntry,
+) -> impl Fn(&HostName) -> bool + use<'a> {
     let later = cluster.catalog.evacuations.values().filter(|other| {
         let has_overlapped = other.ended_at.is_none_or(|at| at > entry.started_at);
         has_overlapped && !other.is_preparing && entry.returns.as_ref() != Some(&other.id)
     });
     let emptied: HashSet<_> = later.flat_map(|other| &other.hosts).collect();
-    let is_wanted =
-        |host: &HostName| cluster.catalog.hosts.contains_key(host) && !emptied.contains(host);
+    let hosts = &cluster.catalog.hosts;
+    move |host| hosts.contains_key(host) && !emptied.contains(host)
+}
+
+/// The hosts to which a return still has to bring each disk and each standby. No entry is empty.
+pub(crate) fn destinations(cluster: &Cluster, entry: &EvacuationEntry) -> BTreeMap<DiskId, Home> {
+    let is_wanted = may_be_filled(cluster, entry);
     // A disk that has come back once is its operator's to move again.
     let arrived: BTreeMap<_, _> = completed_moves(cluster, &entry.id).collect();
     let destinations = entry.homes.iter().filter_map(|(disk, home)| {

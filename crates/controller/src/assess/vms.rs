@@ -1,11 +1,20 @@
-//! Where a VM is.
+//! Where a VM is, and which machines an evacuation has yet to migrate.
+
+use std::collections::BTreeMap;
 
 use tidewater_ownership::HostName;
 
+use super::evacuations::is_spared;
+use super::returns::may_be_filled;
 use crate::cluster::Cluster;
+use crate::store::{EvacuationEntry, NamedMachine};
 
-/// The host on which the machine of `vm` runs. That is the host whose guest may write its disks.
+/// The host on which the machine of `vm` runs or, if it is shut off, is defined. Without libvirt, that
+/// is the host whose guest may write its disks.
 pub(crate) fn vm_host<'a>(cluster: &Cluster<'a>, vm: &str) -> Option<&'a HostName> {
+    if let Some(machine) = cluster.catalog.machines.get(vm) {
+        return Some(&machine.host);
+    }
     // A machine that has just migrated may have written only some of its disks. The older attachments
     // of the others are still listed, and do not count.
     let disks = || cluster.catalog.of_vm(vm).map(|record| &record.attachments);
@@ -20,4 +29,71 @@ pub(crate) fn vm_host<'a>(cluster: &Cluster<'a>, vm: &str) -> Option<&'a HostNam
             .find(has_all)
             .unwrap_or(first),
     )
+}
+
+/// Whether some disk of `vm` has an attachment to `host` that is not fenced.
+pub(crate) fn is_attached(cluster: &Cluster, vm: &str, host: &HostName) -> bool {
+    (cluster.catalog.of_vm(vm)).any(|record| record.attachments.on(host).is_some())
+}
+
+/// Whether a roll call has settled every disk of `vm`, so that their attachments can be believed.
+pub(crate) fn are_disks_settled(cluster: &Cluster, vm: &str) -> bool {
+    (cluster.catalog.of_vm(vm)).all(|record| cluster.catalog.is_settled(record))
+}
+
+/// Why the libvirt service on `host` cannot be used, as a clause for an operator.
+pub(crate) fn libvirt_problem(cluster: &Cluster, host: &HostName) -> String {
+    let status = cluster.fleet.libvirt.get(host);
+    let heard = status.filter(|status| status.is_heard(cluster.now));
+    match heard.and_then(|status| status.report.problem.as_ref()) {
+        Some(problem) => format!("libvirt on {host} does not answer ({problem})"),
+        None => format!("tidewater-libvirt on {host} does not report"),
+    }
+}
+
+/// Where each machine is now that is on the hosts of `evacuation`.
+pub(crate) fn machine_homes(
+    cluster: &Cluster,
+    evacuation: &EvacuationEntry,
+) -> BTreeMap<String, HostName> {
+    let hosts = evacuation.hosts.iter();
+    let machines = hosts.flat_map(|host| cluster.catalog.machines.concerning(host));
+    let here = machines.filter(|(_, entry)| evacuation.hosts.contains(&entry.host));
+    (here.map(|(vm, entry)| (vm.clone(), entry.host.clone()))).collect()
+}
+
+/// The machines that `evacuation` has yet to take off its hosts or, if it is a return, to bring back.
+///
+/// If the evacuation holds its moves, the operator migrates the machines. A machine also stays if the
+/// move of one of its disks was aborted.
+pub(crate) fn machines_left<'a>(
+    cluster: &Cluster<'a>,
+    evacuation: &EvacuationEntry,
+) -> Vec<NamedMachine<'a>> {
+    if evacuation.hold {
+        return Vec::new();
+    }
+    let machines = &cluster.catalog.machines;
+    let mut left = BTreeMap::new();
+    if evacuation.is_return() {
+        let may_be_filled = may_be_filled(cluster, evacuation);
+        for (vm, home) in &evacuation.machine_homes {
+            // A machine that has come back once is its operator's to move again.
+            left.extend(machines.named(vm).filter(|(_, entry)| {
+                let has_arrived = entry.moved_by.as_ref() == Some(&evacuation.id);
+                entry.host != *home && !has_arrived && may_be_filled(home)
+            }));
+        }
+    }
+    for host in &evacuation.hosts {
+        left.extend(machines.concerning(host).filter(|(_, entry)| {
+            entry.host == *host || entry.migration.as_ref().is_some_and(|it| it.to == *host)
+        }));
+    }
+    left.retain(|vm, _| {
+        let mut disks = cluster.catalog.of_vm(vm).peekable();
+        disks.peek().is_some()
+            && !disks.any(|it| it.moving.is_none() && is_spared(cluster, &evacuation.id, it.id))
+    });
+    Vec::from_iter(left)
 }

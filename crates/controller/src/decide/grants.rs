@@ -89,11 +89,23 @@ pub(crate) fn rack_grants(cluster: &Cluster) -> HashMap<HostName, u64> {
             );
         }
     }
-    let shares = demands.into_iter().flat_map(|((_, cap), hosts)| {
-        let grants = share_uplink(cap, &hosts.values().copied().collect::<Vec<_>>());
+    let shares = demands.into_iter().flat_map(|((rack, cap), hosts)| {
+        let rest = cap
+            .saturating_sub(migration_share(cluster, rack))
+            .max(cap / 10);
+        let grants = share_uplink(rest, &hosts.values().copied().collect::<Vec<_>>());
         hosts.into_keys().cloned().zip(grants)
     });
     shares.collect()
+}
+
+/// What is set aside for the migrations of VMs that leave `rack`.
+fn migration_share(cluster: &Cluster, rack: &str) -> u64 {
+    let is_inside = |host| cluster.catalog.rack_of(host) == Some(rack);
+    let migrations = cluster.catalog.machines.migrations();
+    let leaving =
+        migrations.filter(|(from, migration)| is_inside(from) && !is_inside(&migration.to));
+    leaving.filter_map(|(_, it)| it.bytes_per_second).sum()
 }
 
 /// The registered hosts to which `host` forwards guests' traffic, and the rates that it wants.

@@ -10,6 +10,7 @@ pub(crate) mod failover;
 mod grants;
 mod kept;
 pub(crate) mod mending;
+pub(crate) mod machines;
 mod move_stats;
 mod new_disks;
 mod planner_input;
@@ -35,7 +36,7 @@ pub(crate) use move_stats::{
 };
 pub(crate) use new_disks::{NewDisk, new_disk};
 pub(crate) use planner_input::{
-    bare_sites, placements, planner_disk, planner_input, planner_input_from, sites,
+    PlannerInput, bare_sites, placements, planner_disk, planner_input, planner_input_from, sites,
 };
 pub(crate) use preparation::{drop_needless_replacement, order_evacuation, take_over};
 pub(crate) use promotion::{

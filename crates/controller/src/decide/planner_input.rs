@@ -7,6 +7,7 @@ use tidewater_api::drives::Placement;
 use tidewater_api::{EvacuationState, MoveState};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName, Role};
 
+use super::machines;
 use super::preparation::take_over;
 use super::returns::add_returns;
 use crate::assess;
@@ -149,6 +150,7 @@ pub(crate) fn bare_sites<'a>(
                 .map(|standby| standby.bytes_per_second);
             standbys.fold(status.forwarded_bytes_per_second, u64::saturating_add)
         });
+        let other_traffic = other_traffic.saturating_add(cluster.catalog.machines.share_of(host));
         let site = Site {
             rack: entry.registration.rack.clone(),
             up: status.is_some_and(|status| status.is_up(now)),
@@ -162,6 +164,7 @@ pub(crate) fn bare_sites<'a>(
             copies: cluster.catalog.count_on(host) as u64,
             uplink: entry.registration.uplink_bytes_per_second,
             other_traffic,
+            memory: machines::memory(cluster, host),
         };
         Some((host.clone(), site))
     };
@@ -254,6 +257,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
         home: None,
         standby_must_leave: false,
         standby_home: None,
+        machine_memory: None,
         job,
     }
 }
@@ -281,11 +285,16 @@ fn siblings_host(cluster: &Cluster, record: &DiskRecord) -> Option<HostName> {
         .cloned()
 }
 
+/// The input of one round of planning.
+#[derive(Debug)]
+pub(crate) struct PlannerInput {
+    pub sites: Sites,
+    pub disks: Vec<Disk>,
+    pub machines: machines::MachineInput,
+}
+
 /// All that the planner needs for the evacuations under way, and for `proposed` as well.
-pub(crate) fn planner_input(
-    cluster: &Cluster,
-    proposed: Option<&EvacuationEntry>,
-) -> (Sites, Vec<Disk>) {
+pub(crate) fn planner_input(cluster: &Cluster, proposed: Option<&EvacuationEntry>) -> PlannerInput {
     let sites = bare_sites(cluster, cluster.catalog.hosts.keys());
     planner_input_from(cluster, sites, proposed)
 }
@@ -295,7 +304,7 @@ pub(crate) fn planner_input_from(
     cluster: &Cluster,
     bare_sites: Sites,
     proposed: Option<&EvacuationEntry>,
-) -> (Sites, Vec<Disk>) {
+) -> PlannerInput {
     let mut sites = with_commitments(cluster, bare_sites);
     if let Some(proposed) = proposed {
         mark_hosts(&mut sites, proposed);
@@ -318,6 +327,7 @@ pub(crate) fn planner_input_from(
             all_at_once: evacuation.all_at_once,
             is_preparing: evacuation.is_preparing,
             use_standbys: !evacuation.is_preparing,
+            ignores_cordon: false,
         };
         let remaining = assess::remaining_work(cluster, evacuation);
         for (id, record) in remaining.disks {
@@ -342,7 +352,12 @@ pub(crate) fn planner_input_from(
     if proposed.is_none() {
         add_returns(cluster, &mut disks);
     }
-    (sites, disks.into_values().collect())
+    let machines = machines::add_machines(cluster, proposed, &mut disks);
+    PlannerInput {
+        sites,
+        disks: disks.into_values().collect(),
+        machines,
+    }
 }
 
 /// Records on the evacuation's hosts that they are being emptied, or being prepared for that.

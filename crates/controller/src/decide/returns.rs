@@ -24,6 +24,11 @@ pub(crate) fn existing_return(
     if let Some(original) = &evacuation.returns {
         return refuse(format!("is itself the return of evacuation {original}"));
     }
+    if let Some((vm, _)) = &evacuation.vm {
+        return refuse(format!(
+            "only moves {vm}. Undo that with `tidewater vm move`"
+        ));
+    }
     if evacuation.is_preparing {
         return refuse("was never started, so nothing has left its hosts".to_owned());
     }
@@ -159,6 +164,7 @@ pub(super) fn add_returns(cluster: &Cluster, disks: &mut BTreeMap<DiskId, Disk>)
                 paused,
                 hold: entry.hold,
                 all_at_once: entry.all_at_once,
+                ignores_cordon: entry.vm.is_some(),
                 ..Order::default()
             });
         }

@@ -8,6 +8,7 @@ mod events;
 mod failovers;
 mod host_status;
 mod lag;
+mod libvirt;
 mod roll_calls;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -18,10 +19,12 @@ pub(crate) use failovers::{Failovers, Silence};
 pub(crate) use host_status::{FRESH_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use jiff::SignedDuration;
 pub(crate) use lag::{LAG_SECONDS_MAX, Lag, ReportedPosition};
+pub(crate) use libvirt::{LIBVIRT_UP_SECONDS, LibvirtStatus};
 pub(crate) use roll_calls::{OpenRollCall, Question, RollCalls};
 use tidewater_api::agent::{
     CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, Verified,
 };
+use tidewater_api::libvirt::{Task, TaskId};
 use tidewater_api::{Alert, AlertKind, MoveState};
 use tidewater_ownership::{
     CopyId, DiskId, DiskName, DiskRecord, HostName, Move, MoveId, MoveStats, Position, Role,
@@ -69,6 +72,10 @@ pub(crate) struct Fleet {
     pub high_water_marks: HashMap<CopyId, Position>,
     /// The one-off tasks in each host's orders, by their id.
     pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
+    /// What each host's libvirt service has last reported.
+    pub libvirt: HashMap<HostName, LibvirtStatus>,
+    /// The tasks for those services that requests are waiting for.
+    pub libvirt_tasks: HashMap<HostName, BTreeMap<TaskId, Task>>,
     /// The latest disks that were deleted because they could not be created, with the reasons.
     creation_failures: VecDeque<(DiskId, String)>,
 
@@ -78,6 +85,8 @@ pub(crate) struct Fleet {
     pub waiting: HashMap<DiskId, String>,
     /// The disks that need a new standby, and have not been given one yet.
     pub unprotected: HashMap<DiskId, Unprotected>,
+    /// Why it leaves a VM's machine where it is.
+    pub waiting_machines: HashMap<String, String>,
     /// The alerts that are firing.
     pub alerts: BTreeMap<AlertKey, Alert>,
     pub events: EventLog,
@@ -179,10 +188,13 @@ impl Fleet {
             seeding: HashMap::new(),
             high_water_marks: HashMap::new(),
             host_tasks: HashMap::new(),
+            libvirt: HashMap::new(),
+            libvirt_tasks: HashMap::new(),
             creation_failures: VecDeque::new(),
             grants: HashMap::new(),
             waiting: HashMap::new(),
             unprotected: HashMap::new(),
+            waiting_machines: HashMap::new(),
             alerts: BTreeMap::new(),
             events: EventLog::new(clock),
             announced_up: BTreeSet::new(),

@@ -18,9 +18,9 @@ pub(super) enum RouteTo {
     Leader,
 }
 
-/// The first segments of a path. No route has more than five.
+/// The first segments of a path. No route has more than six.
 fn segments(path: &str) -> Vec<&str> {
-    path.split('/').skip(1).take(6).collect()
+    path.split('/').skip(1).take(7).collect()
 }
 
 pub(super) fn route_to(method: &Method, path: &str) -> RouteTo {

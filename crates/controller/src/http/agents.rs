@@ -23,7 +23,7 @@ use crate::{decide, render};
 
 /// How long a long poll for orders lasts. It is random, so that agents which started together do
 /// not keep polling together.
-const POLL_SECONDS: std::ops::Range<u64> = 18..22;
+pub(super) const POLL_SECONDS: std::ops::Range<u64> = 18..22;
 /// Bounds the text that a host can have stored in the registry.
 const REGISTRATION_BYTES_MAX: usize = 4096;
 /// Bounds its list of drives likewise. A longer list would not fit in a drive's label either.
@@ -175,9 +175,9 @@ fn is_same_agent(old: &Registration, new: &Registration) -> bool {
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
-struct OrdersQuery {
-    /// The token of the orders that the agent has.
-    token: Option<u64>,
+pub(super) struct OrdersQuery {
+    /// The token of the orders that the caller has.
+    pub token: Option<u64>,
 }
 
 /// All that a host should be doing, once that differs from what it has or after about 20 seconds.

@@ -13,7 +13,7 @@ use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::assess;
-use crate::changes::GIVE_UP_SECONDS;
+use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::decide;
@@ -33,7 +33,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(cancel_evacuation))
 }
 
-/// Evacuations, oldest first, without their moves.
+/// Evacuations, oldest first, without their moves. The move of a single VM is listed only until it ends.
 #[utoipa::path(get, path = "/v1/evacuations", tag = "evacuations", responses((status = OK, body = [Evacuation])))]
 async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
     controller.catch_up().await?;
@@ -41,6 +41,7 @@ async fn list_evacuations(State(controller): Shared) -> Reply<Vec<Evacuation>> {
     let all = controller.read_moves(None, |cluster| {
         let entries = cluster.catalog.evacuations.values();
         Ok(entries
+            .filter(|entry| entry.vm.is_none() || !entry.state.is_final())
             .map(|entry| Evacuation {
                 moves: Vec::new(),
                 unsafe_hosts: Vec::new(),
@@ -79,6 +80,7 @@ async fn evacuate(
     Json(request): Json<StartEvacuation>,
 ) -> Reply<Evacuation> {
     controller.await_hosts().await;
+    controller.await_libvirt().await;
     if request.dry_run {
         return controller
             .read_current(|cluster| {
@@ -115,7 +117,7 @@ async fn evacuate(
 }
 
 /// Plans at once, so that the response already shows the effect of the request.
-async fn plan_and_show(controller: &Controller, id: &str) -> Reply<Evacuation> {
+pub(super) async fn plan_and_show(controller: &Controller, id: &str) -> Reply<Evacuation> {
     plan_once(controller).await?;
     // The second round redoes what conflicted with the first round's cordons, or with an agent's
     // compare-and-swap.
@@ -152,7 +154,7 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
         return Err(ApiError::invalid("name the hosts or racks to evacuate"));
     }
     let mut entry = EvacuationEntry {
-        id: new_id(),
+        id: new_evacuation_id(),
         hosts: hosts.into_iter().cloned().collect(),
         state: EvacuationState::Running,
         hold: request.hold,
@@ -163,18 +165,16 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
         error: None,
         is_preparing: request.prepare,
         homes: BTreeMap::new(),
+        machine_homes: BTreeMap::new(),
+        vm: None,
         returns: None,
         returned_by: None,
     };
     if !entry.is_preparing {
         entry.homes = assess::homes(cluster, &entry);
+        entry.machine_homes = assess::machine_homes(cluster, &entry);
     }
     Ok(entry)
-}
-
-fn new_id() -> String {
-    let random = uuid::Uuid::new_v4().as_u64_pair().1;
-    format!("{:012x}", random & 0xffff_ffff_ffff)
 }
 
 /// Uncordons the hosts of an evacuation that has ended, and brings back the disks and standbys that left
@@ -208,7 +208,7 @@ async fn return_evacuation(
         if !decide::uncordons(cluster, entry).is_empty() {
             return Err(ApiError::conflict("a host has just changed. Try again"));
         }
-        let new = new_id();
+        let new = new_evacuation_id();
         Ok((
             decide::order_return(cluster, entry, &new, request.hold),
             new,
@@ -241,6 +241,7 @@ async fn start_evacuation(
             state: EvacuationState::Running,
             is_preparing: false,
             homes: assess::homes(cluster, entry),
+            machine_homes: assess::machine_homes(cluster, entry),
             ..entry.value.clone()
         };
         let edit = cluster.new_update().replace(&*id, Some(entry), &started);

@@ -19,6 +19,7 @@ mod evacuations;
 mod failovers;
 mod gate;
 mod hosts;
+mod libvirt;
 mod metrics;
 mod monitoring;
 mod moves;
@@ -95,6 +96,7 @@ fn routes() -> OpenApiRouter<Arc<Controller>> {
         .merge(monitoring::routes())
         .merge(upgrades::routes())
         .merge(agents::routes())
+        .merge(libvirt::routes())
         .merge(compare_and_swap::routes())
 }
 

@@ -40,10 +40,11 @@ pub(super) struct Round {
 
 /// Plans one round. `disks` must include every disk that is moving, and every disk with a copy on a
 /// host under evacuation.
-pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
+pub fn plan(mut sites: Sites, disks: Vec<Disk>) -> Plan {
     let mut links = AllLinks::default();
     for disk in &disks {
         links.count(&sites, disk);
+        sites.promise_memory(disk);
         if let Some(replacement) = &disk.replacement {
             links.count_seeding(disk, replacement);
         }
@@ -95,6 +96,7 @@ pub fn plan(sites: Sites, disks: Vec<Disk>) -> Plan {
         decisions,
         waiting: round.waiting.into_iter().collect(),
         disks: round.disks,
+        sites: round.sites,
     }
 }
 
@@ -163,8 +165,8 @@ impl Round {
         }
     }
 
-    /// Redirects a group if its destination is gone or is being evacuated, or once waiting for a
-    /// silent destination has cost as much time as starting over would.
+    /// Redirects a group if its destination is gone, is being evacuated or no longer has the memory for
+    /// its VM, or once waiting for a silent destination has cost as much time as starting over would.
     fn redirect_if_lost(&mut self, group: &Group) {
         let is_lost = |disk: &Disk| {
             let Some(job) = disk
@@ -187,11 +189,9 @@ impl Round {
                 None => job.seconds_admitted - job.silent_seconds,
             };
             job.silent_seconds >= redo_seconds.max(REDIRECT_SECONDS_MIN)
-                || self
-                    .sites
-                    .hosts
-                    .get(&job.to)
-                    .is_none_or(|site| site.evacuating)
+                || self.sites.hosts.get(&job.to).is_none_or(|site| {
+                    site.evacuating || (site.memory.is_some() && !site.can_run(&[disk]))
+                })
         };
         if group.iter().any(|index| is_lost(&self.disks[*index]))
             && let Ok(to) = self.choose(group)
@@ -200,7 +200,8 @@ impl Round {
         }
     }
 
-    /// Lets a group hand over once all its moves are ready, unless the operator is to do that.
+    /// Lets a group hand over once all its moves are ready and its machine has migrated, unless the
+    /// operator is to do that.
     fn release_hold(&mut self, group: &Group) {
         if self.order(group).hold || self.order(group).is_preparing {
             return;
@@ -216,10 +217,12 @@ impl Round {
                 .as_ref()
                 .is_some_and(|job| job.held && job.stage == MoveStage::Ready && !job.background)
             {
-                if ready == group.len() {
-                    self.apply(index, Step::ReleaseHold);
-                } else {
+                if ready < group.len() {
                     self.waiting.insert(disk.id, Wait::Siblings);
+                } else if disk.machine().is_some() {
+                    self.waiting.insert(disk.id, Wait::Machine);
+                } else {
+                    self.apply(index, Step::ReleaseHold);
                 }
             }
         }
@@ -351,7 +354,7 @@ impl Round {
 
     /// Whether the group's moves must stop short of their handoffs until they are released.
     pub(super) fn is_held(&self, group: &Group) -> bool {
-        group.len() > 1 || self.order(group).hold
+        group.len() > 1 || self.order(group).hold || self.disks[group[0]].machine().is_some()
     }
 
     fn wait(&mut self, group: &Group, wait: &Wait) {
@@ -409,6 +412,7 @@ impl Round {
     pub(super) fn apply(&mut self, index: usize, step: Step) {
         self.reserve(index, u64::saturating_sub);
         let disk = &mut self.disks[index];
+        self.sites.withdraw_memory(disk);
         let former = (disk.job.as_ref()).and_then(|job| self.sites.hosts.get_mut(&job.to));
         if let Some(drives) = former.and_then(|site| site.drives.as_mut()) {
             drives.needs.remove(&disk.id);
@@ -469,6 +473,7 @@ impl Round {
         {
             site.expect_on_drives(&job.to, disk);
         }
+        self.sites.promise_memory(disk);
         self.reserve(index, u64::saturating_add);
         self.steps[index].push(step);
     }

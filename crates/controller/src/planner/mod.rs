@@ -1,7 +1,7 @@
 //! Decides where disks go, and when their moves start.
 //!
 //! [`plan`] runs one round for all evacuations, and [`place`] chooses a host for a single move or
-//! standby. Everything here is a pure function of plain data, with no I/O and no clock. Ties are
+//! standby. [`plan_migrations`] then says which machines of VMs go where. Everything here is a pure function of plain data, with no I/O and no clock. Ties are
 //! broken by random numbers that are seeded from disk ids. A simulator can therefore drive this
 //! same planner in virtual time. journal/admission.md gives the reasoning and the figures.
 
@@ -11,6 +11,7 @@ mod estimate;
 mod evacuation;
 mod grants;
 mod mending;
+mod machines;
 mod model;
 mod placement;
 mod preparation;
@@ -22,6 +23,7 @@ pub use estimate::seconds_left;
 pub use evacuation::plan;
 pub use grants::{Demand, share_uplink};
 pub use mending::StandbyPlacer;
+pub use machines::{Departure, Machine, MachineWait, Memory, Transit, plan_migrations};
 pub use model::{Decision, Disk, Job, MoveStage, Order, Plan, Site, Sites, Step, Wait};
-pub use placement::{NoPlace, Purpose, place, place_new};
+pub use placement::{NoPlace, Purpose, place, place_new, place_vm};
 pub use transfers::bytes_left;

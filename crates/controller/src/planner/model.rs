@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tidewater_ownership::{DiskId, DriveId, HostName};
 
 use super::drives::{Drives, Holding, Need};
+use super::machines::Memory;
 
 /// About how many bytes a flash device could have copied in the time that one write request takes.
 /// This is a guess (journal/admission.md).
@@ -46,8 +47,10 @@ pub struct Site {
     pub copies: u64,
     /// How fast the host may send, in bytes per second, if that is configured.
     pub uplink: Option<u64>,
-    /// The bytes per second that the host sends for standbys and for forwarded guests.
+    /// The bytes per second that the host sends for standbys, forwarded guests and migrations.
     pub other_traffic: u64,
+    /// The memory for VMs, if the host's libvirt service reports. Otherwise no machine can go there.
+    pub memory: Option<Memory>,
 }
 
 /// A disk that is moving, or has a copy on a host under evacuation.
@@ -100,6 +103,9 @@ pub struct Disk {
     pub home: Option<HostName>,
     /// The only host that the standby may go to, if a return wants it elsewhere.
     pub standby_home: Option<HostName>,
+    /// Set while the machine of the disk's VM has yet to go where the disk goes. The value is the memory
+    /// that it needs there. The disk does not hand over until the machine has arrived.
+    pub machine_memory: Option<u64>,
     /// The disk's move, queued or under way.
     pub job: Option<Job>,
 }
@@ -117,6 +123,8 @@ pub struct Order {
     pub is_preparing: bool,
     /// Whether a disk may be handed over to its standby, instead of being copied to a new host.
     pub use_standbys: bool,
+    /// Whether an operator has chosen the destination, so that its cordon is no obstacle.
+    pub ignores_cordon: bool,
 }
 
 /// A disk's move, as the planner sees it.
@@ -170,6 +178,8 @@ pub struct Plan {
     pub waiting: Vec<(DiskId, Wait)>,
     /// The disks as they will be once the decisions are applied.
     pub disks: Vec<Disk>,
+    /// The hosts, likewise.
+    pub sites: Sites,
 }
 
 /// What to change for one disk.
@@ -240,6 +250,9 @@ pub enum Wait {
     /// The move is ready, and waits for the other disks of its VM.
     #[error("the other disks of its VM are not ready")]
     Siblings,
+    /// The move is ready, and waits for the machine of its VM to migrate.
+    #[error("it waits for its VM to migrate")]
+    Machine,
     /// No host can take the disk. The text is that of a [`super::NoPlace`].
     #[error("no host can take it: {0}")]
     NoDestination(String),
@@ -283,6 +296,12 @@ impl Site {
         drives.can_take(coming.map(|disk| (disk.id, disk.need_on(host))))
     }
 
+    /// Whether the host can run the machines that go with `disks`.
+    pub fn can_run(&self, disks: &[&Disk]) -> bool {
+        let mut machines = disks.iter().filter_map(|disk| disk.machine());
+        machines.all(|(vm, bytes)| self.memory.as_ref().is_some_and(|it| it.fits(vm, bytes)))
+    }
+
     /// Records on the drives of this host, whose name is `host`, that a copy of `disk` is coming.
     pub fn expect_on_drives(&mut self, host: &HostName, disk: &Disk) {
         if let Some(drives) = &mut self.drives {
@@ -319,6 +338,11 @@ impl Disk {
         self.write_bytes_per_second as f64
             + self.writes_per_second as f64 * WRITE_COST_BYTES
             + self.flushes_per_second as f64 * FLUSH_COST_BYTES
+    }
+
+    /// The name of the machine that goes with the disk, and the memory that it needs.
+    pub fn machine(&self) -> Option<(&str, u64)> {
+        self.vm.as_deref().zip(self.machine_memory)
     }
 
     /// How much more space `host` would need for a copy of the disk.

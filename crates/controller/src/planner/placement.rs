@@ -34,7 +34,9 @@ pub struct NoPlace {
     pub full: usize,
     /// The hosts that already have a copy which rules out another.
     pub occupied: usize,
-    /// Whether only one host was considered, because the copy is returning to it.
+    /// The hosts that cannot run the disk's VM, for lack of memory or of a libvirt service.
+    pub unfit: usize,
+    /// Whether only one host was considered, because the copy is returning to it or was sent there.
     pub is_home: bool,
 }
 
@@ -45,12 +47,17 @@ impl fmt::Display for NoPlace {
             cordoned,
             full,
             occupied,
+            unfit,
             is_home,
         } = *self;
         if !is_home {
+            let unfit = match unfit {
+                0 => String::new(),
+                count => format!("{count} lack the memory or the libvirt service for its VM, "),
+            };
             return write!(
                 formatter,
-                "of the other hosts, {down} are down, {cordoned} cordoned, {full} without room, and \
+                "of the other hosts, {down} are down, {cordoned} cordoned, {full} without room, {unfit}and \
                  {occupied} hold a copy already. Add a host, free some space, or `tidewater host uncordon` one"
             );
         }
@@ -58,6 +65,7 @@ impl fmt::Display for NoPlace {
             (1, ..) => "is down",
             (_, 1, _) => "is cordoned",
             (.., 1) => "has no room",
+            _ if unfit == 1 => "lacks the memory or the libvirt service for its VM",
             _ => "has another copy of the disk",
         };
         write!(formatter, "the host that it left {problem}")
@@ -147,6 +155,11 @@ pub fn place_new(sites: &Sites, data_bytes: u64) -> Result<HostName, NoPlace> {
     best.map(|(host, _)| host.clone()).ok_or(no_place)
 }
 
+/// Chooses a host for an operator's move of all of `disks`, and of the machine that goes with them.
+pub fn place_vm(sites: &Sites, disks: &[&Disk]) -> Result<HostName, NoPlace> {
+    place_together(sites, disks, Purpose::Move, &Quiet)
+}
+
 /// Chooses one host for all of `disks`. The caller must first subtract the space that these disks
 /// have reserved from [`Site::incoming_bytes`].
 pub(super) fn place_together(
@@ -167,6 +180,8 @@ pub(super) fn place_together(
         Purpose::Standby => disk.standby_home.as_ref(),
     });
     no_place.is_home = home.is_some();
+    let order = disks.first().and_then(|disk| disk.order);
+    let ignores_cordon = home.is_some() && order.is_some_and(|order| order.ignores_cordon);
     let at_home = home.and_then(|host| sites.hosts.get_key_value(host));
     let anywhere = home.is_none().then(|| candidates(sites, disks));
     for (number, (host, site)) in
@@ -179,12 +194,17 @@ pub(super) fn place_together(
             continue;
         } else if !site.up {
             no_place.down += 1;
-        } else if !site.is_open() || constraints.iter().any(|it| it.is_leaving(site)) {
+        } else if site.evacuating
+            || (site.cordoned && !ignores_cordon)
+            || constraints.iter().any(|it| it.is_leaving(site))
+        {
             no_place.cordoned += 1;
         } else if disks.iter().any(|disk| is_occupied(disk, host, purpose)) {
             no_place.occupied += 1;
         } else if !site.can_take(host, disks) {
             no_place.full += 1;
+        } else if purpose == Purpose::Move && !site.can_run(disks) {
+            no_place.unfit += 1;
         } else {
             let costs = constraints
                 .iter()

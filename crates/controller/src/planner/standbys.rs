@@ -117,6 +117,7 @@ impl Round {
             None => true,
         };
         is_suitable
+            && there.can_run(&[disk])
             && disk.replacement.is_none()
             && !self.sites.is_preparing(host)
             && disk.siblings.as_ref().is_none_or(|other| other == host)

@@ -10,7 +10,9 @@ use super::moves::show_move;
 use crate::assess::RemainingWork;
 use crate::changes::new_move;
 use crate::cluster::Cluster;
-use crate::planner::Wait;
+use crate::decide::PlannerInput;
+use crate::decide::machines::MachineInput;
+use crate::planner::{MachineWait, Wait};
 use crate::store::{EvacuationEntry, MoveEntry, Versioned};
 use crate::{assess, decide, planner};
 
@@ -38,6 +40,10 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         EvacuationState::Completed => RemainingWork::default(),
         _ => assess::remaining_work(cluster, entry),
     };
+    let machines = match is_active {
+        true => assess::machines_left(cluster, entry),
+        false => Vec::new(),
+    };
     let moves = moves_of(cluster, entry, &remaining);
     let as_ordered = |record: &Versioned<DiskRecord>| planner::Disk {
         order: (remaining.disks.contains_key(&record.id)).then(planner::Order::default),
@@ -59,10 +65,18 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         state,
         is_preparing: entry.is_preparing && is_active,
         returns: entry.returns.clone(),
-        hosts: (entry.returns.as_ref())
-            .and_then(|original| cluster.catalog.evacuations.get(original))
-            .map_or(&entry.hosts, |original| &original.hosts)
-            .clone(),
+        vm: entry.vm.as_ref().map(|(vm, _)| vm.clone()),
+        vms_left: machines
+            .iter()
+            .map(|(vm, _)| super::vm(cluster, vm))
+            .collect(),
+        hosts: match &entry.vm {
+            Some((_, to)) => vec![to.clone()],
+            None => (entry.returns.as_ref())
+                .and_then(|original| cluster.catalog.evacuations.get(original))
+                .map_or(&entry.hosts, |original| &original.hosts)
+                .clone(),
+        },
         disks_left: remaining.disks.len() as u64,
         standbys_left: remaining.standbys.len() as u64,
         bytes_sent: moves
@@ -100,8 +114,13 @@ fn unsafe_hosts(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<UnsafeHost> {
 /// Shows what the planner would do first for an evacuation that has not been started. Nothing is
 /// changed.
 pub(crate) fn dry_run(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
-    let (sites, disks) = decide::planner_input(cluster, Some(entry));
+    let PlannerInput {
+        sites,
+        disks,
+        machines,
+    } = decide::planner_input(cluster, Some(entry));
     let mut plan = planner::plan(sites.clone(), disks);
+    let homeless = homeless_machines(cluster, entry, &mut plan, machines);
     let remaining = assess::remaining_work(cluster, entry);
     plan.disks.retain(|disk| {
         remaining.disks.contains_key(&disk.id) || remaining.standbys.contains_key(&disk.id)
@@ -128,11 +147,38 @@ pub(crate) fn dry_run(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation 
         bytes_remaining: planner::bytes_left(&sites, &plan.disks),
         seconds_left: planner::seconds_left(&sites, &plan.disks),
         // What other evacuations are waiting for does not block this one.
-        blocked: unplaced.collect(),
+        blocked: unplaced.chain(homeless).collect(),
         ..evacuation(cluster, entry)
     };
     planned.moves.extend(queued);
     planned
+}
+
+/// A disk of each VM whose machine `entry` would have to migrate alone, and no host could take.
+fn homeless_machines(
+    cluster: &Cluster,
+    entry: &EvacuationEntry,
+    plan: &mut planner::Plan,
+    input: MachineInput,
+) -> Vec<Blocked> {
+    let departures = planner::plan_migrations(
+        &mut plan.sites,
+        &plan.disks,
+        &input.machines,
+        input.under_way,
+    );
+    let decided = input.machines.iter().zip(input.evacuations).zip(departures);
+    let homeless = decided.filter_map(|((machine, evacuation), departure)| {
+        let wait = departure
+            .err()
+            .filter(|it| *it == MachineWait::NoDestination)?;
+        let disk = cluster.catalog.of_vm(&machine.vm).next()?;
+        (evacuation == entry.id).then(|| Blocked {
+            disk: disk.name.clone(),
+            reason: format!("its VM {} must leave too, and {wait}", machine.vm),
+        })
+    });
+    homeless.collect()
 }
 
 /// The disks that an evacuation would accept, but could not move until their owners serve again.

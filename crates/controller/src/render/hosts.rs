@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_api::{Host, Rack, Status};
-use tidewater_ownership::{DiskName, HostName, Role};
+use tidewater_ownership::{HostName, Role};
 
 use crate::assess::{self, Obstacle};
 use crate::clock;
@@ -63,7 +63,7 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
     let mut obstacles = BTreeMap::<Obstacle, Vec<&str>>::new();
     for (obstacle, disk) in assess::power_off_obstacles(cluster, host) {
         let disks = obstacles.entry(obstacle).or_default();
-        disks.extend(disk.map(DiskName::as_str));
+        disks.extend(disk);
     }
     let explain = |(obstacle, mut names): (Obstacle, Vec<&str>)| {
         names.sort_unstable();
@@ -82,6 +82,7 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
             Obstacle::Standby => format!("it keeps the standby of {disks}"),
             Obstacle::Incoming => format!("it is receiving {disks}"),
             Obstacle::Guest => format!("guests there are connected to {disks}"),
+            Obstacle::Domain => format!("libvirt runs {disks} there"),
             Obstacle::UnknownGuest => {
                 format!("its agent has yet to say whether guests there use {disks}")
             }

@@ -53,6 +53,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         token: 0,
         mark: cluster.catalog.mark(),
         rack_grant: decide::rack_grant(cluster, host, peers.keys()),
+        migration_share: Some(cluster.catalog.machines.share_of(host)).filter(|rate| *rate > 0),
         high_water_marks: high_water_marks_on(cluster, host),
         drives: (cluster.catalog.hosts.get(host))
             .map(|entry| entry.drives.clone())
@@ -85,6 +86,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         &orders.deleted,
         &orders.peers,
         &orders.drives,
+        orders.migration_share,
     )
         .hash(&mut hasher);
     let grant = orders.rack_grant.as_ref();

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_api::Vm;
+use tidewater_api::libvirt::DomainState;
+use tidewater_api::{Machine, MachineState, Vm};
 
 use crate::assess;
 use crate::cluster::Cluster;
+use crate::store::{Migration, Stage, VmEntry};
 
 /// The VM with this name as the API shows it.
 pub(crate) fn vm(cluster: &Cluster, name: &str) -> Vm {
@@ -18,5 +20,58 @@ pub(crate) fn vm(cluster: &Cluster, name: &str) -> Vm {
         disks: Vec::from_iter(disks),
         disk_hosts: Vec::from_iter(disk_hosts),
         size_bytes: records().map(|record| record.size_bytes).sum(),
+        machine: (cluster.catalog.machines.get(name)).map(|entry| machine(cluster, name, entry)),
+        moving: cluster.catalog.move_of_vm(name).map(|it| it.id.clone()),
     }
+}
+
+fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Machine {
+    let status = cluster.libvirt(&entry.host);
+    let state = match status.and_then(|status| status.state(vm)) {
+        _ if entry.migration.is_some() => MachineState::Migrating,
+        _ if entry.restart.is_some() => MachineState::Restarting,
+        Some(DomainState::Running) => MachineState::Running,
+        Some(DomainState::Paused) => MachineState::Paused,
+        Some(DomainState::ShutOff) => MachineState::ShutOff,
+        None => MachineState::Unknown,
+    };
+    let note = match &entry.migration {
+        Some(migration) => migration_note(cluster, entry, migration),
+        None if status.is_none() => Some(assess::libvirt_problem(cluster, &entry.host)),
+        None => cluster.fleet.waiting_machines.get(vm).cloned(),
+    };
+    Machine {
+        state,
+        memory_bytes: entry.memory_bytes,
+        migrating_to: entry.migration.as_ref().map(|it| it.to.clone()),
+        note,
+        error: machine_error(cluster, entry),
+        has_definition: entry.definition.is_some(),
+    }
+}
+
+/// Why the latest attempt to restart or to migrate the machine failed.
+pub(super) fn machine_error(cluster: &Cluster, entry: &VmEntry) -> Option<String> {
+    let host = &entry.host;
+    if let Some(task) = entry.restart {
+        let reason = cluster.libvirt(host)?.outcome(task)?.as_ref().err()?;
+        return Some(format!("it cannot be started on {host}: {reason}"));
+    }
+    let failure = entry.failure.as_ref()?;
+    Some(format!(
+        "its migration to {} failed: {}",
+        failure.to, failure.reason
+    ))
+}
+
+fn migration_note(cluster: &Cluster, entry: &VmEntry, migration: &Migration) -> Option<String> {
+    let mut hosts = [&entry.host, &migration.to].into_iter();
+    if let Some(silent) = hosts.find(|host| cluster.is_libvirt_down(host)) {
+        let problem = assess::libvirt_problem(cluster, silent);
+        return Some(format!("it is not known where it runs, because {problem}"));
+    }
+    let progress = cluster
+        .libvirt(&entry.host)?
+        .progress(migration.task(Stage::Sending));
+    progress.map(str::to_owned)
 }

@@ -19,6 +19,7 @@ use tidewater_version::Version;
 use super::compatibility::{self, Incompatible};
 use super::entries::*;
 use super::failovers::FailoverEntry;
+use super::machines::{Machines, VmEntry};
 
 /// Every entry of the registry, decoded, as of one revision.
 ///
@@ -44,6 +45,7 @@ pub(crate) struct Catalog {
     pub revocations: BTreeMap<String, Versioned<Revocation>>,
     pub requests: BTreeMap<uuid::Uuid, Versioned<RequestEntry>>,
     pub waivers: BTreeMap<HostName, Versioned<Waiver>>,
+    pub machines: Machines,
     pub index: Index,
     /// Set once an entry has been met that this version must not use. The controller then stops.
     pub incompatible: Option<Incompatible>,
@@ -92,6 +94,10 @@ pub(crate) enum CatalogChange {
     Host {
         name: HostName,
         before: Option<Box<HostEntry>>,
+    },
+    Machine {
+        vm: String,
+        before: Option<Box<VmEntry>>,
     },
     MoveEnded(MoveId),
     Evacuation(String),
@@ -164,6 +170,11 @@ impl Catalog {
             EvacuationEntry::PREFIX => {
                 set(&mut self.evacuations, change)?;
                 return Ok(Some(CatalogChange::Evacuation(id.to_owned())));
+            }
+            VmEntry::PREFIX => {
+                let before = self.machines.set(id, decode(change)?).map(Box::new);
+                let vm = id.to_owned();
+                return Ok(Some(CatalogChange::Machine { vm, before }));
             }
             RackEntry::PREFIX => {
                 set(&mut self.racks, change)?;
@@ -372,6 +383,12 @@ impl Catalog {
     pub(crate) fn evacuation_of(&self, host: &HostName) -> Option<&Versioned<EvacuationEntry>> {
         self.active_evacuations()
             .find(|evacuation| evacuation.hosts.contains(host))
+    }
+
+    /// The entry that moves `vm` alone, if one has not ended.
+    pub(crate) fn move_of_vm(&self, vm: &str) -> Option<&Versioned<EvacuationEntry>> {
+        self.active_evacuations()
+            .find(|entry| entry.vm.as_ref().is_some_and(|(moved, _)| moved == vm))
     }
 
     /// The disk that is being made from `copy` right now.

@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_api::agent::{CopyReport, Registration};
 use tidewater_api::drives::DriveList;
+use tidewater_api::libvirt::Definition;
 use tidewater_api::{EvacuationState, Problem, Revocation};
 use tidewater_ownership::{
     CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Mode, Move, MoveId,
@@ -20,6 +21,8 @@ use tidewater_ownership::{
 };
 use tidewater_registry::Revision;
 use tidewater_version::Version;
+
+use super::machines::VmEntry;
 
 /// Every transaction writes this key. Its version is therefore the revision that a controller's
 /// cache must reach in order to be current.
@@ -60,6 +63,9 @@ entries! {
     "request" / uuid::Uuid => RequestEntry,
     "generation" / str => Generation,
     "waiver" / HostName => Waiver,
+    "vm" / str => VmEntry,
+    // Definitions are large and seldom needed, so the catalog leaves them out.
+    "definition" / str => Definition,
 }
 
 /// An entry's value, with the revision that last wrote it. An update can expect that version.
@@ -205,6 +211,14 @@ pub(crate) struct EvacuationEntry {
     /// the destinations.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub homes: BTreeMap<DiskId, Home>,
+    /// Likewise for the machines of VMs.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub machine_homes: BTreeMap<String, HostName>,
+    /// Set if the entry only moves this VM to this host. It then works as a return does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub vm: Option<(String, HostName)>,
     /// For a return, the evacuation that it undoes. A return has no `hosts`, because it empties none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub returns: Option<String>,
@@ -223,9 +237,10 @@ pub(crate) struct Home {
 }
 
 impl EvacuationEntry {
-    /// Whether the entry brings back what an earlier evacuation took away.
+    /// Whether the entry has fixed destinations and empties no host. It then either brings back what
+    /// an earlier evacuation took away, or moves one VM.
     pub(crate) fn is_return(&self) -> bool {
-        self.returns.is_some()
+        self.returns.is_some() || self.vm.is_some()
     }
 
     /// The state to announce, which does not tell whether a preparation has copied everything.

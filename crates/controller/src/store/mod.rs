@@ -14,6 +14,7 @@ mod compatibility;
 mod edit;
 mod entries;
 mod failovers;
+mod machines;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,7 @@ use edit::Note;
 pub(crate) use edit::{RegistryUpdate, ReportedFigures};
 pub(crate) use entries::*;
 pub(crate) use failovers::{FailoverEntry, FailoverGroup, FailoverStage};
+pub(crate) use machines::{Failure, Migration, NamedMachine, Stage, VmEntry};
 use tidewater_registry::{Outcome, Registry, Revision};
 use tidewater_version::Version;
 

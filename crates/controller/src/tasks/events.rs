@@ -14,7 +14,7 @@ use crate::cluster::State;
 use crate::controller::Controller;
 use crate::fleet::event;
 use crate::render::Firing;
-use crate::store::{CatalogChange, HostEntry};
+use crate::store::{CatalogChange, Failure, HostEntry, VmEntry};
 
 /// Who has to be woken after the catalog has changed.
 #[derive(Debug, Default)]
@@ -38,6 +38,9 @@ pub(super) fn apply_changes(state: &mut State, changes: Vec<CatalogChange>) -> W
             }
             CatalogChange::Host { name, before } => {
                 apply_host_change(state, name, before.as_deref(), &mut wakeups);
+            }
+            CatalogChange::Machine { vm, before } => {
+                apply_machine_change(state, vm, before.as_deref(), &mut wakeups);
             }
             CatalogChange::MoveEnded(id) => {
                 let entry = state.catalog.moves.get(&id);
@@ -88,8 +91,47 @@ fn apply_host_change(
             state.fleet.roll_calls.remove(&name, &status);
         }
         state.fleet.announced_up.remove(&name);
+        state.fleet.libvirt.remove(&name);
     }
     wakeups.hosts.insert(name);
+}
+
+fn apply_machine_change(
+    state: &mut State,
+    vm: String,
+    before: Option<&VmEntry>,
+    wakeups: &mut Wakeups,
+) {
+    let after = state.catalog.machines.get(&vm).map(|entry| &entry.value);
+    let hosts = before.into_iter().chain(after).flat_map(VmEntry::hosts);
+    wakeups.hosts.extend(hosts.cloned());
+    wakeups.planner = true;
+    let (Some(before), Some(after)) = (before, after) else {
+        return;
+    };
+    let (from, to) = (&before.host, &after.host);
+    let (what, message) = match (&before.migration, &after.migration, &after.failure) {
+        (None, Some(migration), _) => {
+            let to = &migration.to;
+            (
+                "migrating",
+                format!("{vm} is migrating from {from} to {to}"),
+            )
+        }
+        _ if from != to => ("moved", format!("{vm} has gone from {from} to {to}")),
+        (Some(_), None, Some(Failure { to, reason, .. })) => (
+            "migration_failed",
+            format!("{vm} stays on {from}, because its migration to {to} failed: {reason}"),
+        ),
+        _ => return,
+    };
+    let migration = before.migration.as_ref().or(after.migration.as_ref());
+    state.fleet.events.push(Event {
+        host: Some(to.clone()),
+        evacuation: migration.and_then(|migration| migration.evacuation.clone()),
+        vm: Some(vm),
+        ..event(EventKind::Vm, what, message)
+    });
 }
 
 fn apply_disk_change(

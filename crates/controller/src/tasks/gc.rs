@@ -37,6 +37,9 @@ const KEEP_REQUESTS: SignedDuration = SignedDuration::from_hours(24);
 /// How long a deleted disk is remembered. A copy that a rollback brings back later than this is not
 /// known to belong to a deleted disk. Ninety days is a judgement.
 const KEEP_TOMBSTONES: SignedDuration = SignedDuration::from_hours(90 * 24);
+/// How long the entry of a VM's move is kept. The moves of its disks stay in the history. Many look-ups scan
+/// all evacuations, and a fleet may move thousands of VMs a day.
+const KEEP_VM_MOVES: SignedDuration = SignedDuration::from_hours(1);
 
 /// Runs for as long as this controller leads.
 pub(super) async fn run(controller: &Controller) {
@@ -137,8 +140,13 @@ fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<RegistryUpdate> {
 /// The updates that delete expired entries. Moves and evacuations expire `keep` after they ended.
 fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
     let catalog = &cluster.catalog;
-    let is_old =
-        |evacuation: &EvacuationEntry| evacuation.ended_at.is_some_and(|at| clock::age(at) > keep);
+    let is_old = |evacuation: &EvacuationEntry| {
+        let keep = match evacuation.vm {
+            Some(_) => keep.min(KEEP_VM_MOVES),
+            None => keep,
+        };
+        evacuation.ended_at.is_some_and(|at| clock::age(at) > keep)
+    };
     let evacuations = catalog
         .evacuations
         .values()
@@ -187,6 +195,9 @@ fn old_history(cluster: &Cluster, keep: SignedDuration) -> Vec<RegistryUpdate> {
         cluster,
         tombstones.map(|(id, _)| id).collect(),
     ));
+    // A host that reports does this for its own machines at once.
+    let diskless = (catalog.machines.all()).filter(|(vm, _)| catalog.of_vm(vm).next().is_none());
+    updates.extend(diskless.map(|(vm, _)| decide::machines::forget_machine(cluster, vm)));
     updates
 }
 

@@ -14,10 +14,11 @@ use super::{events, reconcile};
 use crate::changes::{destination_on, new_copy_on, new_move};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
-use crate::decide;
+use crate::decide::machines::{MachineInput, start_migration};
+use crate::decide::{self, PlannerInput};
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::FRESH_SECONDS;
-use crate::planner::{self, Decision, Disk, Sites, Step};
+use crate::planner::{self, Decision, Machine, Plan, Sites, Step};
 use crate::store::RegistryUpdate;
 
 /// The longest wait for a reason to plan, after which a round runs anyway and notices timeouts. The
@@ -63,9 +64,13 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
     let mut updates = controller.read(|cluster| reconcile::reconcile(cluster, &failed_creations));
 
     let mut waiting = HashMap::new();
-    if let Some((as_of, (sites, disks))) = planner_input_if_due(controller) {
+    let mut waiting_machines = HashMap::new();
+    if let Some((as_of, input)) = planner_input_if_due(controller) {
         // The planner runs outside the lock, because a guest's handoff may be waiting for the lock.
-        let plan = planner::plan(sites, disks);
+        let mut plan = planner::plan(input.sites, input.disks);
+        let (migrations, waits) = migrate_machines(controller, as_of, &mut plan, input.machines);
+        updates.extend(migrations);
+        waiting_machines = waits;
         waiting.extend(
             plan.waiting
                 .iter()
@@ -92,14 +97,48 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
         }
     }
     // The former reasons are freed outside the lock.
-    let former = std::mem::replace(&mut controller.state.write().fleet.waiting, waiting);
-    drop(former);
+    {
+        let fleet = &mut controller.state.write().fleet;
+        std::mem::swap(&mut fleet.waiting, &mut waiting);
+        std::mem::swap(&mut fleet.waiting_machines, &mut waiting_machines);
+    }
+    drop((waiting, waiting_machines));
     controller.commit_all(updates, "controller").await
+}
+
+/// Plans the migrations that follow from `plan`. Returns the updates that order them, and why each other
+/// machine waits. A machine or an evacuation that has changed since `as_of` is left to the next round.
+fn migrate_machines(
+    controller: &Controller,
+    as_of: Revision,
+    plan: &mut Plan,
+    input: MachineInput,
+) -> (Vec<RegistryUpdate>, HashMap<String, String>) {
+    let departures = planner::plan_migrations(
+        &mut plan.sites,
+        &plan.disks,
+        &input.machines,
+        input.under_way,
+    );
+    let (mut updates, mut waiting) = (Vec::new(), HashMap::new());
+    let machines = input.machines.into_iter().zip(input.evacuations);
+    for ((Machine { vm, .. }, evacuation), departure) in machines.zip(departures) {
+        match departure {
+            Ok(transit) => updates.extend(controller.read(|cluster| {
+                let entry = cluster.catalog.machines.get(&vm)?;
+                let evacuation = cluster.catalog.evacuations.get(&evacuation)?;
+                (entry.version.max(evacuation.version) <= as_of)
+                    .then(|| start_migration(cluster, &vm, entry, evacuation, &transit))
+            })),
+            Err(wait) => waiting.extend([(vm, wait.to_string())]),
+        }
+    }
+    (updates, waiting)
 }
 
 /// The planner's input and the revision that it was taken at, or `None` if no evacuation is active
 /// or it is too early to plan.
-fn planner_input_if_due(controller: &Controller) -> Option<(Revision, (Sites, Vec<Disk>))> {
+fn planner_input_if_due(controller: &Controller) -> Option<(Revision, PlannerInput)> {
     let is_due = |cluster: &Cluster| {
         // A new leader would take the hosts that have yet to report for dead ones.
         cluster.catalog.active_evacuations().next().is_some()

@@ -5,7 +5,7 @@
 //! nothing half done. The functions here do no I/O.
 
 use jiff::Timestamp;
-use tidewater_api::EvacuationState;
+use tidewater_api::{EvacuationState, MoveState};
 use tidewater_ownership::{Change, DiskId, DiskRecord, Move, Refusal};
 
 use crate::cluster::Cluster;
@@ -15,6 +15,9 @@ use crate::{assess, decide};
 /// A promotion that has come no closer to its handoff for this long is aborted, because an operator
 /// is waiting for it. The value is a judgement, and was not measured.
 const PROMOTION_STALL_SECONDS: f64 = 30.0;
+/// The move of one VM gives up after this many migrations, which take at least half a minute. The value is
+/// a judgement.
+const MIGRATION_TRIES: u32 = 5;
 
 /// The uninitialized disks whose creation has failed, each with the reason.
 pub(super) fn failed_creations(cluster: &Cluster) -> Vec<(DiskId, String)> {
@@ -102,6 +105,7 @@ pub(super) fn reconcile(
             Err(error) => tracing::warn!(%host, %error, "cannot clear up after a removed host"),
         }
     }
+    updates.extend(decide::machines::advance_machines(cluster));
     for evacuation in catalog.active_evacuations().filter(|it| !it.is_preparing) {
         let cordons = cordons(cluster, evacuation);
         if cordons.is_empty() {
@@ -221,6 +225,25 @@ fn cordons(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Vec<Re
     evacuation.hosts.iter().filter_map(cordon).collect()
 }
 
+/// Why the move of one VM gives up, if `entry` is such a move. An evacuation must empty its hosts, and so
+/// tries for ever. But this move has one destination, and an operator may be waiting for it.
+fn why_vm_move_fails(cluster: &Cluster, entry: &EvacuationEntry) -> Option<String> {
+    let (vm, to) = entry.vm.as_ref()?;
+    let catalog = &cluster.catalog;
+    if catalog.emptying(to).is_some() || !catalog.hosts.contains_key(to) {
+        return Some(format!("{to} is no longer to be filled"));
+    }
+    let latest = catalog.index.evacuated.get(&entry.id).into_iter().flatten();
+    let mut endings = latest.filter_map(|(_, (_, id))| catalog.moves.get(id)?.ending.as_ref());
+    if let Some(failed) = endings.find(|ending| ending.state == MoveState::Failed) {
+        return failed.error.clone();
+    }
+    let failure = catalog.machines.get(vm)?.failure.as_ref()?;
+    let is_hopeless =
+        failure.evacuation.as_ref() == Some(&entry.id) && failure.count >= MIGRATION_TRIES;
+    is_hopeless.then(|| format!("{MIGRATION_TRIES} migrations failed: {}", failure.reason))
+}
+
 /// The update that ends the evacuation, once nothing is left that it could move. It has failed if
 /// some disk stays because its move was aborted.
 fn conclusion(
@@ -240,15 +263,22 @@ fn conclusion(
     let mut homes = cluster.catalog.records(evacuation.homes.keys());
     let is_certain = is_certain
         && (!evacuation.is_return() || homes.all(|record| cluster.catalog.is_settled(record)));
-    if !is_certain || !remaining.standbys.is_empty() || !remaining.disks.values().all(stays) {
+    let is_done = is_certain
+        && remaining.standbys.is_empty()
+        && remaining.disks.values().all(stays)
+        && assess::machines_left(cluster, evacuation).is_empty();
+    let failure = why_vm_move_fails(cluster, evacuation);
+    if !is_done && failure.is_none() {
         return None;
     }
-    let error = remaining.disks.values().next().map(|first| {
-        let count = remaining.disks.len();
-        format!(
-            "{count} disks, such as {}, stay because their moves were aborted",
-            first.name
-        )
+    let error = failure.or_else(|| {
+        let (count, first) = (
+            remaining.disks.len(),
+            &remaining.disks.values().next()?.name,
+        );
+        Some(format!(
+            "{count} disks, such as {first}, stay because their moves were aborted"
+        ))
     });
     let state = if error.is_some() {
         EvacuationState::Failed

@@ -162,7 +162,7 @@ impl EvacuationCommand {
 
 /// Prints the evacuation. With `--wait` or `--exec`, this first waits until it has ended or is
 /// prepared, and fails unless it completed or is prepared.
-async fn follow(
+pub(super) async fn follow(
     client: &Client,
     mut evacuation: Evacuation,
     waiting: Waiting,
@@ -197,15 +197,17 @@ async fn follow(
             evacuation.state,
             EvacuationState::Completed | EvacuationState::Prepared
         ),
-        "the evacuation {}, so {}{}",
+        "the {} {}, so {}{}",
+        evacuation.vm.as_ref().map_or("evacuation", |_| "move"),
         if evacuation.state == EvacuationState::Cancelled {
             "was cancelled"
         } else {
             "failed"
         },
-        match evacuation.returns {
-            Some(_) => "not everything has returned",
-            None => "its hosts are not empty",
+        match (&evacuation.returns, &evacuation.vm) {
+            (Some(_), _) => "not everything has returned",
+            (None, Some(_)) => "not all of the VM has moved",
+            (None, None) => "its hosts are not empty",
         },
         evacuation
             .error

@@ -48,7 +48,7 @@ pub(crate) enum OperatorCommand {
     /// Move a disk to another host, while its guest keeps writing
     #[command(subcommand)]
     Move(moves::MoveCommand),
-    /// Move every disk and standby off some hosts
+    /// Move every VM, disk and standby off some hosts
     Evacuate(evacuations::Evacuate),
     /// Follow, pause and cancel evacuations
     #[command(subcommand)]

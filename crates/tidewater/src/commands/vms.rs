@@ -1,8 +1,11 @@
 //! The `vm` commands.
 
 use clap::Subcommand;
-use tidewater_api::Client;
+use tidewater_api::{Client, MoveVm, RestartVm};
+use tidewater_ownership::HostName;
 
+use super::evacuations;
+use super::values::{GiveUp, Waiting};
 use crate::output::Output;
 
 #[derive(Debug, Subcommand)]
@@ -14,6 +17,33 @@ pub(crate) enum VmCommand {
         /// The VM's name, which is the --vm label of its disks
         vm: String,
     },
+    /// Move all of a VM's disks to one host, and migrate its machine if libvirt runs it
+    ///
+    /// The move carries on if this command is interrupted. It is an evacuation that empties no host, so
+    /// `evacuation show`, `pause` and `cancel` take its id.
+    Move {
+        /// The VM's name
+        vm: String,
+        /// The destination [default: where the machine runs if its disks are elsewhere, or else a host
+        /// with the space and the memory]
+        #[arg(long, value_name = "HOST")]
+        to: Option<HostName>,
+        #[command(flatten)]
+        give_up: GiveUp,
+        #[command(flatten)]
+        waiting: Waiting,
+    },
+    /// Start a VM on another host, after its own has failed. Its disks must be served elsewhere
+    ///
+    /// The old machine is fenced, and its domain is removed when its host returns. A VM that was shut off is
+    /// only defined. `vm show` says how the start is going.
+    Restart {
+        /// The VM's name
+        vm: String,
+        /// The machine's new host
+        #[arg(long)]
+        host: HostName,
+    },
 }
 
 impl VmCommand {
@@ -21,6 +51,23 @@ impl VmCommand {
         match self {
             Self::List => output.show(&client.vms().await?),
             Self::Show { vm } => output.show(&client.vm(&vm).await?),
+            Self::Restart { vm, host } => {
+                output.show(&client.restart_vm(&vm, &RestartVm { host }).await?)
+            }
+            Self::Move {
+                vm,
+                to,
+                give_up,
+                waiting,
+            } => {
+                let give_up_seconds = give_up.seconds();
+                let request = MoveVm {
+                    to,
+                    give_up_seconds,
+                };
+                let ordered = client.move_vm(&vm, &request).await?;
+                evacuations::follow(client, ordered, waiting, None, output).await
+            }
         }
     }
 }

@@ -4,6 +4,7 @@ use tidewater_api::units::{show_rate, show_seconds, show_size};
 use tidewater_api::{Evacuation, EvacuationState, Move, MoveState};
 
 use super::layout::{Row, cells, fields, joined, moment, or_dash, table, took};
+use super::vms::{vm_note, vm_state};
 use crate::output::ForPeople;
 
 impl Row for Move {
@@ -90,9 +91,10 @@ impl Row for Evacuation {
             self.state,
             moment(self.started_at),
             left,
-            match self.returns {
-                Some(_) => format!("back to {}", joined(&self.hosts)),
-                None => joined(&self.hosts),
+            match (&self.returns, &self.vm) {
+                (Some(_), _) => format!("back to {}", joined(&self.hosts)),
+                (None, Some(vm)) => format!("{vm} to {}", joined(&self.hosts)),
+                (None, None) => joined(&self.hosts),
             }
         ]
     }
@@ -114,7 +116,11 @@ impl ForPeople for Evacuation {
                 ),
             ),
             ("Returns", self.returns.clone()),
-            ("Hosts", Some(joined(&self.hosts))),
+            ("Moves the VM", self.vm.clone()),
+            (
+                self.vm.as_ref().map_or("Hosts", |_| "To"),
+                Some(joined(&self.hosts)),
+            ),
             ("State", real.then(|| self.state.to_string())),
             ("Sent", real.then(|| show_size(self.bytes_sent))),
             ("Left", evacuation_left(self)),
@@ -144,6 +150,13 @@ impl ForPeople for Evacuation {
             });
             parts.push(table(&["DISK", "FROM", "TO", "TO SEND"], plan));
         }
+        if !self.vms_left.is_empty() {
+            let vms = self.vms_left.iter().map(|vm| {
+                let note = vm_note(vm).unwrap_or_default();
+                cells![vm.name, or_dash(vm.host.as_ref()), vm_state(vm), note]
+            });
+            parts.push(table(&["VM TO MIGRATE", "HOST", "STATE", "NOTE"], vms));
+        }
         if !self.blocked.is_empty() {
             let blocked = self
                 .blocked
@@ -163,6 +176,9 @@ impl ForPeople for Evacuation {
 pub(crate) fn evacuation_left(evacuation: &Evacuation) -> Option<String> {
     let counted = |count, noun| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
     let mut text = counted(evacuation.disks_left, "disk");
+    if !evacuation.vms_left.is_empty() {
+        text += &format!(", {}", counted(evacuation.vms_left.len() as u64, "VM"));
+    }
     if evacuation.standbys_left > 0 {
         text += &format!(", {}", counted(evacuation.standbys_left, "standby"));
     }

@@ -7,13 +7,14 @@ use super::layout::{Row, cells, fields, joined, or_dash};
 use crate::output::ForPeople;
 
 impl Row for Vm {
-    const HEADINGS: &[&str] = &["VM", "HOST", "DISKS", "SIZE", "DISKS ON"];
+    const HEADINGS: &[&str] = &["VM", "HOST", "STATE", "DISKS", "SIZE", "DISKS ON"];
     const WHEN_NONE: &str = "No VMs. `tidewater disk set DISK --vm VM` makes a disk part of one.";
 
     fn cells(&self) -> Vec<String> {
         cells![
             self.name,
             or_dash(self.host.as_ref()),
+            vm_state(self),
             self.disks.len(),
             show_size(self.size_bytes),
             joined(&self.disk_hosts)
@@ -23,12 +24,37 @@ impl Row for Vm {
 
 impl ForPeople for Vm {
     fn for_people(&self) -> String {
+        let machine = self.machine.as_ref();
+        let follow = |id| format!("`tidewater evacuation show {id} --wait` follows its move");
         fields([
             ("VM", Some(self.name.clone())),
             ("Host", Some(or_dash(self.host.as_ref()))),
+            ("State", machine.map(|_| vm_state(self))),
+            ("Memory", machine.map(|it| show_size(it.memory_bytes))),
             ("Disks", Some(joined(&self.disks))),
             ("Disks on", Some(joined(&self.disk_hosts))),
             ("Size", Some(show_size(self.size_bytes))),
+            ("Moving", self.moving.as_ref().map(follow)),
+            ("Note", machine.and_then(|it| it.note.clone())),
+            ("Error", machine.and_then(|it| it.error.clone())),
         ])
     }
+}
+
+/// Says what the VM's machine is doing, or gives a dash if libvirt has none.
+pub(crate) fn vm_state(vm: &Vm) -> String {
+    or_dash(vm.machine.as_ref().map(|it| match &it.migrating_to {
+        Some(to) => format!("migrating to {to}"),
+        None => it.state.to_string().replace('_', " "),
+    }))
+}
+
+/// Returns the most useful fact about a VM's machine besides its state.
+pub(crate) fn vm_note(vm: &Vm) -> Option<String> {
+    let machine = vm.machine.as_ref()?;
+    let error = machine
+        .error
+        .clone()
+        .filter(|_| machine.migrating_to.is_none());
+    error.or(machine.note.clone())
 }

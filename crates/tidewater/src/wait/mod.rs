@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tidewater_api::{
-    Client, ClientError, Evacuation, EvacuationState, Event, EventKind, Move, MoveState,
+    Client, ClientError, Evacuation, EvacuationState, Event, EventKind, Move, MoveState, Vm,
 };
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub(crate) use self::creation::until_created;
 pub(crate) use self::host::until_safe;
 use self::progress::{Line, ProgressDisplay};
-use crate::present::evacuation_left;
+use crate::present::{evacuation_left, vm_note, vm_state};
 
 /// The longest time between polls. It is a judgement of what looks live on a terminal.
 const REFRESH: Duration = Duration::from_millis(250);
@@ -168,7 +168,18 @@ impl Job for Evacuation {
         let mut unfinished: Vec<_> = self.moves.iter().filter(|job| !job.has_ended()).collect();
         unfinished.sort_by_key(|job| job.state == MoveState::Queued);
         let moves = unfinished.into_iter().take(MOVES_SHOWN_MAX).map(Line::from);
-        [whole].into_iter().chain(moves).collect()
+        let is_notable = |vm: &&Vm| {
+            (vm.machine.as_ref()).is_some_and(|it| it.migrating_to.is_some() || it.error.is_some())
+        };
+        let vms = self.vms_left.iter().filter(is_notable).map(|vm| Line {
+            subject: format!("VM {}", vm.name),
+            phase: vm_state(vm),
+            sent_bytes: 0,
+            remaining_bytes: vm.machine.as_ref().map_or(0, |it| it.memory_bytes),
+            detail: vm_note(vm).unwrap_or_default(),
+        });
+        let vms = vms.take(MOVES_SHOWN_MAX);
+        [whole].into_iter().chain(vms).chain(moves).collect()
     }
 
     async fn latest(&self, client: &Client) -> Result<Self, ClientError> {

@@ -47,6 +47,7 @@ mod hung_drives;
 mod imports;
 mod kept_copies;
 mod mending;
+mod machines;
 mod missing_drives;
 mod monitoring;
 mod moves;

@@ -56,7 +56,7 @@ async fn attach_disk(
 
 /// The attachment that a request has made, once a guest can rely on it. Otherwise this says why no
 /// guest can.
-fn ready_attachment(
+pub(in crate::http) fn ready_attachment(
     cluster: &Cluster,
     disk: &DiskName,
     host: &HostName,
@@ -107,7 +107,7 @@ fn ready_attachment(
         ));
     }
     let entry = cluster.host_entry(host).map_err(|why| why.to_string())?;
-    let nbd_export = format!("follow/{disk}@{}/{number}", record.write_session());
+    let nbd_export = render::export_name(record, number);
     Ok(Attachment {
         disk: disk.clone(),
         host: host.clone(),

@@ -1,14 +1,18 @@
-//! The calls on VMs. This module shows them and says which disks they have, and its submodules do
+//! The calls on VMs. This module shows and moves them and says which disks they have, and its submodules do
 //! the rest.
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use tidewater_api::{Disk, Page, Paging, SetVm, Vm};
+use futures_util::future::join_all;
+use tidewater_api::{Disk, Evacuation, MoveVm, Page, Paging, RestartVm, SetVm, Vm};
 use tidewater_ownership::{Change, DiskName};
+use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use crate::controller::Caller;
 use crate::failure::ApiError;
+use crate::http::destination::await_sizes;
+use crate::http::evacuations::plan_and_show;
 use crate::http::reply::{Reply, Routes, Shared, after, page};
 use crate::{decide, render};
 
@@ -16,6 +20,8 @@ pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_vms))
         .routes(routes!(show_vm))
+        .routes(routes!(move_vm))
+        .routes(routes!(restart_vm))
         .routes(routes!(set_vm))
 }
 
@@ -24,6 +30,7 @@ pub(super) fn routes() -> Routes {
     responses((status = OK, body = Page<Vm>)))]
 async fn list_vms(State(controller): Shared, Query(paging): Query<Paging>) -> Reply<Page<Vm>> {
     let range = after(&paging, |cursor| Some(cursor.to_owned()))?;
+    controller.await_libvirt().await;
     let listed = controller.read_current(|cluster| {
         let vms = (cluster.catalog.vm_names(range)).map(|name| render::vm(cluster, name));
         Ok(Json(page(&paging, vms, |vm| vm.name.clone())))
@@ -35,11 +42,56 @@ async fn list_vms(State(controller): Shared, Query(paging): Query<Paging>) -> Re
 #[utoipa::path(get, path = "/v1/vms/{vm}", tag = "vms", params(("vm" = String, Path)),
     responses((status = OK, body = Vm)))]
 async fn show_vm(State(controller): Shared, Path(vm): Path<String>) -> Reply<Vm> {
+    controller.await_libvirt().await;
     let shown = controller.read_current(|cluster| {
         decide::expect_vm(cluster, &vm)?;
         Ok(Json(render::vm(cluster, &vm)))
     });
     shown.await
+}
+
+/// Moves all of a VM's disks to one host, and migrates its machine if libvirt has one. The answer is an
+/// evacuation that empties no host, which is shown, paused and cancelled like any other.
+#[utoipa::path(post, path = "/v1/vms/{vm}/move", tag = "vms", params(("vm" = String, Path)),
+    responses((status = OK, body = Evacuation)))]
+async fn move_vm(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(vm): Path<String>,
+    Json(request): Json<MoveVm>,
+) -> Reply<Evacuation> {
+    let to = request.to.as_ref();
+    controller.await_hosts().await;
+    controller.await_libvirt().await;
+    let disks = controller.read(|cluster| render::vm(cluster, &vm).disks);
+    join_all(disks.iter().map(|disk| await_sizes(&controller, disk, to))).await;
+    let decision = controller.decide(&caller, |cluster| {
+        decide::expect_version(cluster, Version::VMS, "`vm move`")?;
+        decide::expect_vm(cluster, &vm)?;
+        let to = decide::machines::choose_host(cluster, &vm, to)?;
+        decide::machines::order_vm_move(cluster, &vm, &to, request.give_up_seconds)
+    });
+    plan_and_show(&controller, &decision.await?).await
+}
+
+/// Fences the machine of a VM whose host is down, and has another host define it and, if it was running,
+/// start it. Its disks must be served. The answer does not wait for the start.
+#[utoipa::path(post, path = "/v1/vms/{vm}/restart", tag = "vms", params(("vm" = String, Path)),
+    responses((status = OK, body = Vm)))]
+async fn restart_vm(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(vm): Path<String>,
+    Json(RestartVm { host }): Json<RestartVm>,
+) -> Reply<Vm> {
+    controller.await_hosts().await;
+    controller.await_libvirt().await;
+    let decision = controller.decide(&caller, |cluster| {
+        decide::expect_vm(cluster, &vm)?;
+        Ok((decide::machines::order_restart(cluster, &vm, &host)?, ()))
+    });
+    decision.await?;
+    Ok(Json(controller.read(|cluster| render::vm(cluster, &vm))))
 }
 
 /// Makes a disk part of a VM, or of none. Refused while the disk is moving.

@@ -1,0 +1,68 @@
+//! The calls of a host's libvirt service and hook. Each makes one pass over the controllers, and leaves
+//! retrying to the caller.
+
+use reqwest::Method;
+use tidewater_ownership::HostName;
+
+use super::{Client, ClientResult, segment};
+use crate::failover::RetryPolicy;
+use crate::libvirt::{Admission, Definition, Orders, Report};
+use crate::operator::Attachment;
+
+impl Client {
+    /// Sends the report of a host's libvirt service to the leader.
+    pub async fn report_domains(&self, host: &HostName, report: &Report) -> ClientResult<()> {
+        let path = format!("/v1/agents/{host}/libvirt/domains");
+        self.call(RetryPolicy::Brief, Method::PUT, &path, |request| {
+            request.json(report)
+        })
+        .await
+    }
+
+    /// Waits up to about 20 seconds for orders that differ from those with `token`.
+    pub async fn libvirt_orders(
+        &self,
+        host: &HostName,
+        token: Option<u64>,
+    ) -> ClientResult<Orders> {
+        let path = format!("/v1/agents/{host}/libvirt/orders");
+        self.call(RetryPolicy::Poll, Method::GET, &path, |request| {
+            request.query(&[("token", token)])
+        })
+        .await
+    }
+
+    /// Attaches a domain's disks to `host`, unless its VM runs elsewhere.
+    pub async fn admit_domain(
+        &self,
+        host: &HostName,
+        request: &Admission,
+    ) -> ClientResult<Vec<Attachment>> {
+        let path = format!("/v1/agents/{host}/libvirt/admissions");
+        self.call(RetryPolicy::Poll, Method::POST, &path, |it| {
+            it.json(request)
+        })
+        .await
+    }
+
+    /// The stored definition of a VM that the registry places on `host`.
+    pub async fn definition(&self, host: &HostName, vm: &str) -> ClientResult<Definition> {
+        let path = format!("/v1/agents/{host}/libvirt/definitions/{}", segment(vm)?);
+        self.call(RetryPolicy::Brief, Method::GET, &path, |request| request)
+            .await
+    }
+
+    /// Stores the definition of a VM that the registry places on `host`.
+    pub async fn store_definition(
+        &self,
+        host: &HostName,
+        vm: &str,
+        definition: &Definition,
+    ) -> ClientResult<()> {
+        let path = format!("/v1/agents/{host}/libvirt/definitions/{}", segment(vm)?);
+        self.call(RetryPolicy::Brief, Method::PUT, &path, |request| {
+            request.json(definition)
+        })
+        .await
+    }
+}

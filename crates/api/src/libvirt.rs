@@ -1,0 +1,188 @@
+//! The protocol between a host's libvirt service, its libvirt hook, and the controllers.
+//!
+//! The service sends the leader a [`Report`] of the host's domains, and long-polls it for [`Orders`],
+//! which list [`Task`]s. Both are complete, so a new leader or a restarted service needs no history.
+//! The hook asks for [`Admission`] before libvirt starts a domain that has Tidewater's disks.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::{DiskName, HostName};
+
+use crate::agent::RegistryMark;
+
+/// Identifies one task. It is random, so that a result is never taken for that of another task.
+pub type TaskId = u64;
+
+/// What libvirt has on one host, and what the service has done.
+///
+/// The service lists the domains after it has noted `surveyed_after` and `tasks`. So `domains` shows
+/// the effect of every task that is reported as done.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// A random number that is chosen each time the service starts.
+    pub incarnation: u64,
+    /// Rises whenever the rest of the report changes.
+    pub number: u64,
+    /// The mark of the latest orders that the service had before it listed the domains.
+    pub surveyed_after: RegistryMark,
+    /// How much memory the host's domains may have together.
+    pub memory_bytes: u64,
+    /// Whether disks are to move to this host when their VM has.
+    pub disks_follow: bool,
+    /// Every domain, including those that have none of Tidewater's disks.
+    pub domains: BTreeMap<String, Domain>,
+    /// The state of each task in the orders.
+    pub tasks: BTreeMap<TaskId, TaskState>,
+    /// Why libvirt cannot be asked. The domains are then out of date.
+    pub problem: Option<String>,
+}
+
+/// One of libvirt's domains.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Domain {
+    /// Whether the domain runs.
+    pub state: DomainState,
+    /// The memory that the domain has while it runs.
+    pub memory_bytes: u64,
+    /// Whether libvirt starts the domain when the host boots.
+    pub autostart: bool,
+    /// The disks that the domain's definition uses through an attachment.
+    pub disks: Vec<DiskName>,
+}
+
+/// Whether a domain runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DomainState {
+    /// The guest runs.
+    Running,
+    /// The hypervisor's process exists, and the guest is stopped.
+    Paused,
+    /// The domain is only defined.
+    ShutOff,
+}
+
+impl DomainState {
+    /// Whether the hypervisor's process exists.
+    pub fn is_active(self) -> bool {
+        self != Self::ShutOff
+    }
+}
+
+/// How far a task has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TaskState {
+    /// The task is under way. The text describes its progress for an operator, and may be empty.
+    Running(String),
+    /// The task has ended, with its output or with the reason why it failed.
+    Done(Result<String, String>),
+}
+
+/// All that a host's libvirt service should be doing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Orders {
+    /// Identifies these orders, so that the next poll can wait for different ones.
+    pub token: u64,
+    /// The state of the registry from which the orders were made.
+    pub mark: RegistryMark,
+    /// The tasks to carry out. A task that is no longer listed is cancelled.
+    pub tasks: BTreeMap<TaskId, Task>,
+    /// The VMs that the registry places on this host, and that are not being moved.
+    pub residents: BTreeMap<String, Resident>,
+}
+
+/// What the service needs in order to keep one VM's definition current.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Resident {
+    /// The [`Definition::digest`] of the definition that the registry has.
+    pub definition: Option<String>,
+    /// The exports of the VM's attachments to this host.
+    pub exports: Exports,
+}
+
+/// For each disk, the NBD export of its attachment.
+pub type Exports = BTreeMap<DiskName, NbdExport>;
+
+/// Where a domain that uses NBD finds one disk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NbdExport {
+    /// The export's name.
+    pub name: String,
+    /// The `NAME:PORT` of the host's NBD server.
+    pub address: String,
+}
+
+/// Something for the service to do. A service that restarts runs its tasks again, so each one must
+/// be safe to repeat.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Task {
+    /// Migrates a domain: live if it runs, and only its definition if it is shut off. Cancelling the
+    /// task aborts the migration.
+    Migrate {
+        /// The domain's name.
+        vm: String,
+        /// The destination.
+        to: HostName,
+        /// The destination's IP address or DNS name.
+        address: String,
+        /// The migration's share of the link, if the link's rate is known.
+        bytes_per_second: Option<u64>,
+    },
+    /// Waits until libvirt is neither starting nor migrating the domain, so that the next report
+    /// shows what has come of that.
+    AwaitIdle {
+        /// The domain's name.
+        vm: String,
+    },
+    /// Like [`Task::AwaitIdle`], at a migration's destination.
+    Receive {
+        /// The domain's name.
+        vm: String,
+        /// Whether to mark the domain for autostart, which libvirt does not carry over.
+        autostart: bool,
+    },
+    /// Defines a domain whose host has failed, from the registry's definition.
+    Restart {
+        /// The domain's name.
+        vm: String,
+        /// Whether to start the domain too.
+        start: bool,
+        /// Whether to mark it for autostart.
+        autostart: bool,
+        /// The exports to put in its definition.
+        exports: Exports,
+    },
+    /// Destroys and undefines a domain that has lost its disks to the same VM on another host.
+    Remove {
+        /// The domain's name.
+        vm: String,
+    },
+}
+
+/// A domain's stored XML.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Definition {
+    /// The XML, as `virsh dumpxml --inactive` prints it.
+    pub xml: String,
+}
+
+impl Definition {
+    /// A short hash of the XML, by which a service finds out that the registry's copy is outdated.
+    pub fn digest(&self) -> String {
+        blake3::hash(self.xml.as_bytes()).to_hex()[..16].to_owned()
+    }
+}
+
+/// The hook's request to let a domain use its disks on the hook's host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Admission {
+    /// The domain's name.
+    pub vm: String,
+    /// The disks that the domain uses through an attachment.
+    pub disks: Vec<DiskName>,
+    /// The domain's memory.
+    pub memory_bytes: u64,
+    /// Whether the domain is known to be migrating here. Otherwise libvirt is about to start a
+    /// hypervisor, which it does both for a boot and for a migration that was announced before.
+    pub is_migration: bool,
+}

@@ -1,0 +1,230 @@
+//! Decides whether libvirt may start a domain on a host, and attaches the domain's disks if so.
+//!
+//! A refusal is final, and the hook passes it on at once. A request that is only *unavailable* may succeed
+//! soon, so the hook repeats it for a few seconds.
+
+use std::collections::BTreeSet;
+
+use tidewater_api::libvirt::Admission;
+use tidewater_ownership::{AttachMode, Change, DiskRecord, HostName};
+
+use super::migration::new_migration;
+use super::store;
+use crate::assess;
+use crate::changes::random_id;
+use crate::cluster::Cluster;
+use crate::decide::revise_within;
+use crate::failure::{ApiError, ApiResult};
+use crate::store::{Migration, RegistryUpdate, Stage, Versioned, VmEntry};
+
+type Records<'a> = Vec<&'a Versioned<DiskRecord>>;
+
+/// Checks what can be checked at once, and returns the other hosts that the disks are attached to. Before
+/// the domain may boot, those must be asked whether they still use the disks.
+pub(crate) fn hosts_to_ask(
+    cluster: &Cluster,
+    host: &HostName,
+    request: &Admission,
+) -> ApiResult<BTreeSet<HostName>> {
+    let records = records(cluster, host, request)?;
+    let entry = cluster.catalog.machines.get(&request.vm);
+    if let Some(entry) = entry {
+        check_entry(cluster, host, request, entry)?;
+    }
+    if is_arriving(entry, request) {
+        return Ok(BTreeSet::new());
+    }
+    let others = other_hosts(&records, host);
+    let vm = &request.vm;
+    for other in &others {
+        if cluster.is_known_down(other) {
+            return Err(ApiError::conflict(format!(
+                "{vm} was last on {other}, which does not answer, so it may still be running there. If \
+                 {other} has failed, run `tidewater failover --host {other}`, or fence it with \
+                 `tidewater disk attach DISK --host {host} --force` for each disk"
+            )));
+        } else if !cluster.is_up(other) {
+            return Err(ApiError::unavailable(format!("{other} has yet to report")));
+        }
+    }
+    Ok(others)
+}
+
+/// The update that attaches the domain's disks to `host`, and notes that the machine is there or is coming.
+/// The hosts that [`hosts_to_ask`] names must have reported since the machine's entry last changed.
+pub(crate) fn admit(
+    cluster: &Cluster,
+    host: &HostName,
+    request: &Admission,
+) -> ApiResult<RegistryUpdate> {
+    let vm = &request.vm;
+    let others = hosts_to_ask(cluster, host, request)?;
+    let records = records(cluster, host, request)?;
+    let entry = cluster.catalog.machines.get(vm);
+    if let Some(other) = others
+        .iter()
+        .find(|it| is_in_use(cluster, it, vm, &records))
+    {
+        return Err(ApiError::conflict(format!(
+            "{vm} is already running on {other}. Stop it there first, or bring it here with \
+             `tidewater vm move {vm} --to {host}`"
+        )));
+    }
+    let source = other_hosts(&records, host).pop_first();
+    let source = entry.map(|it| it.host.clone()).or(source);
+    let mut next = entry.map_or(VmEntry::on(source.as_ref().unwrap_or(host)), |it| {
+        it.value.clone()
+    });
+    next.memory_bytes = request.memory_bytes;
+    let mode = if is_arriving(entry, request) && next.host != *host {
+        next.migration = Some(announced(next.migration.take(), host, &records));
+        AttachMode::Migrating
+    } else {
+        boot(cluster, &mut next, vm, host);
+        match (request.is_migration, others.is_empty()) {
+            (true, _) => AttachMode::Migrating,
+            (false, true) => AttachMode::Exclusive,
+            (false, false) => AttachMode::Force,
+        }
+    };
+    next.leftovers.remove(host);
+    let mut update = store(cluster, vm, &next)
+        .expect(host, Some(cluster.host_entry(host)?))
+        .note(format!("{vm} is admitted to {host} ({mode:?})"));
+    for record in records {
+        let mut changes = vec![Change::Attach(host.clone(), mode)];
+        changes.extend(others.iter().cloned().map(Change::Detach));
+        if record.vm.is_none() && record.foreground_move().is_none() {
+            changes.push(Change::SetVm(Some(vm.clone())));
+        }
+        update = revise_within(cluster, update, record, &changes, None)?;
+    }
+    Ok(update)
+}
+
+/// Whether the request is part of a migration, and not a boot.
+fn is_arriving(entry: Option<&Versioned<VmEntry>>, request: &Admission) -> bool {
+    request.is_migration || entry.is_some_and(|entry| entry.migration.is_some())
+}
+
+/// The migration to `host` once its hook has run. Any stage but the first begins again, because the hosts
+/// may have answered before this domain existed.
+fn announced(known: Option<Migration>, host: &HostName, records: &Records) -> Migration {
+    let migration = match known {
+        Some(ordered) if ordered.stage == Stage::Sending => ordered,
+        Some(other) => Migration {
+            evacuation: other.evacuation,
+            ..new_migration(host, Stage::Watching)
+        },
+        None => new_migration(host, Stage::Watching),
+    };
+    Migration {
+        disks: records.iter().map(|record| record.id).collect(),
+        ..migration
+    }
+}
+
+/// Notes in `entry` that the machine boots on `host`.
+fn boot(cluster: &Cluster, entry: &mut VmEntry, vm: &str, host: &HostName) {
+    let former = std::mem::replace(&mut entry.host, host.clone());
+    let is_running = cluster.libvirt(&former).is_some_and(|it| it.is_active(vm));
+    // An operator has fenced the former host by hand, so its domain must not come back.
+    if former != *host && (is_running || cluster.is_known_down(&former)) {
+        entry.leftovers.insert(former.clone(), random_id());
+    }
+    // A disk that an operator has moved away stays there when its VM merely reboots.
+    entry.wants_disks |= former != *host || cluster.catalog.machines.get(vm).is_none();
+    entry.is_running = true;
+}
+
+/// The records of the domain's disks, provided that `host` may use them for it and they can be served.
+fn records<'a>(
+    cluster: &'a Cluster,
+    host: &HostName,
+    request: &Admission,
+) -> ApiResult<Records<'a>> {
+    let vm = &request.vm;
+    if !cluster.is_up(host) {
+        return Err(ApiError::unavailable(format!(
+            "the agent on {host} is not running"
+        )));
+    }
+    let check = |disk| {
+        let record = match cluster.record(disk) {
+            Err(_) if cluster.may_have_forgotten_disks() => {
+                return Err(ApiError::unavailable("the registry has just restarted"));
+            }
+            found => found?,
+        };
+        let owner = &record.owner.host;
+        if let Some(other) = record.vm.as_ref().filter(|label| *label != vm) {
+            return Err(ApiError::conflict(format!(
+                "{disk} belongs to the VM {other}. If it is now part of {vm}, run `tidewater disk set \
+                 {disk} --vm {vm}`"
+            )));
+        }
+        // A host may help itself only to the disks that are within libvirt's reach already.
+        let is_under_libvirt = cluster.catalog.machines.get(vm).is_some() && record.vm.is_some()
+            || cluster.fleet.libvirt.contains_key(owner);
+        if !is_under_libvirt && !record.trusts(host.as_str()) {
+            return Err(ApiError::unavailable(format!(
+                "{disk} is on {owner}, which does not run tidewater-libvirt. Start that, or run \
+                 `tidewater disk attach {disk} --host {host}`"
+            )));
+        }
+        Ok(record)
+    };
+    request.disks.iter().map(check).collect()
+}
+
+/// Refuses a domain that a migration or a failover has made way for elsewhere.
+fn check_entry(
+    cluster: &Cluster,
+    host: &HostName,
+    request: &Admission,
+    entry: &VmEntry,
+) -> ApiResult<()> {
+    let (vm, there) = (&request.vm, &entry.host);
+    if entry.leftovers.contains_key(host) && !assess::is_attached(cluster, vm, host) {
+        let message = format!(
+            "{vm} now belongs on {there}, and the domain on {host} is left over from before. It is \
+             being removed. To bring the VM back, run `tidewater vm move {vm} --to {host}`"
+        );
+        return Err(match request.is_migration {
+            true => ApiError::unavailable(message),
+            false => ApiError::conflict(message),
+        });
+    }
+    match entry.migration.as_ref().map(|migration| &migration.to) {
+        Some(to) if to == host => Ok(()),
+        // The source may be asked again just after a migration that has only now been seen to end.
+        Some(to) if there == host || request.is_migration => Err(ApiError::unavailable(format!(
+            "the migration of {vm} to {to} has not ended"
+        ))),
+        Some(to) => Err(ApiError::conflict(format!(
+            "{vm} is already running, and is migrating from {there} to {to}"
+        ))),
+        None if entry.restart.is_some() && there != host => Err(ApiError::conflict(format!(
+            "{vm} is being started on {there} after a failover"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// The hosts other than `host` that any of the disks is attached to.
+fn other_hosts(records: &Records, host: &HostName) -> BTreeSet<HostName> {
+    let live = records.iter().flat_map(|record| record.attachments.live());
+    (live
+        .map(|it| &it.host)
+        .filter(|other| *other != host)
+        .cloned())
+    .collect()
+}
+
+/// Whether libvirt on `host` has the domain active, or any guest there is connected to one of the disks.
+fn is_in_use(cluster: &Cluster, host: &HostName, vm: &str, records: &Records) -> bool {
+    let status = cluster.host_status(host);
+    let has_guest = |disk| status.is_some_and(|status| status.guests.contains_key(disk));
+    cluster.libvirt(host).is_some_and(|it| it.is_active(vm))
+        || records.iter().any(|record| has_guest(&record.name))
+}

@@ -1,0 +1,143 @@
+//! Describes to the planner the machines that evacuations want elsewhere, and the hosts' memory.
+
+use std::collections::BTreeMap;
+
+use jiff::{SignedDuration, Timestamp};
+use tidewater_api::EvacuationState;
+use tidewater_ownership::{DiskId, HostName};
+
+use crate::assess;
+use crate::cluster::Cluster;
+use crate::planner::{Disk, Machine, Memory, Order, Transit};
+use crate::store::{EvacuationEntry, VmEntry};
+
+/// A failed migration is tried again after this long. The delay doubles with each further failure, up to
+/// [`RETRY_DELAY_MAX`]. Both are judgements.
+const RETRY_DELAY_MIN: SignedDuration = SignedDuration::from_secs(2);
+const RETRY_DELAY_MAX: SignedDuration = SignedDuration::from_secs(60);
+
+/// The part of the planner's input that concerns machines.
+#[derive(Debug, Default)]
+pub(crate) struct MachineInput {
+    pub machines: Vec<Machine>,
+    /// The id of the evacuation that wants each of `machines` elsewhere.
+    pub evacuations: Vec<String>,
+    pub under_way: Vec<Transit>,
+}
+
+/// The memory of `host`, with what is promised to the machines that are on their way there.
+pub(in crate::decide) fn memory(cluster: &Cluster, host: &HostName) -> Option<Memory> {
+    let status = cluster.libvirt(host)?;
+    let coming = cluster
+        .catalog
+        .machines
+        .concerning(host)
+        .filter(|(vm, entry)| {
+            let destination = entry.migration.as_ref().map_or(&entry.host, |it| &it.to);
+            entry.is_in_transit() && destination == host && !status.is_active(vm)
+        });
+    Some(Memory {
+        free_bytes: status.free_memory_bytes(),
+        promised: (coming.map(|(vm, entry)| (vm.clone(), entry.memory_needed()))).collect(),
+    })
+}
+
+/// Finds the machines that have to move, and marks those of the planner's `disks` that go with them.
+pub(in crate::decide) fn add_machines(
+    cluster: &Cluster,
+    proposed: Option<&EvacuationEntry>,
+    disks: &mut BTreeMap<DiskId, Disk>,
+) -> MachineInput {
+    let active = cluster.catalog.active_evacuations().map(|it| &it.value);
+    let mut evacuations = Vec::from_iter(active.chain(proposed));
+    // If several want one machine, the last counts: emptying a host comes before a return, and that before
+    // a preparation.
+    evacuations.sort_by_key(|it| (!it.is_preparing, !it.is_return()));
+    let mut wanted = BTreeMap::new();
+    for evacuation in evacuations {
+        let left = assess::machines_left(cluster, evacuation).into_iter();
+        wanted.extend(left.map(|(vm, entry)| (vm, (entry, evacuation))));
+    }
+    let mut input = MachineInput::default();
+    for (vm, (entry, evacuation)) in wanted {
+        let mut machine = machine(cluster, vm, entry, evacuation);
+        for record in cluster.catalog.of_vm(vm) {
+            let is_due = |home: &HostName| {
+                evacuation.homes.contains_key(&record.id) && record.owner.host != *home
+            };
+            match disks.get_mut(&record.id) {
+                // While the machine migrates, its destination accounts for its memory.
+                Some(disk) if goes_with(disk, &machine) => {
+                    let is_counted = entry.migration.is_some();
+                    disk.machine_memory = Some(if is_counted { 0 } else { machine.memory_bytes });
+                }
+                // A return may send the disk's standby ahead before it moves the disk.
+                Some(disk) if disk.order.is_none() && machine.home.as_ref().is_some_and(is_due) => {
+                    machine.obstacle = Some("its disks go first".to_owned());
+                }
+                _ => {}
+            }
+        }
+        if !entry.is_in_transit() {
+            input.machines.push(machine);
+            input.evacuations.push(evacuation.id.clone());
+        }
+    }
+    let migrations = cluster.catalog.machines.migrations();
+    input
+        .under_way
+        .extend(migrations.map(|(from, migration)| Transit {
+            from: from.clone(),
+            to: migration.to.clone(),
+            bytes_per_second: migration.bytes_per_second,
+        }));
+    input
+}
+
+/// Whether an evacuation moves `disk` in a way that `machine` can follow.
+fn goes_with(disk: &Disk, machine: &Machine) -> bool {
+    disk.home == machine.home
+        && (disk.order).is_some_and(|it| !it.hold && it.is_preparing == machine.order.is_preparing)
+}
+
+fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, evacuation: &EvacuationEntry) -> Machine {
+    let failure =
+        (entry.failure.as_ref()).filter(|it| it.evacuation.as_ref() == Some(&evacuation.id));
+    let is_resting = failure.is_some_and(|failure| {
+        let delay = RETRY_DELAY_MIN * (1 << failure.count.saturating_sub(1).min(8));
+        // A clock that has been set back must not put the next try off.
+        Timestamp::now().duration_since(failure.at).abs() < delay.min(RETRY_DELAY_MAX)
+    });
+    let is_leftover_in_the_way = (entry.leftovers.keys()).any(|it| cluster.libvirt(it).is_some());
+    let obstacle = if cluster.libvirt(&entry.host).is_none() {
+        Some(assess::libvirt_problem(cluster, &entry.host))
+    } else if is_resting {
+        Some("its migration will be tried again shortly".to_owned())
+    } else if is_leftover_in_the_way {
+        Some("its old domain on another host is being removed".to_owned())
+    } else if !cluster.is_up(&entry.host) {
+        Some(format!("the agent on {} is down", entry.host))
+    } else {
+        let mut unserved = cluster
+            .catalog
+            .of_vm(vm)
+            .filter(|it| !cluster.is_serving(it));
+        (unserved.next()).map(|record| format!("its disk {} is not being served", record.name))
+    };
+    let largest = cluster.catalog.of_vm(vm).max_by_key(|it| it.size_bytes);
+    Machine {
+        vm: vm.to_owned(),
+        host: entry.host.clone(),
+        memory_bytes: entry.memory_needed(),
+        order: Order {
+            paused: evacuation.state == EvacuationState::Paused,
+            is_preparing: evacuation.is_preparing,
+            ignores_cordon: evacuation.vm.is_some(),
+            ..Order::default()
+        },
+        home: (evacuation.machine_homes.get(vm).cloned()).filter(|_| evacuation.is_return()),
+        disks_host: largest.map(|record| record.owner.host.clone()),
+        failed_host: failure.map(|failure| failure.to.clone()),
+        obstacle,
+    }
+}

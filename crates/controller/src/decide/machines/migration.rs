@@ -1,0 +1,199 @@
+//! The steps of a migration, from its order to the detaching of the host that has lost the machine.
+//!
+//! Each [`Stage`] is a task for one of the two hosts, and ends when that host reports its result or
+//! falls silent. The stage is in the registry, so any leader can take the next step.
+
+use jiff::{SignedDuration, Timestamp};
+use tidewater_ownership::{HostName, NewcomerStage};
+
+use super::verdict::{Evidence, Fence, Seen, Verdict};
+use super::{detach, store};
+use crate::changes::random_id;
+use crate::cluster::Cluster;
+use crate::planner::Transit;
+use crate::store::{
+    EvacuationEntry, Failure, Migration, RegistryUpdate, Stage, Versioned, VmEntry,
+};
+use crate::{assess, clock};
+
+/// A destination that has no domain this long after a migration began is taken to get none. That matters
+/// only if the source cannot be asked. The value is a judgement.
+const ARRIVAL_TIMEOUT: SignedDuration = SignedDuration::from_secs(30);
+
+/// A new migration to `to`, in its first `stage`.
+pub(super) fn new_migration(to: &HostName, stage: Stage) -> Migration {
+    Migration {
+        to: to.clone(),
+        stage,
+        id: random_id(),
+        evacuation: None,
+        bytes_per_second: None,
+        disks: Vec::new(),
+        result: None,
+        started_at: Timestamp::now(),
+    }
+}
+
+/// The update that orders the migration which the planner has chosen. It fails if `evacuation` is paused
+/// or cancelled first, or if the destination is cordoned.
+pub(crate) fn start_migration(
+    cluster: &Cluster,
+    vm: &str,
+    entry: &VmEntry,
+    evacuation: &Versioned<EvacuationEntry>,
+    Transit {
+        from,
+        to,
+        bytes_per_second,
+    }: &Transit,
+) -> RegistryUpdate {
+    let migration = Migration {
+        evacuation: Some(evacuation.id.clone()),
+        bytes_per_second: *bytes_per_second,
+        ..new_migration(to, Stage::Sending)
+    };
+    let migrating = VmEntry {
+        migration: Some(migration),
+        ..entry.clone()
+    };
+    store(cluster, vm, &migrating)
+        .expect(evacuation.id.as_str(), Some(evacuation))
+        .expect(to, cluster.catalog.hosts.get(to))
+        .note(format!("{vm} is to migrate from {from} to {to}"))
+}
+
+/// The update that takes the migration's next step, if that is due.
+pub(super) fn advance(
+    cluster: &Cluster,
+    vm: &str,
+    entry: &VmEntry,
+    migration: &Migration,
+) -> Option<RegistryUpdate> {
+    let mut next = migration.clone();
+    let source = &entry.host;
+    let result = |host| stage_result(cluster, host, migration, migration.stage);
+    match migration.stage {
+        Stage::Sending if is_called_off(cluster, migration) => {
+            next.stage = Stage::Watching;
+            next.result = Some(Err("it was called off".to_owned()));
+        }
+        Stage::Sending => {
+            next.stage = Stage::Receiving;
+            next.result = Some(result(source)?);
+        }
+        Stage::Watching => next.stage = result(source).map(|_| Stage::Receiving)?,
+        Stage::Receiving => next.stage = result(&migration.to).map(|_| Stage::Confirming)?,
+        Stage::Confirming => return conclude(cluster, vm, entry, migration),
+    }
+    let advanced = VmEntry {
+        migration: Some(next),
+        ..entry.clone()
+    };
+    Some(store(cluster, vm, &advanced))
+}
+
+fn is_called_off(cluster: &Cluster, migration: &Migration) -> bool {
+    let evacuations = &cluster.catalog.evacuations;
+    let evacuation = migration
+        .evacuation
+        .as_ref()
+        .and_then(|id| evacuations.get(id));
+    evacuation.is_none_or(|evacuation| evacuation.state.is_final())
+}
+
+/// The result of the task that `host` has in `stage`, or `None` while it is awaited. A host that has fallen
+/// silent counts as having failed.
+fn stage_result(
+    cluster: &Cluster,
+    host: &HostName,
+    migration: &Migration,
+    stage: Stage,
+) -> Option<Result<(), String>> {
+    if cluster.is_libvirt_down(host) {
+        return Some(Err(assess::libvirt_problem(cluster, host)));
+    }
+    let outcome = cluster.libvirt(host)?.outcome(migration.task(stage))?;
+    Some(outcome.clone().map(drop))
+}
+
+/// The update that ends the migration, once there is a verdict.
+fn conclude(
+    cluster: &Cluster,
+    vm: &str,
+    entry: &VmEntry,
+    migration: &Migration,
+) -> Option<RegistryUpdate> {
+    let (from, to) = (&entry.host, &migration.to);
+    let seen = |host, stage| {
+        let result = stage_result(cluster, host, migration, stage)?;
+        let status = cluster.libvirt(host).filter(|_| result.is_ok());
+        Some(status.map_or(Seen::Unknown, |status| status.state(vm).into()))
+    };
+    let evidence = Evidence {
+        source: seen(from, Stage::Confirming)?,
+        destination: seen(to, Stage::Receiving)?,
+        fence: fence(cluster, from, migration),
+        is_confirmed: migration.result == Some(Ok(())),
+        is_overdue: clock::age(migration.started_at) > ARRIVAL_TIMEOUT,
+    };
+    let verdict = evidence.verdict()?;
+    assess::are_disks_settled(cluster, vm).then_some(())?;
+    let mut ended = VmEntry {
+        migration: None,
+        ..entry.clone()
+    };
+    let (loser, may_linger) = match verdict {
+        Verdict::Arrived => {
+            ended.host = to.clone();
+            ended.wants_disks = true;
+            ended.failure = None;
+            ended.moved_by = migration.evacuation.clone().or(ended.moved_by);
+            (
+                from,
+                evidence.source.may_be_active() && !evidence.is_confirmed,
+            )
+        }
+        Verdict::Stayed => {
+            ended.failure = Some(failure(entry, migration));
+            (to, evidence.destination.may_be_active())
+        }
+    };
+    if may_linger {
+        ended.leftovers.insert(loser.clone(), random_id());
+    }
+    let note = format!("the migration of {vm} from {from} to {to} ends: {verdict:?}, {evidence:?}");
+    detach(cluster, store(cluster, vm, &ended).note(note), vm, loser).ok()
+}
+
+/// What the attachments of the migration's disks say about the guest at its destination.
+fn fence(cluster: &Cluster, from: &HostName, migration: &Migration) -> Fence {
+    let records = cluster.catalog.records(&migration.disks);
+    let disks = Vec::from_iter(records.map(|record| &record.attachments));
+    let may_write = |attachments: &&tidewater_ownership::Attachments| {
+        let newcomer = attachments.on(&migration.to);
+        newcomer.is_some_and(|newcomer| newcomer.stage != NewcomerStage::SecondBoot)
+    };
+    if (disks.iter()).any(|disk| may_write(disk) && disk.on(from).is_none()) {
+        Fence::Won
+    } else if disks.is_empty() || !disks.iter().all(may_write) {
+        Fence::Lost
+    } else {
+        Fence::Open
+    }
+}
+
+fn failure(entry: &VmEntry, migration: &Migration) -> Failure {
+    let reason = match &migration.result {
+        Some(Err(reason)) => reason,
+        Some(Ok(())) => "the domain did not keep running there",
+        None => "libvirt gave it up, and told whoever had asked for it why",
+    };
+    let earlier = (entry.failure.as_ref()).filter(|it| it.evacuation == migration.evacuation);
+    Failure {
+        to: migration.to.clone(),
+        reason: reason.to_owned(),
+        at: Timestamp::now(),
+        evacuation: migration.evacuation.clone(),
+        count: earlier.map_or(1, |earlier| earlier.count.saturating_add(1)),
+    }
+}

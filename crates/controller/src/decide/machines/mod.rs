@@ -1,0 +1,69 @@
+//! Decisions about the machines of VMs, which are libvirt's domains.
+//!
+//! The registry has a [`VmEntry`] for each machine. Four things change it:
+//!
+//! - `admission`: libvirt's hook asks whether a domain may start on its host, or migrate there.
+//! - `migration`: an evacuation orders a migration, or one that is under way takes its next step. Its end
+//!   is judged by `verdict`, from what both hosts really run and from the disks' attachments.
+//! - `observation`: a host's report shows that a domain has appeared, changed or gone.
+//! - `restart`: a failover has the machine started on another host.
+//!
+//! `input` describes the machines to the planner, and `vm_move` orders the move of a whole VM.
+
+mod admission;
+mod input;
+mod migration;
+mod observation;
+mod restart;
+mod verdict;
+mod vm_move;
+
+pub(crate) use admission::{admit, hosts_to_ask};
+pub(crate) use input::MachineInput;
+pub(super) use input::{add_machines, memory};
+pub(crate) use migration::start_migration;
+pub(crate) use observation::{forget_machine, observe};
+pub(crate) use restart::order_restart;
+use tidewater_ownership::{Change, HostName};
+pub(crate) use vm_move::{choose_host, order_vm_move};
+
+use super::revise::revise_within;
+use crate::cluster::Cluster;
+use crate::failure::ApiResult;
+use crate::store::{RegistryUpdate, VmEntry};
+
+/// The next step for each machine that is in transit, or has left its disks behind.
+pub(crate) fn advance_machines(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    let next = |(vm, entry): crate::store::NamedMachine| match (&entry.migration, entry.restart) {
+        (Some(migration), _) => migration::advance(cluster, vm, entry, migration),
+        (None, Some(task)) => restart::finish(cluster, vm, entry, task),
+        (None, None) => vm_move::follow(cluster, vm, entry),
+    };
+    cluster.catalog.machines.busy().filter_map(next).collect()
+}
+
+/// An update that stores `new` as the entry of `vm`, provided that the present one is unchanged.
+fn store(cluster: &Cluster, vm: &str, new: &VmEntry) -> RegistryUpdate {
+    (cluster.new_update()).replace(vm, cluster.catalog.machines.get(vm), new)
+}
+
+/// Adds to `update` the end of every attachment that the disks of `vm` have to `host`. The update then
+/// also fails if any of those disks has changed, as it does when a guest takes one over.
+fn detach(
+    cluster: &Cluster,
+    mut update: RegistryUpdate,
+    vm: &str,
+    host: &HostName,
+) -> ApiResult<RegistryUpdate> {
+    let attached = (cluster.catalog.of_vm(vm)).filter(|record| record.attached.contains(host));
+    for record in attached {
+        update = revise_within(
+            cluster,
+            update,
+            record,
+            &[Change::Detach(host.clone())],
+            None,
+        )?;
+    }
+    Ok(update)
+}

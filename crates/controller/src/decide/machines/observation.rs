@@ -1,0 +1,126 @@
+//! Keeps the machines' entries in step with what one host's libvirt service reports.
+
+use tidewater_api::agent::RegistryMark;
+use tidewater_api::libvirt::{Definition, Domain};
+use tidewater_ownership::HostName;
+
+use super::{detach, store};
+use crate::assess;
+use crate::cluster::Cluster;
+use crate::fleet::LibvirtStatus;
+use crate::store::{RegistryUpdate, Versioned, VmEntry};
+
+/// The updates that the latest report of `host` calls for.
+pub(crate) fn observe(cluster: &Cluster, host: &HostName) -> Vec<RegistryUpdate> {
+    let Some(status) = cluster.libvirt(host) else {
+        return Vec::new();
+    };
+    let known = cluster.catalog.machines.concerning(host);
+    let changed = known.filter_map(|(vm, entry)| match entry.host == *host {
+        true => refresh(cluster, status, vm, entry),
+        false => clear_leftover(cluster, host, status, vm, entry),
+    });
+    let domains = status.report.domains.iter();
+    let found = domains.filter_map(|(vm, domain)| discover(cluster, host, vm, domain));
+    changed.chain(found).collect()
+}
+
+/// The update that deletes the entry of a machine, and its definition.
+pub(crate) fn forget_machine(cluster: &Cluster, vm: &str) -> RegistryUpdate {
+    (cluster.new_update())
+        .expect(vm, cluster.catalog.machines.get(vm))
+        .delete::<VmEntry>(vm)
+        .delete::<Definition>(vm)
+        .note(format!("{vm} has no machine any more"))
+}
+
+/// `entry` with what the report says of its `domain`.
+fn described(entry: &VmEntry, domain: &Domain) -> VmEntry {
+    VmEntry {
+        is_running: domain.state.is_active(),
+        memory_bytes: domain.memory_bytes,
+        autostart: domain.autostart,
+        ..entry.clone()
+    }
+}
+
+/// Updates or deletes the entry of a machine on the reporting host.
+fn refresh(
+    cluster: &Cluster,
+    status: &LibvirtStatus,
+    vm: &str,
+    entry: &Versioned<VmEntry>,
+) -> Option<RegistryUpdate> {
+    let written = RegistryMark {
+        revision: entry.version.0,
+        ..cluster.catalog.mark()
+    };
+    if entry.is_in_transit() || status.report.surveyed_after < written {
+        return None;
+    }
+    match status.domain(vm) {
+        Some(domain) if cluster.catalog.of_vm(vm).next().is_some() => {
+            let current = described(entry, domain);
+            (current != entry.value).then(|| store(cluster, vm, &current))
+        }
+        _ if cluster.may_have_forgotten_disks() => None,
+        _ => Some(forget_machine(cluster, vm)),
+    }
+}
+
+/// Notes that `host` has removed its leftover domain, or that the VM has been given back to that host.
+fn clear_leftover(
+    cluster: &Cluster,
+    host: &HostName,
+    status: &LibvirtStatus,
+    vm: &str,
+    entry: &VmEntry,
+) -> Option<RegistryUpdate> {
+    let mut cleared = entry.clone();
+    let task = cleared.leftovers.remove(host)?;
+    let update = store(cluster, vm, &cleared);
+    if assess::is_attached(cluster, vm, host) {
+        return assess::are_disks_settled(cluster, vm).then_some(update);
+    }
+    status.outcome(task)?.as_ref().ok()?;
+    let update = update.note(format!("the leftover of {vm} on {host} is removed"));
+    detach(cluster, update, vm, host).ok()
+}
+
+/// Makes an entry for a domain that has none, or moves the entry to the host that really runs the domain.
+/// The second is needed if the hook did not run, or if the registry has been rolled back.
+fn discover(
+    cluster: &Cluster,
+    host: &HostName,
+    vm: &str,
+    domain: &Domain,
+) -> Option<RegistryUpdate> {
+    let entry = cluster.catalog.machines.get(vm);
+    if entry.is_some_and(|entry| entry.is_in_transit() || entry.hosts().any(|it| it == host)) {
+        return None;
+    }
+    let disks = || (cluster.catalog.of_vm(vm)).filter(|it| domain.disks.contains(&it.name));
+    let is_on_this_host = |record: &Versioned<tidewater_ownership::DiskRecord>| match record
+        .attachments
+        .live()
+        .first()
+    {
+        Some(writer) => writer.host == *host,
+        None => {
+            let is_in_reach = cluster.fleet.libvirt.contains_key(&record.owner.host);
+            entry.is_none() && is_in_reach
+        }
+    };
+    let is_here = disks().next().is_some()
+        && disks().all(is_on_this_host)
+        && (entry.is_none() || domain.state.is_active())
+        && assess::are_disks_settled(cluster, vm);
+    is_here.then(|| {
+        let former = entry.map_or(VmEntry::on(host), |entry| entry.value.clone());
+        let found = VmEntry {
+            host: host.clone(),
+            ..described(&former, domain)
+        };
+        store(cluster, vm, &found).note(format!("{vm} is found on {host}"))
+    })
+}

@@ -1,0 +1,146 @@
+//! Judges where a machine is once its migration has ended.
+//!
+//! What `virsh migrate` returned is not enough. If libvirt's last reply is lost, it reports a failure
+//! although the destination runs, and may resume the source as well. So both hosts are asked, and if both
+//! have the machine, the disks' fence decides. A verdict never stops the only machine that is known to
+//! exist, unless that has lost its disks.
+
+use tidewater_api::libvirt::DomainState;
+
+/// What one host has of the domain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Seen {
+    Running,
+    Paused,
+    ShutOff,
+    Absent,
+    /// The host's libvirt service does not answer.
+    Unknown,
+}
+
+/// What the disks' attachments say about the destination's guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fence {
+    /// It has taken a disk over, so the source's guest can never write that disk again.
+    Won,
+    /// It can never write one of the disks.
+    Lost,
+    /// Either guest may yet write.
+    Open,
+}
+
+/// All that a verdict rests on.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Evidence {
+    pub source: Seen,
+    pub destination: Seen,
+    pub fence: Fence,
+    /// Whether libvirt has confirmed the migration.
+    pub is_confirmed: bool,
+    /// Whether the migration began so long ago that the destination's domain would have appeared.
+    pub is_overdue: bool,
+}
+
+/// Which host keeps the machine. The other is detached from the disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Arrived,
+    Stayed,
+}
+
+impl From<Option<DomainState>> for Seen {
+    fn from(state: Option<DomainState>) -> Self {
+        match state {
+            Some(DomainState::Running) => Self::Running,
+            Some(DomainState::Paused) => Self::Paused,
+            Some(DomainState::ShutOff) => Self::ShutOff,
+            None => Self::Absent,
+        }
+    }
+}
+
+impl Seen {
+    /// Whether the host has a hypervisor's process for the domain, or might have.
+    pub(super) fn may_be_active(self) -> bool {
+        !matches!(self, Self::ShutOff | Self::Absent)
+    }
+}
+
+impl Evidence {
+    /// Returns the verdict, or `None` if it cannot be known until a silent host answers.
+    pub(super) fn verdict(self) -> Option<Verdict> {
+        use Seen::*;
+        use Verdict::*;
+        let arrived_if = |is_so: bool| is_so.then_some(Arrived);
+        match (self.source, self.destination, self.fence) {
+            // At most one host has the machine.
+            (ShutOff | Absent, Running | Paused, _) | (Absent, ShutOff, _) => Some(Arrived),
+            (Running | Paused | ShutOff | Absent, ShutOff | Absent, _) => Some(Stayed),
+            (Unknown, ShutOff | Absent, _) if self.is_confirmed => Some(Arrived),
+            (Unknown, ShutOff | Absent, _) => self.is_overdue.then_some(Stayed),
+            (ShutOff | Absent, Unknown, _) if self.is_confirmed => Some(Arrived),
+            // Both may have it, and the fence has decided.
+            (_, _, Fence::Won) => Some(Arrived),
+            (_, _, Fence::Lost) => Some(Stayed),
+            // Neither guest has written since the switch, so either could carry on.
+            (Running, _, Fence::Open) | (Paused, Paused, Fence::Open) => Some(Stayed),
+            (Paused | Unknown, Running, Fence::Open) => Some(Arrived),
+            (Unknown, Paused, Fence::Open) | (_, Unknown, Fence::Open) => {
+                arrived_if(self.is_confirmed)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Seen::*;
+    use super::*;
+
+    fn every_case() -> impl Iterator<Item = Evidence> {
+        const SEEN: [Seen; 5] = [Running, Paused, ShutOff, Absent, Unknown];
+        (0..5 * 5 * 3 * 4).map(|case| Evidence {
+            source: SEEN[case % 5],
+            destination: SEEN[case / 5 % 5],
+            fence: [Fence::Won, Fence::Lost, Fence::Open][case / 25 % 3],
+            is_confirmed: case / 75 % 2 == 1,
+            is_overdue: case / 150 == 1,
+        })
+    }
+
+    #[test]
+    fn the_only_machine_that_exists_is_kept() {
+        for case in every_case() {
+            let (kept, dropped) = match case.verdict() {
+                Some(Verdict::Arrived) => (case.destination, case.source),
+                Some(Verdict::Stayed) => (case.source, case.destination),
+                None => continue,
+            };
+            let is_active = matches!(dropped, Running | Paused);
+            assert!(!is_active || kept.may_be_active(), "{case:?}");
+        }
+    }
+
+    #[test]
+    fn if_both_machines_run_the_one_that_has_the_disks_is_kept() {
+        for case in every_case().filter(|it| (it.source, it.destination) == (Running, Running)) {
+            let has_arrived = case.verdict() == Some(Verdict::Arrived);
+            assert_eq!(has_arrived, case.fence == Fence::Won, "{case:?}");
+        }
+    }
+
+    #[test]
+    fn a_silent_destination_is_not_fenced_while_it_may_have_the_only_running_guest() {
+        let cases = every_case().filter(|it| it.destination == Unknown && it.source != Running);
+        for case in cases.filter(|it| it.fence != Fence::Lost) {
+            assert_ne!(case.verdict(), Some(Verdict::Stayed), "{case:?}");
+        }
+    }
+
+    #[test]
+    fn there_is_always_a_verdict_once_both_hosts_answer() {
+        for case in every_case().filter(|it| it.source != Unknown && it.destination != Unknown) {
+            assert!(case.verdict().is_some(), "{case:?}");
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! What the hosts' libvirt services have reported.
+
+use parking_lot::Mutex;
+use tidewater_api::libvirt::{Domain, DomainState, Report, TaskId, TaskState};
+
+use super::host_status::Seconds;
+
+/// A libvirt service counts as up for this long after a report arrives. It reports every three seconds,
+/// so this allows for two lost reports or a restart. It is a judgement.
+pub(crate) const LIBVIRT_UP_SECONDS: Seconds = 10.0;
+
+/// The latest report of one host's libvirt service.
+#[derive(Debug)]
+pub(crate) struct LibvirtStatus {
+    pub report: Report,
+    /// When the report last arrived. Most reports repeat the one before, and this lock lets them be
+    /// noted without the write lock on the whole state.
+    received: Mutex<Seconds>,
+}
+
+impl LibvirtStatus {
+    pub(crate) fn new(report: Report, now: Seconds) -> Self {
+        let received = Mutex::new(now);
+        Self { report, received }
+    }
+
+    /// Notes that `report` has arrived, unless it has news. Returns whether that was all there was to do.
+    pub(crate) fn absorb(&self, report: &Report, now: Seconds) -> bool {
+        let known = &self.report;
+        let is_old = report.incarnation == known.incarnation && report.number <= known.number;
+        if is_old {
+            *self.received.lock() = now;
+        }
+        is_old
+    }
+
+    /// Whether the service has reported recently.
+    pub(crate) fn is_heard(&self, now: Seconds) -> bool {
+        now - *self.received.lock() < LIBVIRT_UP_SECONDS
+    }
+
+    pub(crate) fn domain(&self, vm: &str) -> Option<&Domain> {
+        self.report.domains.get(vm)
+    }
+
+    /// The state of the domain, or `None` if the host has none of that name.
+    pub(crate) fn state(&self, vm: &str) -> Option<DomainState> {
+        self.domain(vm).map(|domain| domain.state)
+    }
+
+    /// Whether the host has a hypervisor's process for the domain.
+    pub(crate) fn is_active(&self, vm: &str) -> bool {
+        self.state(vm).is_some_and(DomainState::is_active)
+    }
+
+    /// The result of a task that has ended.
+    pub(crate) fn outcome(&self, task: TaskId) -> Option<&Result<String, String>> {
+        match self.report.tasks.get(&task)? {
+            TaskState::Done(outcome) => Some(outcome),
+            TaskState::Running(_) => None,
+        }
+    }
+
+    /// What a task that is under way says of its progress.
+    pub(crate) fn progress(&self, task: TaskId) -> Option<&str> {
+        match self.report.tasks.get(&task)? {
+            TaskState::Running(text) if !text.is_empty() => Some(text),
+            _ => None,
+        }
+    }
+
+    /// The memory that no active domain has.
+    pub(crate) fn free_memory_bytes(&self) -> u64 {
+        let active = (self.report.domains.values()).filter(|domain| domain.state.is_active());
+        active.fold(self.report.memory_bytes, |free, domain| {
+            free.saturating_sub(domain.memory_bytes)
+        })
+    }
+}

@@ -1,0 +1,262 @@
+//! The calls of the hosts' libvirt services and hooks.
+
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use futures_util::future::try_join_all;
+use tidewater_api::Attachment;
+use tidewater_api::libvirt::{Admission, Definition, Orders, Report, Task};
+use tidewater_ownership::{DiskName, HostName};
+use tidewater_version::Version;
+use tokio::time::{Instant, sleep_until, timeout};
+use utoipa_axum::routes;
+
+use super::agents::{OrdersQuery, POLL_SECONDS};
+use super::disks::attachments::ready_attachment;
+use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
+use crate::cluster::Cluster;
+use crate::controller::{Caller, Controller};
+use crate::decide::{self, machines};
+use crate::failure::{ApiError, ApiResult};
+use crate::fleet::LibvirtStatus;
+use crate::render;
+use crate::store::{Versioned, VmEntry};
+
+/// The most disks that a domain may have. All of them are attached in one transaction of the registry.
+const DISKS_MAX: usize = 100;
+/// The longest definition that is stored. One with 24 disks has about 12 KiB.
+const DEFINITION_BYTES_MAX: usize = 128 << 10;
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(report_domains))
+        .routes(routes!(libvirt_orders))
+        .routes(routes!(admit_domain))
+        .routes(routes!(show_definition, store_definition))
+}
+
+/// Fails unless the cluster can use a libvirt service on `host`.
+fn expect_ready(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
+    decide::expect_version(cluster, Version::VMS, "the libvirt service")?;
+    let not_joined = |_| ApiError::unavailable(format!("the agent on {host} has yet to join"));
+    cluster.host_entry(host).map(drop).map_err(not_joined)
+}
+
+/// The heartbeat of a host's libvirt service.
+#[utoipa::path(put, path = "/v1/agents/{host}/libvirt/domains", tag = "agents", params(("host" = String, Path)),
+    request_body = Object, responses((status = OK)))]
+async fn report_domains(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(host): Path<HostName>,
+    Json(report): Json<Report>,
+) -> Reply<()> {
+    controller.reach(Default::default()).await?;
+    let is_old = controller.read_briefly(|cluster| {
+        expect_ready(cluster, &host)?;
+        let known = cluster.fleet.libvirt.get(&host);
+        ApiResult::Ok(known.is_some_and(|known| known.absorb(&report, cluster.now)))
+    });
+    if !is_old? {
+        let fleet = &mut controller.state.write().fleet;
+        let now = fleet.now();
+        if !(fleet.libvirt.get(&host)).is_some_and(|known| known.absorb(&report, now)) {
+            (fleet.libvirt).insert(host.clone(), LibvirtStatus::new(report, now));
+        }
+        controller.replan.notify_one();
+    }
+    let updates = controller.read(|cluster| machines::observe(cluster, &host));
+    controller.commit_all(updates, &caller.name).await.map(Json)
+}
+
+/// All that a host's libvirt service should be doing, once that differs from what it has or after about 20
+/// seconds.
+#[utoipa::path(get, path = "/v1/agents/{host}/libvirt/orders", tag = "agents",
+    params(("host" = String, Path), OrdersQuery), responses((status = OK, body = Object)))]
+async fn libvirt_orders(
+    State(controller): Shared,
+    Path(host): Path<HostName>,
+    Query(known): Query<OrdersQuery>,
+) -> Reply<Orders> {
+    let deadline = Instant::now() + Duration::from_secs(fastrand::u64(POLL_SECONDS));
+    controller.catch_up_together().await?;
+    controller.read_briefly(|cluster| expect_ready(cluster, &host))?;
+    let mut wakeups = controller.subscribe(&host);
+    loop {
+        controller.reach(Default::default()).await?;
+        let orders = controller.read_briefly(|cluster| render::libvirt_orders(cluster, &host));
+        if Some(orders.token) != known.token || Instant::now() >= deadline {
+            return Ok(Json(orders));
+        }
+        tokio::select! {
+            _ = wakeups.changed() => {}
+            () = sleep_until(deadline) => {}
+        }
+    }
+}
+
+/// Attaches the disks of a domain that libvirt is about to start or to receive. Refused if the VM runs on
+/// another host, and this is no migration. Answers once the disks can be used.
+#[utoipa::path(post, path = "/v1/agents/{host}/libvirt/admissions", tag = "agents", params(("host" = String, Path)),
+    request_body = Object, responses((status = OK, body = [Attachment])))]
+async fn admit_domain(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(host): Path<HostName>,
+    Json(mut request): Json<Admission>,
+) -> Reply<Vec<Attachment>> {
+    request.vm.parse::<DiskName>().map_err(ApiError::invalid)?;
+    request.disks.sort();
+    request.disks.dedup();
+    if !(1..=DISKS_MAX).contains(&request.disks.len()) {
+        return Err(ApiError::invalid(format!(
+            "a VM may have 1 to {DISKS_MAX} disks"
+        )));
+    }
+    let version = |cluster: &Cluster| {
+        cluster
+            .catalog
+            .machines
+            .get(&request.vm)
+            .map(|it| it.version)
+    };
+    let checked = controller.read_current(|cluster| {
+        expect_ready(cluster, &host)?;
+        Ok((
+            version(cluster),
+            machines::hosts_to_ask(cluster, &host, &request)?,
+        ))
+    });
+    let (checked_version, others) = checked.await?;
+    try_join_all(
+        others
+            .iter()
+            .map(|other| ask_again(&controller, other, &request)),
+    )
+    .await?;
+
+    let caller = caller.without_request();
+    let decision = controller.decide(&caller, |cluster| {
+        let update = machines::admit(cluster, &host, &request)?;
+        let is_unchanged = machines::hosts_to_ask(cluster, &host, &request)?.is_subset(&others)
+            && (others.is_empty() || version(cluster) == checked_version);
+        let changed = || ApiError::unavailable("the VM has just changed");
+        is_unchanged.then_some((update, ())).ok_or_else(changed)
+    });
+    decision.await?;
+    let ready = |cluster: &Cluster| {
+        let each = request
+            .disks
+            .iter()
+            .map(|disk| usable_attachment(cluster, disk, &host));
+        each.collect::<Result<Vec<_>, _>>()
+            .map_err(ApiError::unavailable)
+    };
+    (controller.wait_at_most(REPORT_TIMEOUT, |cluster| ready(cluster).is_ok())).await;
+    controller.read(ready).map(Json)
+}
+
+/// Waits until the reports of `host` show whether the VM runs there now. A domain that has only just been
+/// started or stopped is in no report yet.
+async fn ask_again(controller: &Controller, host: &HostName, request: &Admission) -> ApiResult<()> {
+    let (vm, asked_at) = (&request.vm, controller.read(|cluster| cluster.now));
+    let is_running = |cluster: &Cluster| cluster.libvirt(host).is_some_and(|it| it.is_active(vm));
+    if controller.read(|cluster| cluster.libvirt(host).is_some()) {
+        let look = controller.ask_libvirt(host, Task::AwaitIdle { vm: vm.clone() });
+        let is_answered = matches!(timeout(REPORT_TIMEOUT, look).await, Ok(Ok(_)));
+        if controller.read(is_running) {
+            return Ok(());
+        } else if !is_answered {
+            return Err(ApiError::unavailable(format!(
+                "libvirt on {host} does not answer"
+            )));
+        }
+    }
+    let has_reported = |cluster: &Cluster| cluster.has_reported_since(host, asked_at);
+    match controller.wait_at_most(REPORT_TIMEOUT, has_reported).await {
+        true => Ok(()),
+        false => Err(ApiError::unavailable(format!("{host} does not answer"))),
+    }
+}
+
+/// The disk's attachment to `host`, once a hypervisor that connects to it will not hang.
+fn usable_attachment(
+    cluster: &Cluster,
+    disk: &DiskName,
+    host: &HostName,
+) -> Result<Attachment, String> {
+    let record = cluster.record(disk).map_err(|why| why.to_string())?;
+    let attachment = record.attachments.on(host);
+    let attachment = attachment.ok_or_else(|| format!("{disk} has been detached again"))?;
+    if !cluster.is_serving(record) {
+        let owner = &record.owner.host;
+        return Err(format!(
+            "{owner} does not serve {disk}. `tidewater alerts` says why"
+        ));
+    }
+    ready_attachment(cluster, disk, host, (record.id, attachment.number))
+}
+
+/// The entry of `vm`, provided that its machine belongs on `host`.
+fn resident<'a>(
+    cluster: &'a Cluster,
+    host: &HostName,
+    vm: &str,
+) -> ApiResult<&'a Versioned<VmEntry>> {
+    let entry = cluster
+        .catalog
+        .machines
+        .get(vm)
+        .filter(|it| it.host == *host);
+    entry.ok_or_else(|| ApiError::conflict(format!("{vm} is not on {host}")))
+}
+
+/// The stored definition of a VM that belongs on the host.
+#[utoipa::path(get, path = "/v1/agents/{host}/libvirt/definitions/{vm}", tag = "agents",
+    params(("host" = String, Path), ("vm" = String, Path)), responses((status = OK, body = Object)))]
+async fn show_definition(
+    State(controller): Shared,
+    Path((host, vm)): Path<(HostName, String)>,
+) -> Reply<Definition> {
+    (controller.read_current(|cluster| resident(cluster, &host, &vm).map(drop))).await?;
+    let stored = controller.store.get::<Definition>(&vm).await?;
+    let missing = || {
+        ApiError::not_found(format!(
+            "the registry has no definition of {vm}. Define the domain on {host} by hand"
+        ))
+    };
+    stored.map(|it| Json(it.value)).ok_or_else(missing)
+}
+
+/// Stores the definition of a VM that is on the host, so that another host can start it after a failover.
+#[utoipa::path(put, path = "/v1/agents/{host}/libvirt/definitions/{vm}", tag = "agents",
+    params(("host" = String, Path), ("vm" = String, Path)), request_body = Object, responses((status = OK)))]
+async fn store_definition(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path((host, vm)): Path<(HostName, String)>,
+    Json(definition): Json<Definition>,
+) -> Reply<()> {
+    if definition.xml.len() > DEFINITION_BYTES_MAX {
+        return Err(ApiError::invalid(format!(
+            "the definition of {vm} is far too long"
+        )));
+    }
+    let caller = caller.without_request();
+    let decision = controller.decide(&caller, |cluster| {
+        let entry = resident(cluster, &host, &vm)?;
+        if entry.is_in_transit() {
+            return Err(ApiError::conflict(format!("{vm} is in transit")));
+        }
+        let changed = VmEntry {
+            definition: Some(definition.digest()),
+            ..entry.value.clone()
+        };
+        let update = cluster
+            .new_update()
+            .replace(vm.as_str(), Some(entry), &changed);
+        Ok((update.put(vm.as_str(), &definition), ()))
+    });
+    decision.await.map(Json)
+}

@@ -1,0 +1,114 @@
+//! Builds the orders of each host's libvirt service.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use tidewater_api::libvirt::{Exports, NbdExport, Orders, Resident, Task, TaskId};
+use tidewater_ownership::{AttachmentNumber, DiskRecord, HostName};
+
+use crate::assess;
+use crate::cluster::Cluster;
+use crate::store::{Migration, Stage, VmEntry};
+
+/// The current orders of the libvirt service on `host`.
+///
+/// The token changes with each entry that concerns the host. The service then lists its domains again, and
+/// its next report shows that it has.
+pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
+    let mut hasher = DefaultHasher::new();
+    let mut orders = Orders {
+        mark: cluster.catalog.mark(),
+        tasks: (cluster.fleet.libvirt_tasks.get(host).cloned()).unwrap_or_default(),
+        ..Orders::default()
+    };
+    for (vm, entry) in cluster.catalog.machines.concerning(host) {
+        (vm, entry.version.0).hash(&mut hasher);
+        orders.tasks.extend(task(cluster, host, vm, entry));
+        if entry.host == *host && !entry.is_in_transit() {
+            let resident = Resident {
+                definition: entry.definition.clone(),
+                exports: exports(cluster, host, vm),
+            };
+            orders.residents.insert(vm.clone(), resident);
+        }
+    }
+    (orders.mark.generation, &orders.tasks, &orders.residents).hash(&mut hasher);
+    orders.token = hasher.finish();
+    orders
+}
+
+/// The name of the NBD export of one attachment.
+pub(crate) fn export_name(record: &DiskRecord, number: AttachmentNumber) -> String {
+    format!("follow/{}@{}/{number}", record.name, record.write_session())
+}
+
+/// What `host` has to do about one machine.
+fn task(cluster: &Cluster, host: &HostName, vm: &str, entry: &VmEntry) -> Option<(TaskId, Task)> {
+    let migration = entry.migration.as_ref();
+    if let Some(migration) = migration.filter(|it| entry.host == *host || it.to == *host) {
+        return migration_task(cluster, host, vm, entry, migration);
+    }
+    // The entry may have been rolled back, and only the attachments can contradict it.
+    assess::are_disks_settled(cluster, vm).then_some(())?;
+    if entry.host == *host {
+        let restart = Task::Restart {
+            vm: vm.to_owned(),
+            start: entry.is_running,
+            autostart: entry.autostart,
+            exports: exports(cluster, host, vm),
+        };
+        return Some((entry.restart?, restart));
+    }
+    let id = entry.leftovers.get(host)?;
+    (!assess::is_attached(cluster, vm, host)).then(|| (*id, Task::Remove { vm: vm.to_owned() }))
+}
+
+fn migration_task(
+    cluster: &Cluster,
+    host: &HostName,
+    vm: &str,
+    entry: &VmEntry,
+    migration: &Migration,
+) -> Option<(TaskId, Task)> {
+    let (vm, to) = (vm.to_owned(), migration.to.clone());
+    let is_source = entry.host == *host;
+    let (stage, task) = match migration.stage {
+        Stage::Sending if is_source => {
+            let peer_address = &cluster.catalog.hosts.get(&to)?.registration.peer_address;
+            let migrate = Task::Migrate {
+                vm,
+                to,
+                address: peer_address.rsplit_once(':')?.0.to_owned(),
+                bytes_per_second: migration.bytes_per_second,
+            };
+            (Stage::Sending, migrate)
+        }
+        stage @ (Stage::Watching | Stage::Confirming) if is_source => {
+            (stage, Task::AwaitIdle { vm })
+        }
+        Stage::Receiving | Stage::Confirming if !is_source => {
+            // An operator who migrates a domain by hand also decides whether it starts by itself.
+            let autostart = entry.autostart && migration.evacuation.is_some();
+            (Stage::Receiving, Task::Receive { vm, autostart })
+        }
+        _ => return None,
+    };
+    Some((migration.task(stage), task))
+}
+
+fn exports(cluster: &Cluster, host: &HostName, vm: &str) -> Exports {
+    let settled = (cluster.catalog.of_vm(vm)).filter(|record| cluster.catalog.is_settled(record));
+    let exports = settled.filter_map(|record| {
+        let export = NbdExport {
+            name: export_name(record, record.attachments.on(host)?.number),
+            address: cluster
+                .catalog
+                .hosts
+                .get(host)?
+                .registration
+                .nbd_address
+                .clone(),
+        };
+        Some((record.name.clone(), export))
+    });
+    exports.collect()
+}

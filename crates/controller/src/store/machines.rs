@@ -1,0 +1,200 @@
+//! The registry's entries about the machines of VMs, and the catalog's table of them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use tidewater_api::libvirt::TaskId;
+use tidewater_ownership::{DiskId, HostName};
+
+use super::entries::Versioned;
+
+/// The machine of one VM, which is a libvirt domain. A VM that is only a label has no entry.
+///
+/// No promise about data rests on this entry. The disks' attachments decide which guest may write, and
+/// the entry is corrected from the hosts' reports if the registry has been rolled back.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct VmEntry {
+    /// Where the machine runs, or is defined while it is shut off.
+    pub host: HostName,
+    /// Whether it ran when its host last reported. A failover starts it only if it did.
+    pub is_running: bool,
+    pub memory_bytes: u64,
+    pub autostart: bool,
+    /// The digest of the definition that is stored under the same name.
+    pub definition: Option<String>,
+    /// Set when the machine arrives on a host, until its disks have been told to follow it.
+    pub wants_disks: bool,
+    pub migration: Option<Migration>,
+    /// The task that defines and starts the machine on `host` after a failover.
+    pub restart: Option<TaskId>,
+    /// Why the latest migration failed, until one succeeds.
+    pub failure: Option<Failure>,
+    /// The latest evacuation that has migrated the machine.
+    pub moved_by: Option<String>,
+    /// The hosts that may still have a domain which has lost the disks, each with the task that removes
+    /// that domain. Until then the VM may not start there.
+    pub leftovers: BTreeMap<HostName, TaskId>,
+}
+
+/// A migration from the entry's host. It ends only once libvirt has been asked where the machine runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Migration {
+    pub to: HostName,
+    pub stage: Stage,
+    /// The random number from which the ids of the stages' tasks are made.
+    pub id: TaskId,
+    /// The evacuation that ordered the migration. There is none if an operator asked libvirt for it.
+    pub evacuation: Option<String>,
+    /// The part of the source's link that is set aside for the migration.
+    pub bytes_per_second: Option<u64>,
+    /// The disks that the destination's hook has attached.
+    pub disks: Vec<DiskId>,
+    /// What libvirt on the source has said of the migration, if it was ordered and has ended.
+    pub result: Option<Result<(), String>>,
+    pub started_at: Timestamp,
+}
+
+/// The steps of a migration. It begins with one of the first two, and then takes the last two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    /// The source has been told to migrate the domain.
+    Sending,
+    /// The source waits for the end of a migration that an operator began, or that was called off.
+    Watching,
+    /// The destination waits until its domain runs or has gone.
+    Receiving,
+    /// The source is asked once more, so that its answer is newer than the destination's.
+    Confirming,
+}
+
+/// The latest of a row of failed migrations.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Failure {
+    pub to: HostName,
+    pub reason: String,
+    pub at: Timestamp,
+    /// The evacuation that ordered those migrations, and how many of them have failed.
+    pub evacuation: Option<String>,
+    pub count: u32,
+}
+
+impl VmEntry {
+    /// The entry of a machine that is shut off on `host`, and of which nothing else is known.
+    pub(crate) fn on(host: &HostName) -> Self {
+        Self {
+            host: host.clone(),
+            is_running: false,
+            memory_bytes: 0,
+            autostart: false,
+            definition: None,
+            wants_disks: false,
+            migration: None,
+            restart: None,
+            failure: None,
+            moved_by: None,
+            leftovers: BTreeMap::new(),
+        }
+    }
+
+    /// The hosts whose orders depend on this entry.
+    pub(crate) fn hosts(&self) -> impl Iterator<Item = &HostName> {
+        let destination = self.migration.iter().map(|migration| &migration.to);
+        ([&self.host].into_iter().chain(destination)).chain(self.leftovers.keys())
+    }
+
+    /// Whether the machine is being migrated or restarted.
+    pub(crate) fn is_in_transit(&self) -> bool {
+        self.migration.is_some() || self.restart.is_some()
+    }
+
+    /// The memory that a host must have free in order to take the machine as it is now.
+    pub(crate) fn memory_needed(&self) -> u64 {
+        if self.is_running {
+            self.memory_bytes
+        } else {
+            0
+        }
+    }
+}
+
+impl Migration {
+    /// The id of the task of `stage`.
+    pub(crate) fn task(&self, stage: Stage) -> TaskId {
+        self.id.wrapping_add(stage as u64)
+    }
+}
+
+/// Every [`VmEntry`], with indexes.
+#[derive(Debug, Default)]
+pub(crate) struct Machines {
+    entries: BTreeMap<String, Versioned<VmEntry>>,
+    by_host: HashMap<HostName, BTreeSet<String>>,
+    /// The machines for which the leader has a next step to take.
+    busy: BTreeSet<String>,
+}
+
+/// A VM's name, and the entry of its machine.
+pub(crate) type NamedMachine<'a> = (&'a String, &'a Versioned<VmEntry>);
+
+impl Machines {
+    /// Stores or deletes the entry of `vm`, and returns its previous value.
+    pub(super) fn set(&mut self, vm: &str, after: Option<Versioned<VmEntry>>) -> Option<VmEntry> {
+        let before = self.entries.remove(vm).map(|entry| entry.value);
+        for host in before.iter().flat_map(VmEntry::hosts) {
+            let names = self.by_host.get_mut(host);
+            if names.is_some_and(|names| names.remove(vm) && names.is_empty()) {
+                self.by_host.remove(host);
+            }
+        }
+        self.busy.remove(vm);
+        if let Some(after) = after {
+            for host in after.hosts() {
+                let names = self.by_host.entry(host.clone()).or_default();
+                names.insert(vm.to_owned());
+            }
+            if after.is_in_transit() || after.wants_disks {
+                self.busy.insert(vm.to_owned());
+            }
+            self.entries.insert(vm.to_owned(), after);
+        }
+        before
+    }
+
+    pub(crate) fn get(&self, vm: &str) -> Option<&Versioned<VmEntry>> {
+        self.entries.get(vm)
+    }
+
+    pub(crate) fn named(&self, vm: &str) -> Option<NamedMachine<'_>> {
+        self.entries.get_key_value(vm)
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = NamedMachine<'_>> {
+        self.entries.iter()
+    }
+
+    /// The machines whose [`VmEntry::hosts`] include `host`.
+    pub(crate) fn concerning(
+        &self,
+        host: &HostName,
+    ) -> impl Iterator<Item = NamedMachine<'_>> + use<'_> {
+        let names = self.by_host.get(host).into_iter().flatten();
+        names.filter_map(|vm| self.entries.get_key_value(vm))
+    }
+
+    /// The machines that are in transit, or whose disks have yet to be told to follow them.
+    pub(crate) fn busy(&self) -> impl Iterator<Item = NamedMachine<'_>> {
+        (self.busy.iter()).filter_map(|vm| self.entries.get_key_value(vm))
+    }
+
+    /// Every migration under way, with its source.
+    pub(crate) fn migrations(&self) -> impl Iterator<Item = (&HostName, &Migration)> {
+        (self.busy()).filter_map(|(_, entry)| Some((&entry.host, entry.migration.as_ref()?)))
+    }
+
+    /// The bytes per second that are set aside for the migrations from `host`.
+    pub(crate) fn share_of(&self, host: &HostName) -> u64 {
+        let leaving = self.concerning(host).filter(|(_, it)| it.host == *host);
+        (leaving.filter_map(|(_, it)| it.migration.as_ref()?.bytes_per_second)).sum()
+    }
+}

@@ -1,0 +1,79 @@
+//! The command-line flags of the service and of the hook. The doc comments on the fields are the help text.
+
+use std::path::PathBuf;
+
+use tidewater_api::units::parse_size;
+use tidewater_ownership::HostName;
+
+/// The settings that the service and the hook share.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Host {
+    /// This host's name in the cluster
+    #[arg(long, value_name = "HOST")]
+    pub name: HostName,
+    /// Where the agent puts its sockets. It must be the same on every host
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/tidewater/vhost")]
+    pub vhost_dir: PathBuf,
+    /// Where the hook leaves notes for the service
+    #[arg(long, value_name = "DIR", default_value = "/run/tidewater-libvirt")]
+    pub run_dir: PathBuf,
+}
+
+/// The settings of the libvirt service.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "libvirt")]
+pub struct Config {
+    /// The settings that the hook has too.
+    #[command(flatten)]
+    pub host: Host,
+    /// The URI of this host's libvirt
+    #[arg(long, value_name = "URI", default_value = "qemu:///system")]
+    pub connect: String,
+    /// The URI of another host's libvirt. {address} stands for its agent's address, and {host} for its name
+    #[arg(
+        long,
+        value_name = "URI",
+        default_value = "qemu+ssh://{address}/system"
+    )]
+    pub peer_uri: String,
+    /// One more option for `virsh migrate --live`, such as --tls. It may be given several times
+    #[arg(
+        long = "migrate-option",
+        value_name = "OPTION",
+        allow_hyphen_values = true
+    )]
+    pub migrate_options: Vec<String>,
+    /// How much memory the VMs on this host may have together [default: fifteen sixteenths of the host's]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub memory: Option<u64>,
+    /// Leave a VM's disks where they are when its machine comes to this host
+    #[arg(long)]
+    pub no_follow: bool,
+    /// The virsh program
+    #[arg(long, value_name = "PATH", default_value = "virsh")]
+    pub virsh: PathBuf,
+}
+
+/// The settings of the hook, and the arguments that libvirt gives it.
+#[derive(Clone, Debug, clap::Args)]
+pub struct HookConfig {
+    /// The settings that the service has too.
+    #[command(flatten)]
+    pub host: Host,
+    /// The domain's name
+    pub domain: String,
+    /// What libvirt is doing, such as prepare or migrate
+    pub operation: String,
+    /// The rest of libvirt's arguments
+    pub rest: Vec<String>,
+}
+
+impl Config {
+    /// How much memory the host's domains may have together.
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.memory.unwrap_or_else(|| {
+            let host = rustix::system::sysinfo();
+            host.totalram.saturating_mul(host.mem_unit.into()) / 16 * 15
+        })
+    }
+}

@@ -1,0 +1,64 @@
+//! Keeps the definitions of this host's VMs usable: in libvirt, and in the registry for a failover.
+//!
+//! A disk on vhost-user has a path that never changes. But the name of an NBD export changes with each
+//! migration and each power cut of the disk's owner, and libvirt lets no hook edit a domain as it boots. So
+//! the stored definition is rewritten whenever the name changes.
+
+use std::time::Duration;
+
+use tidewater_api::libvirt::{Definition, Exports};
+use tokio::time::timeout;
+
+use crate::service::Service;
+use crate::virsh::Outcome;
+use crate::xml::DomainXml;
+
+/// How long a step that has failed waits for its next try. It is a judgement.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Acts on each change of the orders or of the definitions, for as long as the service runs.
+pub(crate) async fn keep_current(service: &Service) {
+    let mut orders = service.orders.subscribe();
+    let mut definitions = service.definitions.subscribe();
+    loop {
+        let residents = orders.borrow_and_update().residents.clone();
+        let known = definitions.borrow_and_update().clone();
+        for (vm, resident) in &residents {
+            let Some(xml) = known.get(vm) else { continue };
+            let definition = Definition {
+                xml: xml.text.clone(),
+            };
+            if xml.with_exports(&resident.exports).is_some()
+                && let Err(error) = redefine(service, vm, &resident.exports).await
+            {
+                tracing::warn!(vm, error, "cannot update the exports in a definition");
+            }
+            let host = &service.config.host.name;
+            if resident.definition != Some(definition.digest())
+                && let Err(error) = service.client.store_definition(host, vm, &definition).await
+            {
+                tracing::debug!(vm, %error, "cannot store a definition");
+            }
+        }
+        let changed = async {
+            tokio::select! {
+                _ = orders.changed() => {}
+                _ = definitions.changed() => {}
+            }
+        };
+        let _elapsed = timeout(RETRY_INTERVAL, changed).await;
+    }
+}
+
+/// Puts `exports` in the stored definition of `vm`. That is read afresh, so that no edit of an operator is lost.
+async fn redefine(service: &Service, vm: &str, exports: &Exports) -> Outcome<()> {
+    let virsh = &service.virsh;
+    let xml = DomainXml::parse(&virsh.definition(vm).await?, &service.config.host.vhost_dir)?;
+    if let Some(edited) = xml.with_exports(exports)
+        && virsh.names("--persistent").await?.contains(vm)
+    {
+        virsh.define(&edited).await?;
+        tracing::info!(vm, "the definition now names the current exports");
+    }
+    Ok(())
+}

@@ -1,0 +1,141 @@
+//! libvirt's hook for QEMU, which has a domain's disks attached before the hypervisor starts.
+//!
+//! libvirt waits for the hook, and answers no question about the domain meanwhile. So the hook never calls
+//! libvirt, and never waits for long. If it fails, libvirt refuses the domain and shows the hook's message.
+
+use std::time::Duration;
+
+use tidewater_api::libvirt::{Admission, Exports, NbdExport};
+use tidewater_api::{Attachment, Client, ClientError};
+use tidewater_ownership::{DiskName, HostName};
+use tokio::time::{sleep, timeout};
+
+use crate::config::HookConfig;
+use crate::deferred::Deferred;
+use crate::xml::{DomainXml, Source};
+
+/// How long the hook waits for a cluster that is not ready. It outlasts an election and the start of an agent.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// How long it waits if another domain has just waited in vain. A host that boots starts its domains one after
+/// another, and libvirt answers nobody until it has tried them all.
+const BRIEF_PATIENCE: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Why libvirt must not go on with a domain.
+#[derive(Debug, thiserror::Error)]
+pub enum HookError {
+    /// The domain may not run here.
+    #[error("Tidewater refuses {0}: {1}")]
+    Refused(String, String),
+    /// The domain cannot run yet.
+    #[error(
+        "Tidewater cannot give {0} its disks yet: {1}. Try again soon. A domain that is marked for \
+         autostart is started as soon as it can be"
+    )]
+    NotReady(String, String),
+}
+
+/// Handles one call from libvirt, whose input is the domain's `xml`. Returns the XML that libvirt is to use
+/// instead, if it has to change. `connect` is called only for a domain that has some of Tidewater's disks, so
+/// nothing that is wrong with the cluster can affect any other.
+pub async fn run_hook<E: ToString>(
+    config: &HookConfig,
+    xml: &str,
+    connect: impl FnOnce() -> Result<Client, E>,
+) -> Result<Option<String>, HookError> {
+    let (vm, operation) = (&config.domain, config.operation.as_str());
+    let refused = |why: String| HookError::Refused(vm.clone(), why);
+    if !matches!(operation, "prepare" | "migrate" | "restore") {
+        return Ok(None);
+    }
+    let xml = DomainXml::parse(xml, &config.host.vhost_dir).map_err(refused)?;
+    if xml.disks.is_empty() {
+        return Ok(None);
+    }
+    let bad_name = |why| refused(format!("{why}. Change it with `virsh domrename`"));
+    vm.parse::<DiskName>().map_err(bad_name)?;
+    let client = connect().map_err(|why| refused(why.to_string()))?;
+    let request = Admission {
+        vm: vm.clone(),
+        disks: xml.disk_names(),
+        memory_bytes: xml.memory_bytes,
+        is_migration: operation == "migrate",
+    };
+
+    let deferred = Deferred::under(&config.host.run_dir);
+    let is_hurried = deferred.has_recent() && !request.is_migration;
+    let patience = if is_hurried { BRIEF_PATIENCE } else { PATIENCE };
+    let attached = admit(&client, &config.host.name, &request, patience).await;
+    let outcome = attached.and_then(|attachments| adapt(vm, &xml, operation, attachments));
+    match &outcome {
+        Err(HookError::NotReady(..)) if !request.is_migration => {
+            let unnoted = |why| refused(format!("the cluster is not ready, and {why}"));
+            deferred.add(vm).map_err(unnoted)?;
+        }
+        _ => deferred.remove(vm),
+    }
+    outcome
+}
+
+/// Asks the controllers for the domain's disks, until they give a final answer or `patience` has run out.
+async fn admit(
+    client: &Client,
+    host: &HostName,
+    request: &Admission,
+    patience: Duration,
+) -> Result<Vec<Attachment>, HookError> {
+    let vm = request.vm.clone();
+    let mut reason = "no controller has answered".to_owned();
+    let tries = async {
+        loop {
+            match client.admit_domain(host, request).await {
+                Err(ClientError::Unknown(why)) => reason = why,
+                answer => return answer,
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    };
+    match timeout(patience, tries).await {
+        Ok(answer) => answer.map_err(|refusal| HookError::Refused(vm, refusal.to_string())),
+        Err(_) => Err(HookError::NotReady(vm, reason)),
+    }
+}
+
+/// Checks that the domain will find its disks where they have been attached, and returns its new XML if
+/// that has to change.
+fn adapt(
+    vm: &str,
+    xml: &DomainXml,
+    operation: &str,
+    attachments: Vec<Attachment>,
+) -> Result<Option<String>, HookError> {
+    let mut exports = Exports::new();
+    for attachment in attachments {
+        let mut sources = xml
+            .disks
+            .iter()
+            .filter(|(disk, _)| *disk == attachment.disk);
+        if sources
+            .any(|(_, it)| matches!(it, Source::VhostUser(path) if *path != attachment.socket))
+        {
+            let (disk, socket) = (attachment.disk, attachment.socket.display());
+            let why = format!(
+                "the agent puts the socket of {disk} at {socket}. Give every agent the same --vhost-dir"
+            );
+            return Err(HookError::Refused(vm.to_owned(), why));
+        }
+        let export = NbdExport {
+            name: attachment.nbd_export,
+            address: attachment.nbd_address,
+        };
+        exports.insert(attachment.disk, export);
+    }
+    match xml.with_exports(&exports) {
+        // libvirt takes new XML from the hook of a migration or a restore, but not from that of a boot.
+        Some(_) if operation == "prepare" => Err(HookError::NotReady(
+            vm.to_owned(),
+            "it names an NBD export that is out of date, which is being replaced now".to_owned(),
+        )),
+        edited => Ok(edited),
+    }
+}

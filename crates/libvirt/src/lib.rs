@@ -1,0 +1,26 @@
+//! Connects one host's libvirt to the cluster. Both parts run as root, which the agent does not.
+//!
+//! The *service* ([`run`]) reports the host's domains to the leader, and carries out the tasks that it is
+//! given, such as a migration. The *hook* ([`run_hook`]) is run by libvirt before it starts a domain. It has
+//! the domain's disks attached, or stops a second boot. Neither decides anything, and neither keeps any
+//! state that matters: the controller does both.
+//!
+//! - `virsh` runs libvirt's command line, and `xml` reads and edits a domain's XML.
+//! - `survey` lists the domains, and `tasks` carries out the tasks.
+//! - `definitions` copies the domains' definitions to the registry, and keeps their exports' names current.
+//! - `deferred` starts the domains that could not start by themselves while the cluster was not ready.
+//! - `service` runs those loops, and talks to the controllers.
+
+mod config;
+mod deferred;
+mod definitions;
+mod hook;
+mod service;
+mod survey;
+mod tasks;
+mod virsh;
+mod xml;
+
+pub use config::{Config, HookConfig, Host};
+pub use hook::{HookError, run_hook};
+pub use service::run;

@@ -1,0 +1,163 @@
+//! The service's shared state, and its loops that survey libvirt and talk to the controllers.
+//!
+//! Each loop runs by itself, so that neither a slow libvirt nor a silent controller holds up the others.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_api::Client;
+use tidewater_api::libvirt::{Orders, Report, TaskId, TaskState};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::config::Config;
+use crate::survey::Survey;
+use crate::virsh::Virsh;
+use crate::xml::DomainXml;
+use crate::{deferred, definitions, tasks};
+
+/// How often libvirt is asked for its domains if nothing has happened. It is a judgement.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a report is repeated. The leader takes the service for down after ten seconds.
+const REPORT_INTERVAL: Duration = Duration::from_secs(3);
+/// The pause after a request to the controllers has failed.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// What the service's loops and tasks share.
+#[derive(Debug)]
+pub(crate) struct Service {
+    pub config: Config,
+    pub client: Client,
+    pub virsh: Virsh,
+    /// The latest orders. They are empty until a controller has answered.
+    pub orders: watch::Sender<Orders>,
+    /// How far each task in the orders has got.
+    pub tasks: watch::Sender<BTreeMap<TaskId, TaskState>>,
+    /// The stored XML of the domains that have any of Tidewater's disks.
+    pub definitions: watch::Sender<BTreeMap<String, DomainXml>>,
+    /// Starts the next survey early.
+    pub survey_due: Notify,
+    /// The latest report. There is none until the first survey has ended.
+    report: watch::Sender<Option<Report>>,
+    /// When a controller last took a report.
+    contact: watch::Sender<Option<Instant>>,
+}
+
+/// Runs the service until `shutdown` completes. Stopping it at any moment is safe. libvirt carries on with a
+/// migration that has begun, and the next run finds out how that ended.
+pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = ()>) {
+    tracing::info!(host = %config.host.name, uri = config.connect, "the libvirt service is starting");
+    let service = Arc::new(Service {
+        virsh: Virsh {
+            program: config.virsh.clone(),
+            uri: config.connect.clone(),
+        },
+        config,
+        client,
+        orders: watch::Sender::default(),
+        tasks: watch::Sender::default(),
+        definitions: watch::Sender::default(),
+        survey_due: Notify::new(),
+        report: watch::Sender::default(),
+        contact: watch::Sender::default(),
+    });
+    tokio::select! {
+        () = service.keep_surveying() => {}
+        () = service.keep_reporting() => {}
+        () = service.follow_orders() => {}
+        () = service.client.keep_spread() => {}
+        () = tasks::keep_running(&service) => {}
+        () = definitions::keep_current(&service) => {}
+        () = deferred::keep_starting(&service) => {}
+        () = shutdown => {}
+    }
+}
+
+impl Service {
+    /// How long ago a controller last took a report.
+    pub(crate) fn silence(&self) -> Duration {
+        self.contact
+            .borrow()
+            .map_or(Duration::MAX, |at| at.elapsed())
+    }
+
+    async fn keep_surveying(&self) {
+        let mut survey = Survey::default();
+        let mut report = Report {
+            incarnation: fastrand::u64(..),
+            memory_bytes: self.config.memory_bytes(),
+            disks_follow: !self.config.no_follow,
+            ..Report::default()
+        };
+        loop {
+            // These two are noted first, so that the domains are at least as new.
+            report.surveyed_after = self.orders.borrow().mark;
+            report.tasks = self.tasks.borrow().clone();
+            match survey.take(&self.virsh, &self.config.host.vhost_dir).await {
+                Ok(domains) => (report.domains, report.problem) = (domains, None),
+                Err(error) => {
+                    if report.problem.replace(error.clone()).is_none() {
+                        tracing::warn!(error, "cannot list libvirt's domains");
+                    }
+                }
+            }
+            if self.report.borrow().as_ref() != Some(&report) {
+                report.number += 1;
+                self.report.send_replace(Some(report.clone()));
+            }
+            let definitions = survey.definitions();
+            if *self.definitions.borrow() != definitions {
+                self.definitions.send_replace(definitions);
+            }
+            let _elapsed = timeout(SURVEY_INTERVAL, self.survey_due.notified()).await;
+        }
+    }
+
+    async fn keep_reporting(&self) {
+        let mut reports = self.report.subscribe();
+        let mut was_failing = None;
+        loop {
+            let report = reports.borrow_and_update().clone();
+            if let Some(report) = report {
+                let sent = self
+                    .client
+                    .report_domains(&self.config.host.name, &report)
+                    .await;
+                let is_news = was_failing.replace(sent.is_err()) != Some(sent.is_err());
+                if let Err(error) = sent {
+                    if is_news {
+                        tracing::warn!(%error, "cannot report to a controller");
+                    }
+                    sleep(RETRY_DELAY).await;
+                    continue;
+                }
+                if is_news {
+                    tracing::info!("reporting to the controllers");
+                }
+                self.contact.send_replace(Some(Instant::now()));
+            }
+            let _elapsed = timeout(REPORT_INTERVAL, reports.changed()).await;
+        }
+    }
+
+    async fn follow_orders(&self) {
+        let mut token = None;
+        loop {
+            match self
+                .client
+                .libvirt_orders(&self.config.host.name, token)
+                .await
+            {
+                Ok(orders) if token == Some(orders.token) => {}
+                Ok(orders) => {
+                    token = Some(orders.token);
+                    self.orders.send_replace(orders);
+                    self.survey_due.notify_one();
+                }
+                // Reports fail too, and they log the warning.
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! The tasks of a migration, at its source and at its destination.
+//!
+//! The source's libvirt drives the migration itself (`--p2p`), so it goes on if this service dies. Nothing here
+//! concludes where the machine runs. The controller does that, from the reports of both hosts.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use tidewater_api::libvirt::DomainState;
+use tidewater_ownership::HostName;
+use tokio::time::{Instant, sleep};
+
+use super::Run;
+use crate::virsh::{Outcome, Virsh, field};
+use crate::xml::DomainXml;
+
+/// How often libvirt is asked whether a domain is still busy.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a migration's progress is read, and its reasons to stop are checked.
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// A migrated guest's first read and first write wait for a controller. So a migration is aborted once none has
+/// answered for this long, which outlasts an election, and the guest carries on where it is.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// A migration is aborted once it has had this long, plus the time to send the memory [`PASSES_MAX`] times.
+/// By then libvirt has slowed the guest as far as it can. Both values are judgements.
+const DURATION_MIN: Duration = Duration::from_secs(300);
+const PASSES_MAX: u64 = 10;
+/// The bytes per second that this limit assumes if the link's rate is not known.
+const ASSUMED_RATE: u64 = 100_000_000;
+
+/// Migrates `vm` to the host `to`, whose address is `address`.
+pub(super) async fn migrate(
+    run: &Run,
+    vm: &str,
+    to: &HostName,
+    address: &str,
+    bytes_per_second: Option<u64>,
+) -> Outcome {
+    let (config, virsh) = (&run.service.config, &run.service.virsh);
+    // An agent chooses its own address, and a URI's parameters can make libvirt run any command as root.
+    if !address
+        .chars()
+        .all(|c| c.is_ascii_alphanumeric() || ".-:[]".contains(c))
+    {
+        return Err(format!("{address:?} is not an address"));
+    }
+    // An earlier run of the service may have begun this migration.
+    run.unless_cancelled(await_idle(virsh, vm)).await?;
+    let state = virsh
+        .state(vm)
+        .await?
+        .ok_or("libvirt no longer has the domain")?;
+    let xml = DomainXml::parse(&virsh.definition(vm).await?, &config.host.vhost_dir)?;
+
+    let peer = (config.peer_uri.replace("{address}", address)).replace("{host}", to.as_str());
+    let data_uri = format!("tcp://{address}");
+    let mib_per_second = bytes_per_second.map(|rate| (rate >> 20).max(1).to_string());
+    let mut args = vec!["migrate", "--domain", vm, "--desturi", &peer, "--p2p"];
+    if virsh.names("--persistent").await?.contains(vm) {
+        args.extend(["--persistent", "--undefinesource"]);
+    }
+    if state == DomainState::ShutOff {
+        expect_nothing_local(virsh, vm, &xml).await?;
+        args.push("--offline");
+    } else {
+        args.extend(["--live", "--auto-converge", "--migrateuri", &data_uri]);
+        args.extend(mib_per_second.iter().flat_map(|rate| ["--bandwidth", rate]));
+        args.extend(config.migrate_options.iter().map(String::as_str));
+    }
+    let seconds_per_pass = xml.memory_bytes / bytes_per_second.unwrap_or(ASSUMED_RATE).max(1);
+    let limit = DURATION_MIN + Duration::from_secs(seconds_per_pass.saturating_mul(PASSES_MAX));
+    supervise(run, vm, &args, limit).await
+}
+
+/// Refuses a domain that is shut off, if it would lose something by migrating in that state.
+async fn expect_nothing_local(virsh: &Virsh, vm: &str, xml: &DomainXml) -> Outcome<()> {
+    let is_saved = virsh.names("--with-managed-save").await?.contains(vm);
+    match is_saved.then_some("saved memory").or(xml.local_state) {
+        Some(state) => Err(format!(
+            "it is shut off, and has {state} on this host, which libvirt moves only while a domain runs. \
+             Start it with `virsh start {vm}`"
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Runs the migration's command to its end, reports its progress, and aborts it if there is a reason to.
+async fn supervise(run: &Run, vm: &str, args: &[&str], limit: Duration) -> Outcome {
+    let virsh = &run.service.virsh;
+    let started = Instant::now();
+    let mut abort_reason = None;
+    let mut command = pin!(virsh.run_for_long(args, ""));
+    loop {
+        let watch = async {
+            sleep(WATCH_INTERVAL).await;
+            if run.cancelled.is_cancelled() {
+                abort_reason = Some("it was called off".to_owned());
+            } else if run.service.silence() > SILENCE_MAX {
+                abort_reason = Some("no controller could be reached".to_owned());
+            } else if started.elapsed() > limit {
+                abort_reason = Some(format!(
+                    "the guest changed its memory too fast for {limit:?}"
+                ));
+            }
+            if abort_reason.is_some() {
+                // This fails if the migration has just ended or has yet to begin, and is then repeated.
+                let _refused = virsh.on(vm, "domjobabort", &[]).await;
+            } else if let Ok(job) = virsh.on(vm, "domjobinfo", &[]).await
+                && let Some(left) = field(&job, "Data remaining")
+            {
+                run.show_progress(format!("{left} of memory left to send"));
+            }
+        };
+        tokio::select! {
+            outcome = &mut command => return outcome.map_err(|why| abort_reason.unwrap_or(why)),
+            () = watch => {}
+        }
+    }
+}
+
+/// Waits until libvirt is neither starting `vm` nor migrating it, in either direction.
+pub(super) async fn await_idle(virsh: &Virsh, vm: &str) -> Outcome<()> {
+    // A question about the domain fails if that has just gone. The next listing shows whether it has.
+    while virsh.state(vm).await?.is_some_and(DomainState::is_active) {
+        if is_busy(virsh, vm).await == Ok(false) {
+            break;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn is_busy(virsh: &Virsh, vm: &str) -> Outcome<bool> {
+    let state = virsh.on(vm, "domstate", &["--reason"]).await?;
+    if state.contains("starting up") {
+        return Ok(true);
+    }
+    // libvirt refuses this question at the destination of a migration that is under way.
+    let job = virsh.on(vm, "domjobinfo", &[]).await?;
+    let is_migration = field(&job, "Operation").is_none_or(|name| name.contains("migration"));
+    Ok(field(&job, "Job type") != Some("None") && is_migration)
+}
+
+/// Waits for the end of a migration to this host, and marks the domain for autostart if it has come.
+pub(super) async fn receive(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()> {
+    await_idle(virsh, vm).await?;
+    if autostart && virsh.names("--persistent").await?.contains(vm) {
+        virsh.on(vm, "autostart", &[]).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! Carries out the tasks in the orders, each once and all at the same time, and cancels those that leave them.
+
+mod migration;
+mod restart;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_api::libvirt::{Task, TaskId, TaskState};
+use tokio::time::sleep;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::service::Service;
+use crate::virsh::Outcome;
+
+/// How long a task that must succeed in the end waits after a failure. It is a judgement.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// One task that is under way.
+pub(crate) struct Run {
+    pub service: Arc<Service>,
+    id: TaskId,
+    /// Fires once the task has left the orders.
+    pub cancelled: CancellationToken,
+}
+
+/// Follows the orders, for as long as the service runs.
+pub(crate) async fn keep_running(service: &Arc<Service>) {
+    let mut orders = service.orders.subscribe();
+    let mut running = BTreeMap::<TaskId, DropGuard>::new();
+    while orders.changed().await.is_ok() {
+        let wanted = orders.borrow_and_update().tasks.clone();
+        running.retain(|id, _| wanted.contains_key(id));
+        (service.tasks).send_modify(|states| states.retain(|id, _| wanted.contains_key(id)));
+        for id in wanted.into_keys() {
+            running.entry(id).or_insert_with(|| {
+                let cancelled = CancellationToken::new();
+                let run = Run {
+                    service: Arc::clone(service),
+                    id,
+                    cancelled: cancelled.clone(),
+                };
+                tokio::spawn(run.until_done());
+                cancelled.drop_guard()
+            });
+        }
+    }
+}
+
+impl Run {
+    /// Tells the operator how far the task has got.
+    pub(crate) fn show_progress(&self, text: String) {
+        self.set_state(TaskState::Running(text));
+    }
+
+    fn set_state(&self, state: TaskState) {
+        if !self.cancelled.is_cancelled() {
+            (self.service.tasks).send_modify(|states| drop(states.insert(self.id, state)));
+        }
+    }
+
+    async fn until_done(self) {
+        // A task that is tried again is read again, because its details may have changed.
+        let current = || self.service.orders.borrow().tasks.get(&self.id).cloned();
+        while let Some(task) = current().filter(|_| !self.cancelled.is_cancelled()) {
+            let outcome = self.carry_out(&task).await;
+            match &outcome {
+                Ok(_) => tracing::info!(?task, "a task is done"),
+                Err(error) => tracing::warn!(?task, error, "a task has failed"),
+            }
+            let must_succeed = matches!(task, Task::Restart { .. } | Task::Remove { .. });
+            let is_final = outcome.is_ok() || !must_succeed;
+            self.set_state(TaskState::Done(outcome));
+            self.service.survey_due.notify_one();
+            if is_final {
+                break;
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn carry_out(&self, task: &Task) -> Outcome {
+        let virsh = &self.service.virsh;
+        match task {
+            // A migration is not simply dropped when it is cancelled, because libvirt must be told.
+            Task::Migrate {
+                vm,
+                to,
+                address,
+                bytes_per_second,
+            } => migration::migrate(self, vm, to, address, *bytes_per_second).await,
+            Task::AwaitIdle { vm } => {
+                self.unless_cancelled(migration::await_idle(virsh, vm))
+                    .await
+            }
+            Task::Receive { vm, autostart } => {
+                (self.unless_cancelled(migration::receive(virsh, vm, *autostart))).await
+            }
+            Task::Restart {
+                vm,
+                start,
+                autostart,
+                exports,
+            } => {
+                let restart = restart::restart(&self.service, vm, *start, *autostart, exports);
+                self.unless_cancelled(restart).await
+            }
+            Task::Remove { vm } => self.unless_cancelled(restart::remove(virsh, vm)).await,
+        }
+    }
+
+    /// Runs `work`, but drops it if the task is cancelled first.
+    pub(crate) async fn unless_cancelled(
+        &self,
+        work: impl Future<Output = Outcome<()>>,
+    ) -> Outcome {
+        let outcome = self.cancelled.run_until_cancelled(work).await;
+        outcome.ok_or("it was called off")?.map(|()| String::new())
+    }
+}

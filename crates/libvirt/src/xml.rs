@@ -1,0 +1,155 @@
+//! Reads a domain's XML, and changes the NBD exports in it.
+//!
+//! A domain uses one of Tidewater's disks *through an attachment* if it names that disk's vhost-user socket,
+//! or an export such as `follow/db@1-9f2c41ab/3`. A disk that is reached through a plain export is left alone,
+//! because attaching it would make that export read-only.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use roxmltree::{Document, Node};
+use tidewater_api::libvirt::Exports;
+use tidewater_ownership::DiskName;
+
+/// What Tidewater needs to know of a domain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct DomainXml {
+    pub text: String,
+    pub memory_bytes: u64,
+    pub disks: Vec<(DiskName, Source)>,
+    /// Something that the domain keeps in a file on its host, and that only a live migration carries over.
+    pub local_state: Option<&'static str>,
+}
+
+/// How a domain reaches a disk. Each range is the place of an attribute's value in the XML.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    VhostUser(PathBuf),
+    Nbd {
+        export: Range<usize>,
+        /// The server's name and port, unless it is reached in a way that is the same on every host.
+        server: Option<(Range<usize>, Range<usize>)>,
+    },
+}
+
+impl DomainXml {
+    /// Reads `text`. Only the vhost-user sockets in `vhost_dir` are taken for Tidewater's.
+    pub(crate) fn parse(text: &str, vhost_dir: &Path) -> Result<Self, String> {
+        let document =
+            Document::parse(text).map_err(|why| format!("its XML is unreadable: {why}"))?;
+        let domain = document.root_element();
+        let devices = || children(domain, "devices");
+        let disks = devices().flat_map(|devices| children(devices, "disk"));
+        let has_nvram = children(domain, "os").any(|os| children(os, "nvram").next().is_some());
+        let has_tpm = devices().any(|devices| children(devices, "tpm").next().is_some());
+        // libvirt always prints memory in KiB.
+        let kib = children(domain, "memory").find_map(|it| it.text()?.trim().parse::<u64>().ok());
+        Ok(Self {
+            text: text.to_owned(),
+            memory_bytes: kib.unwrap_or(0).saturating_mul(1024),
+            disks: disks.filter_map(|disk| source(disk, vhost_dir)).collect(),
+            local_state: (has_nvram.then_some("UEFI variables")).or(has_tpm.then_some("a TPM")),
+        })
+    }
+
+    pub(crate) fn disk_names(&self) -> Vec<DiskName> {
+        self.disks.iter().map(|(name, _)| name.clone()).collect()
+    }
+
+    /// The XML with each NBD disk pointed at its entry in `exports`, or `None` if that changes nothing.
+    pub(crate) fn with_exports(&self, exports: &Exports) -> Option<String> {
+        let mut edits = Vec::new();
+        for (disk, source) in &self.disks {
+            if let (Source::Nbd { export, server }, Some(new)) = (source, exports.get(disk)) {
+                edits.push((export.clone(), new.name.as_str()));
+                let (address, new_port) = new.address.rsplit_once(':')?;
+                if let Some((name, port)) = server {
+                    edits.push((name.clone(), address.trim_matches(['[', ']'])));
+                    edits.push((port.clone(), new_port));
+                }
+            }
+        }
+        edits.sort_by_key(|(place, _)| place.start);
+        let mut text = self.text.clone();
+        for (place, value) in edits.into_iter().rev() {
+            // An address comes from an agent, which must not be able to put markup in root's XML.
+            text.replace_range(place, &value.replace(['<', '>', '&', '"', '\''], ""));
+        }
+        (text != self.text).then_some(text)
+    }
+}
+
+fn children<'a, 'text>(
+    parent: Node<'a, 'text>,
+    name: &'static str,
+) -> impl Iterator<Item = Node<'a, 'text>> {
+    parent
+        .children()
+        .filter(move |child| child.has_tag_name(name))
+}
+
+/// The disk that a `<disk>` element uses through an attachment, if it does.
+fn source(disk: Node, vhost_dir: &Path) -> Option<(DiskName, Source)> {
+    let source = children(disk, "source").next()?;
+    if disk.attribute("type") == Some("vhostuser") {
+        let path = Path::new(source.attribute("path")?);
+        let name = path.file_name()?.to_str()?.strip_suffix(".sock")?;
+        let name = name
+            .parse()
+            .ok()
+            .filter(|_| path.parent() == Some(vhost_dir))?;
+        return Some((name, Source::VhostUser(path.to_owned())));
+    }
+    let export = source.attribute_node("name");
+    let export = export.filter(|_| source.attribute("protocol") == Some("nbd"))?;
+    let (name, _) = export.value().strip_prefix("follow/")?.split_once('@')?;
+    let server = children(source, "host").find_map(|host| {
+        let (name, port) = (host.attribute_node("name")?, host.attribute_node("port")?);
+        let is_loopback = ["localhost", "127.0.0.1", "::1"].contains(&name.value());
+        (!is_loopback).then(|| (name.range_value(), port.range_value()))
+    });
+    let export = export.range_value();
+    Some((name.parse().ok()?, Source::Nbd { export, server }))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_api::libvirt::NbdExport;
+
+    use super::*;
+
+    const XML: &str = "<domain><memory unit='KiB'>2048</memory><devices>
+        <disk type='vhostuser'><source type='unix' path='/sockets/root.sock'/></disk>
+        <disk type='vhostuser'><source type='unix' path='/spdk/other.sock'/></disk>
+        <disk type='network'><source protocol='nbd' name='follow/plain'/></disk>
+        <disk type='network'><source protocol='nbd' name='follow/data@1-aa/1'>
+          <host name='10.0.0.1' port='10809'/></source></disk>
+        <disk type='file'><source file='/seed.iso'/></disk></devices></domain>";
+
+    fn parsed() -> DomainXml {
+        DomainXml::parse(XML, Path::new("/sockets/")).unwrap()
+    }
+
+    #[test]
+    fn only_the_disks_that_are_used_through_attachments_count() {
+        let names = ["root", "data"].map(|name| name.parse().unwrap());
+        assert_eq!(parsed().disk_names(), names);
+        assert_eq!(parsed().memory_bytes, 2 << 20);
+    }
+
+    #[test]
+    fn an_export_is_replaced_with_its_server_and_nothing_else_changes() {
+        let edit = |name: &str, address: &str| {
+            let (name, address) = (name.to_owned(), address.to_owned());
+            parsed().with_exports(&[("data".parse().unwrap(), NbdExport { name, address })].into())
+        };
+        let expected = XML
+            .replace("1-aa/1", "7-aa/12")
+            .replace("10.0.0.1", "fd00::2");
+        assert_eq!(
+            edit("follow/data@7-aa/12", "[fd00::2]:10809"),
+            Some(expected)
+        );
+        assert_eq!(edit("follow/data@1-aa/1", "10.0.0.1:10809"), None);
+    }
+}

@@ -1,0 +1,231 @@
+//! A stand-in for `virsh`, which keeps each host's domains as files and runs no guest.
+//!
+//! The URI is the path of a host's directory. In it, `hook` is the program that libvirt would run, and
+//! each domain is a directory with some of these files:
+//!
+//! | file | meaning |
+//! | --- | --- |
+//! | `stored`, `live` | the domain's definition, and the XML that it runs with |
+//! | `autostart` | the domain is marked for autostart |
+//! | `incoming`, `outgoing` | a migration is under way |
+//!
+//! A test steers the migrations from a host with files in the host's directory. While `stall` exists they do
+//! not end. With `fail` they fail. With `lose-reply` the domain runs on both hosts afterwards, and they fail.
+//! The arguments of each migration are appended to `migrations`.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+
+fn main() -> ExitCode {
+    match run(&Vec::from_iter(std::env::args())) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(args: &[String]) -> Result<()> {
+    let after = |flag| {
+        let place = args.iter().position(|arg| arg == flag)?;
+        Some(&args[place + 1..])
+    };
+    let has = |flag| after(flag).is_some();
+    let Some([host, command, ..]) = after("--connect") else {
+        bail!("give --connect and a command");
+    };
+    let host = Path::new(host);
+    if command == "list" {
+        let filters = [
+            ("--autostart", "autostart"),
+            ("--persistent", "stored"),
+            ("--with-managed-save", "saved"),
+        ];
+        return list(
+            host,
+            filters
+                .into_iter()
+                .find(|(flag, _)| has(flag))
+                .map(|it| it.1),
+        );
+    } else if command == "define" {
+        let xml = io::read_to_string(io::stdin())?;
+        let name = xml.split(['<', '>']).skip_while(|it| *it != "name").nth(1);
+        return Domain::on(host, name.context("it has no name")?).put("stored", &xml);
+    }
+    let domain = Domain::on(host, &after("--domain").context("give --domain")?[0]);
+    ensure!(domain.exists(), "failed to get domain '{}'", domain.name);
+    match command.as_str() {
+        "dumpxml" => print!("{}", domain.get("stored").or_else(|_| domain.get("live"))?),
+        "domstate" => println!("{}", domain.state()),
+        "domjobinfo" if domain.has("incoming") => bail!("statistics are only on the source"),
+        "domjobinfo" if domain.has("outgoing") => {
+            println!("Job type: Unbounded\nOperation: Outgoing migration\nData remaining: 1 MiB");
+        }
+        "domjobinfo" => println!("Job type: None"),
+        "domjobabort" => domain.remove("outgoing"),
+        "autostart" => domain.put("autostart", "")?,
+        "managedsave-remove" => domain.remove("saved"),
+        "destroy" => domain.remove("live"),
+        "undefine" => domain.undefine(),
+        "start" => domain.start(&domain.get("stored")?)?,
+        "migrate" => {
+            let log = fs::File::options()
+                .create(true)
+                .append(true)
+                .open(host.join("migrations"));
+            log?.write_all(format!("{}\n", args.join(" ")).as_bytes())?;
+            let there = Path::new(&after("--desturi").context("give --desturi")?[0]);
+            let copy = Domain::on(there, &domain.name);
+            if !has("--offline") {
+                migrate_live(&domain, &copy)?;
+            }
+            if has("--persistent") {
+                copy.put("stored", &domain.get("stored")?)?;
+            }
+            ensure!(
+                !host.join("lose-reply").exists(),
+                "End of file while reading data"
+            );
+            domain.remove("live");
+            if has("--undefinesource") {
+                domain.undefine();
+            }
+            domain.remove("outgoing");
+        }
+        other => bail!("unknown command '{other}'"),
+    }
+    Ok(())
+}
+
+/// Prints the table of all domains, or the names of those that have the file `filter`.
+fn list(host: &Path, filter: Option<&str>) -> Result<()> {
+    for entry in fs::read_dir(host)? {
+        let domain = Domain::on(host, &entry?.file_name().to_string_lossy());
+        let (name, state) = (&domain.name, domain.state());
+        match filter {
+            Some(file) if domain.has(file) => println!("{name}"),
+            None if domain.exists() => {
+                let id = if state == "shut off" { "-" } else { "1" };
+                println!(" {id}   {name}   {state}");
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// Makes `copy` run, and leaves `domain` running too.
+fn migrate_live(domain: &Domain, copy: &Domain) -> Result<()> {
+    ensure!(
+        !copy.has("live"),
+        "domain is already active at the destination"
+    );
+    domain.put("outgoing", "")?;
+    let send = || {
+        let xml = domain.get("live")?;
+        let edited = copy.run_hook("migrate", &xml)?;
+        copy.put("incoming", "")?;
+        copy.start(if edited.is_empty() { &xml } else { &edited })?;
+        while domain.host.join("stall").exists() && domain.has("outgoing") {
+            sleep(Duration::from_millis(20));
+        }
+        ensure!(
+            domain.has("outgoing"),
+            "operation aborted: canceled by client"
+        );
+        ensure!(!domain.host.join("fail").exists(), "the link has broken");
+        Ok(())
+    };
+    let sent = send().inspect_err(|_| copy.remove("live"));
+    copy.remove("incoming");
+    if sent.is_err() || domain.host.join("lose-reply").exists() {
+        domain.remove("outgoing");
+    }
+    sent
+}
+
+struct Domain {
+    host: PathBuf,
+    name: String,
+}
+
+impl Domain {
+    fn on(host: &Path, name: &str) -> Self {
+        Self {
+            host: host.to_owned(),
+            name: name.to_owned(),
+        }
+    }
+
+    fn path(&self, file: &str) -> PathBuf {
+        self.host.join(&self.name).join(file)
+    }
+
+    fn has(&self, file: &str) -> bool {
+        self.path(file).exists()
+    }
+
+    fn exists(&self) -> bool {
+        self.has("live") || self.has("stored")
+    }
+
+    fn get(&self, file: &str) -> Result<String> {
+        Ok(fs::read_to_string(self.path(file))?)
+    }
+
+    fn put(&self, file: &str, text: &str) -> Result<()> {
+        fs::create_dir_all(self.path(""))?;
+        let draft = self.path(&std::process::id().to_string());
+        fs::write(&draft, text)?;
+        Ok(fs::rename(draft, self.path(file))?)
+    }
+
+    fn remove(&self, file: &str) {
+        let _absent = fs::remove_file(self.path(file));
+    }
+
+    fn undefine(&self) {
+        self.remove("stored");
+        self.remove("autostart");
+    }
+
+    fn state(&self) -> &str {
+        match (self.has("incoming"), self.has("live")) {
+            (true, true) => "paused",
+            (_, true) => "running",
+            (_, false) => "shut off",
+        }
+    }
+
+    fn start(&self, xml: &str) -> Result<()> {
+        ensure!(!self.has("live"), "Domain is already active");
+        self.run_hook("prepare", xml)?;
+        self.put("live", xml)
+    }
+
+    fn run_hook(&self, operation: &str, xml: &str) -> Result<String> {
+        let mut hook = Command::new("sh")
+            .arg(self.host.join("hook"))
+            .args([&self.name, operation, "begin", "-"])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()?;
+        (hook.stdin.take().context("no stdin")?).write_all(xml.as_bytes())?;
+        let output = hook.wait_with_output()?;
+        let message = String::from_utf8_lossy(&output.stderr);
+        ensure!(
+            output.status.success(),
+            "Hook script execution failed: {message}"
+        );
+        Ok(String::from_utf8(output.stdout)?)
+    }
+}

@@ -1,0 +1,133 @@
+//! Migrations that fail, or whose controller, agent or libvirt service dies.
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewater_rig::{Role, Store, TIMEOUT, wait_until};
+
+use super::{run_with_libvirt, text, with_libvirt};
+use crate::harness::{ClusterExt, finish, three_hosts};
+
+#[test]
+fn a_failed_migration_leaves_the_vm_whole_says_why_and_is_tried_again() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web-root", "web-data"], "ash")?;
+        libvirt.set("ash", "fail", true)?;
+        let ordered = cluster.operate("evacuate --host ash")?;
+        let shown = libvirt.await_shown("web", |shown| {
+            text(&shown["machine"]["error"]).contains("the link has broken")
+        })?;
+        ensure!(shown["host"] == "ash" && shown["disk_hosts"] == json!(["ash"]));
+        libvirt.write("web", "ash", 2)?;
+
+        libvirt.set("ash", "fail", false)?;
+        cluster.operate(&format!("evacuation show {} --wait", text(&ordered["id"])))?;
+        let there = libvirt.host_of("web")?;
+        libvirt.await_only_on("web", &there, "running")?;
+        libvirt.write("web", &there, 3)
+    })
+}
+
+#[test]
+fn if_the_last_reply_is_lost_the_machine_that_has_the_disks_is_kept() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        for (vm, writer) in [("moved", Some("birch")), ("idle", None)] {
+            libvirt.boot(vm, "ash", &[vm], "ash")?;
+            libvirt.set("ash", "lose-reply", true)?;
+            libvirt.set("ash", "stall", true)?;
+            std::thread::scope(|scope| {
+                let migration = scope.spawn(|| libvirt.migrate(vm, "ash", "birch"));
+                let wrote = (libvirt.await_incoming(vm))
+                    .and_then(|_| writer.map_or(Ok(()), |host| libvirt.write(vm, host, 2)));
+                libvirt.set("ash", "stall", false)?;
+                ensure!(migration.join().is_ok_and(|outcome| outcome.is_err()));
+                wrote
+            })?;
+            let host = writer.unwrap_or("ash");
+            libvirt.await_only_on(vm, host, "running")?;
+            libvirt.write(vm, host, 2 + u8::from(writer.is_some()))?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_migration_outlasts_the_death_of_every_process_around_it() -> Result<()> {
+    let builder = three_hosts()?
+        .store(Store::Etcd { members: 1 })
+        .controllers(2);
+    run_with_libvirt(builder, |cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web-root", "web-data"], "ash")?;
+        libvirt.set("ash", "stall", true)?;
+        let ordered = cluster.operate("evacuate --host ash")?;
+        let to = libvirt.await_incoming("web")?;
+        for controller in cluster.with_role(Role::Controller) {
+            controller.restart()?;
+        }
+        for host in ["ash", to] {
+            cluster.node(host).restart()?;
+            libvirt.start_service(host, "--memory 4G")?;
+        }
+        libvirt.set("ash", "stall", false)?;
+        cluster.operate(&format!("evacuation show {} --wait", text(&ordered["id"])))?;
+        let there = libvirt.host_of("web")?;
+        libvirt.await_only_on("web", &there, "running")?;
+        libvirt.write("web", &there, 2)
+    })
+}
+
+#[test]
+fn a_migration_is_aborted_while_no_controller_answers_so_that_the_guest_does_not_freeze()
+-> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.set("ash", "stall", true)?;
+        let ordered = cluster.operate("vm move web --to birch")?;
+        libvirt.await_incoming("web")?;
+        let controller = cluster.with_role(Role::Controller).next().context("none")?;
+        controller.kill();
+        wait_until("the abort", TIMEOUT, || {
+            Ok(!libvirt.has("web", "birch", "live"))
+        })?;
+        libvirt.write("web", "ash", 2)?;
+
+        libvirt.set("ash", "stall", false)?;
+        controller.start()?;
+        cluster.operate(&format!("evacuation show {} --wait", text(&ordered["id"])))?;
+        libvirt.await_only_on("web", "birch", "running")?;
+        libvirt.write("web", "birch", 3)
+    })
+}
+
+#[test]
+fn cancelling_aborts_the_migration_and_leaves_no_attachment_behind() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.set("ash", "stall", true)?;
+        let waiting = cluster.begin("vm move web --to birch --wait")?;
+        libvirt.await_incoming("web")?;
+        let shown = cluster.operate("vm show web")?;
+        cluster.operate(&format!("evacuation cancel {}", text(&shown["moving"])))?;
+        ensure!(finish(waiting)?.0 == Some(1));
+        libvirt.await_only_on("web", "ash", "running")?;
+        libvirt.write("web", "ash", 2)
+    })
+}
+
+#[test]
+fn an_evacuation_waits_for_a_silent_service_and_says_so() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.kill_service("ash");
+        libvirt.await_shown("web", |shown| shown["machine"]["state"] == "unknown")?;
+        let ordered = cluster.operate("evacuate --host ash")?;
+        let note = text(&ordered["vms_left"][0]["machine"]["note"]);
+        ensure!(
+            note.contains("tidewater-libvirt on ash does not report"),
+            "{ordered}"
+        );
+
+        libvirt.start_service("ash", "--memory 4G")?;
+        cluster.operate(&format!("evacuation show {} --wait", text(&ordered["id"])))?;
+        libvirt.write("web", &libvirt.host_of("web")?, 2)
+    })
+}
