@@ -82,6 +82,8 @@ pub enum AlertKind {
     StandbyLag,
     /// A move's two hosts have had no contact for a minute.
     MoveStuck,
+    /// A VM's migrations or restarts keep failing, or its host's libvirt service does not report.
+    VmStuck,
 
     // Risks that have not done any harm yet.
     /// A standby is in its owner's rack, although the cluster has another rack.
@@ -113,6 +115,7 @@ impl AlertKind {
         Self::StandbyError,
         Self::StandbyLag,
         Self::MoveStuck,
+        Self::VmStuck,
         Self::StandbySharesRack,
         Self::AttachmentLeftBehind,
     ];

@@ -14,7 +14,7 @@ use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, HostName
 use super::disks::explain;
 use super::drives::{drive_alert, space_alert};
 use super::failovers::held_back_alert;
-use super::guest_alerts::check_guests;
+use super::guest_alerts::{check_guests, check_machines};
 use super::standbys::lag_seconds;
 use super::waiting::explain_wait;
 use crate::cluster::Cluster;
@@ -61,7 +61,7 @@ impl Firing {
         );
     }
 
-    fn about_host(&mut self, kind: AlertKind, host: Option<&HostName>, message: String) {
+    pub(super) fn about_host(&mut self, kind: AlertKind, host: Option<&HostName>, message: String) {
         self.messages.insert((kind, None, host.cloned()), message);
     }
 
@@ -215,6 +215,7 @@ pub(crate) fn check_hosts(cluster: &Cluster, hosts: &[HostName], firing: &mut Fi
     for host in hosts.iter().filter(is_registered) {
         check_host(cluster, host, firing);
         check_guests(cluster, host, firing);
+        check_machines(cluster, host, firing);
     }
 }
 

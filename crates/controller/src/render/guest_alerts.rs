@@ -1,15 +1,19 @@
-//! The alerts about a host's guests and attachments.
+//! The alerts about a host's guests, attachments and machines.
 
 use tidewater_api::AlertKind;
 use tidewater_ownership::HostName;
 
 use super::alerts::Firing;
+use super::vms::machine_error;
+use crate::assess;
 use crate::cluster::Cluster;
 use crate::fleet::Seconds;
 
 /// How long one end of a migration may have no guest before its attachment counts as left behind.
 /// It is a judgement, which allows for a hypervisor to start, and for a script to detach the source.
 const VACANT_SECONDS_MAX: Seconds = 15.0;
+/// How many migrations of one VM fail in a row before its alert starts. It is a judgement.
+const FAILURES_MIN: u32 = 3;
 
 /// Checks the guests on `host`, and its attachments that have none.
 pub(super) fn check_guests(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
@@ -55,6 +59,33 @@ pub(super) fn check_guests(cluster: &Cluster, host: &HostName, firing: &mut Firi
                 other.host
             );
             firing.about_disk(AlertKind::AttachmentLeftBehind, record, host, message);
+        }
+    }
+}
+
+/// Checks the machines of the VMs on `host`. A host that is down has an alert of its own.
+pub(super) fn check_machines(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
+    let catalog = cluster.catalog;
+    let mut machines = catalog.machines.concerning(host).peekable();
+    if machines.peek().is_some() && cluster.is_up(host) && cluster.is_libvirt_down(host) {
+        let problem = assess::libvirt_problem(cluster, host);
+        let message = format!("the VMs on {host} cannot be migrated, because {problem}");
+        return firing.about_host(AlertKind::VmStuck, Some(host), message);
+    }
+    for (vm, entry) in machines.filter(|(_, entry)| entry.host == *host) {
+        let keeps_failing = entry.failure.as_ref().is_some_and(|failure| {
+            let evacuation = failure
+                .evacuation
+                .as_ref()
+                .and_then(|id| catalog.evacuations.get(id));
+            failure.count >= FAILURES_MIN && evacuation.is_some_and(|it| !it.state.is_final())
+        });
+        if (keeps_failing || entry.restart.is_some())
+            && let Some(error) = machine_error(cluster, entry)
+            && let Some(record) = catalog.of_vm(vm).next()
+        {
+            let message = format!("the VM {vm} is stuck, and is being tried again: {error}");
+            firing.about_disk(AlertKind::VmStuck, record, host, message);
         }
     }
 }

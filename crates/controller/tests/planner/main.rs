@@ -3,6 +3,7 @@
 mod drives;
 mod evacuations;
 mod fluid;
+mod machines;
 mod preparations;
 mod rounds;
 mod standbys;

@@ -19,6 +19,9 @@ fn a_failed_migration_leaves_the_vm_whole_says_why_and_is_tried_again() -> Resul
         ensure!(shown["host"] == "ash" && shown["disk_hosts"] == json!(["ash"]));
         libvirt.write("web", "ash", 2)?;
 
+        wait_until("the alert", TIMEOUT, || {
+            Ok(cluster.alert_kinds()?.contains(&"vm_stuck".to_owned()))
+        })?;
         libvirt.set("ash", "fail", false)?;
         cluster.operate(&format!("evacuation show {} --wait", text(&ordered["id"])))?;
         let there = libvirt.host_of("web")?;
