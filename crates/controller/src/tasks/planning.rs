@@ -18,7 +18,7 @@ use crate::decide::machines::{MachineInput, start_migration};
 use crate::decide::{self, PlannerInput};
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::FRESH_SECONDS;
-use crate::planner::{self, Decision, Machine, Plan, Sites, Step};
+use crate::planner::{self, Decision, Disk, Machine, Plan, Sites, Step};
 use crate::store::RegistryUpdate;
 
 /// The longest wait for a reason to plan, after which a round runs anyway and notices timeouts. The
