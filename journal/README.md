@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [standby](standby.md) | cutting and staging points; one that was rolled back |
 | [early-writes](early-writes.md) | a sync standby gets each write before its intent is durable, and lists the blocks that the owner may not know of |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |
+| [common-points](common-points.md) | the standbys of a VM pin one instant that they all have, and save old blocks if they must go past it |
 | [rebuilding](rebuilding.md) | an owner's lost copy, from its sync standby |
 | [resize](resize.md) | growing a disk under its guests |
 | [disk-io](disk-io.md) | the owner enforces a disk's limits, and is asked for its statistics only when somebody wants them |

@@ -153,6 +153,7 @@ pub async fn run(
         ));
     }
     services.spawn(keep_sockets(Arc::clone(&host)));
+    services.spawn(crate::host::cuts::keep_cutting(Arc::clone(&host)));
     for mount in 0..host.context.drives.paths().len() {
         services.spawn(drive_watch::watch(Arc::clone(&host), mount));
         services.spawn(reserve::keep_reserve(Arc::clone(&host), mount));

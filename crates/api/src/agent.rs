@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{
-    AttachmentNumber, Attachments, BackupId, Change, CopyId, CopyLocation, DiskId, DiskName,
+    AttachmentNumber, Attachments, BackupId, Change, CopyId, CopyLocation, Cut, DiskId, DiskName,
     DiskRecord, DriveId, DurableEpochs, Epoch, HostName, KeepReason, MoveId, MoveStats, Position,
     ReplicaNotes,
 };
@@ -222,6 +222,10 @@ pub struct CopyReport {
     /// When a standby's newest recovery point was taken, in milliseconds of Unix time on the
     /// owner's clock. The time is a label for people, and is never used to work out a lag.
     pub point_taken_at: Option<u64>,
+    /// Likewise for the point that the standby has in common with those of its VM's other disks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub common_point_taken_at: Option<u64>,
     /// The epoch since which the disk has lost no writes, as the record had it when this copy last
     /// opened. Only a restored registry needs to be told.
     pub no_loss_since: Option<Epoch>,
@@ -440,6 +444,10 @@ pub enum HostTask {
     /// For the owner: compare a part of the standby at a low rate, and change nothing.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Scrub(DiskId, ScrubSlice),
+    /// Opens the common point of the VM that this standby belongs to, and holds it for as long as the
+    /// orders list the task.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    HoldCommonPoint(CopyId),
 }
 
 /// The part of a disk's scrub that one task covers.
@@ -470,6 +478,10 @@ pub struct Verified {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub resume_at: Option<u64>,
+    /// The cut that [`HostTask::HoldCommonPoint`] holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub held: Option<Cut>,
 }
 
 /// The export of one disk's backup.

@@ -2,6 +2,7 @@
 
 mod backups;
 mod libvirt;
+mod protection;
 mod vms;
 
 use std::sync::Arc;

@@ -203,6 +203,9 @@ pub enum Change {
     /// still runs there gets errors and does not hang.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Fence(HostName),
+    /// Activates the standby's replacement, and records that an operator has asked for it.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    OrderReplacement,
 }
 
 impl Change {

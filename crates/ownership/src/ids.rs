@@ -166,6 +166,11 @@ random_id! {
     MoveId
 }
 
+random_id! {
+    /// Identifies one [`crate::Cut`]. It is random and never reused.
+    CutId
+}
+
 /// The error for text that is not a valid [`DiskName`] or [`HostName`]. It holds the start of that
 /// text.
 #[derive(Debug, thiserror::Error)]

@@ -29,6 +29,7 @@
 mod attachments;
 mod backups;
 mod change;
+mod common_point;
 mod connection_order;
 mod gaps;
 mod guest_fence;
@@ -47,12 +48,13 @@ pub use attachments::{
 };
 pub use backups::{BACKUPS_MAX, Backup, BackupChange, BackupState};
 pub use change::Change;
+pub use common_point::{Cut, PINS_MAX, PinTable, UNIT_DISKS_MAX};
 pub use connection_order::{ConnectionNumber, ConnectionOrder};
 pub use gaps::Gaps;
 pub use guest_fence::{Access, Admission, GuestFence, NewcomerRequest, Requester};
 pub use ids::{
-    BackupId, BackupName, BadName, CopyId, DiskId, DiskName, DriveId, Epoch, HostName, MoveId,
-    Position, Sequence,
+    BackupId, BackupName, BadName, CopyId, CutId, DiskId, DiskName, DriveId, Epoch, HostName,
+    MoveId, Position, Sequence,
 };
 pub use io_limits::IoLimits;
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::attachments::Attachments;
 use crate::backups::Backup;
 use crate::gaps::Gaps;
-use crate::ids::{CopyId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
+use crate::ids::{CopyId, CutId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
 use crate::io_limits::IoLimits;
 use crate::roll_call::RecordMark;
 
@@ -138,6 +138,14 @@ pub enum Origin {
         /// Its name, by which its owner is looked up.
         name: DiskName,
     },
+    /// The data comes from a standby of another disk, at a common point of that disk's VM.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    CommonPoint {
+        /// The standby to read, which is on the same host.
+        from: CopyId,
+        /// The common point, which that host must be holding open.
+        cut: CutId,
+    },
 }
 
 /// One copy of a disk, and the host that stores it.
@@ -257,6 +265,10 @@ pub struct Standby {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub background_replacement: bool,
+    /// Whether an operator has asked for the replacement, so that it is wanted although the standby is sound.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub ordered_replacement: bool,
 }
 
 /// How closely a standby follows the owner.

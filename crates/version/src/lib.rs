@@ -96,6 +96,9 @@ impl Version {
     /// The first version that can store where libvirt's domains are, and the move of a whole VM.
     pub const VMS: Self = Self(9);
 
+    /// The first version that can protect a VM as a unit, with points in common.
+    pub const COMMON_POINTS: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

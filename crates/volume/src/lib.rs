@@ -45,14 +45,14 @@ pub use gate::Gate;
 pub use image::Image;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
-pub use replica::{EarlyWrites, Replica, SnapshotReader, is_unreadable};
+pub use replica::{CommonPoint, EarlyWrites, Replica, SnapshotReader, StandbyGroup, is_unreadable};
 pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint};
 pub use storage::{block_on, unblock};
 pub use sync_ack::{StandbyProgress, SyncAckWaiter};
 pub use tidewater_device::Buffer;
 pub use tracking::{
     Backlog, Backpressure, CopyBatch, Front, PeerTracker, ResumeState, Staged, StreamGuard,
-    Tracker, TrackerTask,
+    Tracker, TrackerTask, take_cut,
 };
 pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,

@@ -122,7 +122,7 @@ pub(crate) enum Staging {
 }
 
 /// A place in a standby's journal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct JournalOffset {
     pub segment: u64,
     pub bytes: u64,

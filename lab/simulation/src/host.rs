@@ -58,6 +58,13 @@ pub fn new_identity(copy: CopyId) -> Identity {
     }
 }
 
+fn identity_on(disk: &Disk, copy: CopyId) -> Identity {
+    Identity {
+        disk: disk.disk_id(),
+        ..new_identity(copy)
+    }
+}
+
 /// Tops the reserve up, as an agent does every second.
 pub(crate) fn refill(reserve: &Reserve) {
     if let Err(error) = reserve.resize(RESERVE_BYTES) {
@@ -136,7 +143,7 @@ impl Host {
             disk.arm(Fault::PowerCut, fastrand::u32(..60));
             Volume::create_successor(
                 Arc::new(disk.clone()),
-                &new_identity(copy),
+                &identity_on(&disk, copy),
                 size_bytes,
                 &stored,
             )
@@ -150,9 +157,13 @@ impl Host {
     }
 
     fn start(disk: Disk, copy: CopyId, size_bytes: u64, has_faults: bool) -> Self {
-        let (volume, reserve, _) = boot(&disk, &new_identity(copy), size_bytes, has_faults, |_| {
-            Ok(())
-        });
+        let (volume, reserve, _) = boot(
+            &disk,
+            &identity_on(&disk, copy),
+            size_bytes,
+            has_faults,
+            |_| Ok(()),
+        );
         Self {
             disk,
             reserve,

@@ -5,12 +5,13 @@
 //! Only one thread runs at a time, and every choice comes from `fastrand`, so a seed replays
 //! exactly.
 //!
-//! A *history* is one run of random steps. There are two kinds:
+//! A *history* is one run of random steps. There are three kinds:
 //!
 //! - [`explore`] and its variants run a [`World`], which has an owner, a move's destination and an
 //!   asynchronous standby. The tests also drive a `World` by hand, to replay known failures.
 //! - [`explore_failover`] runs an owner and a sync standby, with concurrent requests from attached
 //!   guests, until the standby owns the disk.
+//! - [`explore_common_points`] runs a `World` for each disk of a VM that is protected as a unit.
 
 /// Prints a step, if `TIDEWATER_TRACE` is set.
 macro_rules! trace {
@@ -41,6 +42,7 @@ mod random;
 mod registry;
 mod seeds;
 mod stream;
+mod vm;
 mod world;
 
 pub use disk::{Disk, Fault, ImageSnapshot, interleaved};
@@ -51,4 +53,5 @@ pub use random::{
     explore_pipelining, explore_preparation, explore_returns,
 };
 pub use seeds::seeds;
+pub use vm::explore_common_points;
 pub use world::{Peer, Snapshot, World};

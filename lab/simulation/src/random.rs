@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ownership::Position;
+use tidewater_ownership::{DiskId, Position};
 use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
 use tidewater_volume::{BLOCK_BYTES, BlockRange};
 
@@ -21,7 +21,7 @@ const STEPS: usize = 680;
 
 /// One step of a history. [`World::act`] shows what each does.
 #[derive(Clone, Copy, Debug)]
-enum Action {
+pub(crate) enum Action {
     Write,
     Flush,
     /// Several writes that are each flushed, which opens the commit log.
@@ -210,10 +210,18 @@ pub(crate) fn random_limits() -> Limits {
 
 /// Returns a world with random limits, and the actions to draw from, which include `more`.
 fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
+    random_world_for(DiskId::nil(), more)
+}
+
+/// Like [`random_world`], for one of a VM's several disks.
+pub(crate) fn random_world_for(
+    disk_id: DiskId,
+    more: &[Action],
+) -> (Rc<RefCell<World>>, Vec<Action>) {
     let limits = random_limits();
     let sectors = fastrand::u64(1..any(&[40, 200, 400]));
     let garbage = fastrand::u64(..sectors)..any(&[0, sectors]);
-    let mut world = World::new(sectors, garbage, limits);
+    let mut world = World::for_disk(disk_id, sectors, garbage, limits);
     world.allowance.frame_bytes = any(&[1, 4, 32]) * BLOCK_BYTES;
     world.has_faults = true;
     if fastrand::u8(..4) == 0 {
@@ -241,7 +249,7 @@ fn random_world(more: &[Action]) -> (Rc<RefCell<World>>, Vec<Action>) {
     (Rc::new(RefCell::new(world)), actions)
 }
 
-fn take_steps(shared: &Rc<RefCell<World>>, actions: &[Action], steps: usize) {
+pub(crate) fn take_steps(shared: &Rc<RefCell<World>>, actions: &[Action], steps: usize) {
     for _ in 0..steps {
         let action = any(actions);
         let peer = any(&PEERS);
@@ -416,7 +424,7 @@ impl World {
         }
     }
 
-    fn may_have_won(&self, peer: Peer) -> bool {
+    pub(crate) fn may_have_won(&self, peer: Peer) -> bool {
         self.registry.may_name_owner(self.host(Some(peer)).copy())
     }
 
@@ -455,7 +463,7 @@ impl World {
         }
     }
 
-    fn restart_crashed_hosts(&mut self) {
+    pub(crate) fn restart_crashed_hosts(&mut self) {
         while let Some(host) = HOSTS.into_iter().find(|host| self.disk(*host).is_down()) {
             self.crash(host, Fault::Kill);
         }
@@ -492,7 +500,9 @@ impl World {
         disk.crash(Fault::Kill);
         let mut files = disk.list();
         files.retain(|(name, length)| {
-            let holds_data = [IMAGE, "spill", "commits"].iter().any(|data| name == *data);
+            let holds_data = [IMAGE, "spill", "commits", "undo.0", "undo.1", "undo.2"]
+                .iter()
+                .any(|data| name == *data);
             *length > 0 && !holds_data && name != RESERVE_FILE
         });
         let (name, length) = &files[fastrand::usize(..files.len())];
@@ -505,7 +515,7 @@ impl World {
     }
 
     /// Stops the faults, restarts the hosts that they have harmed, and ends any handoff.
-    fn end_faults(&mut self) {
+    pub(crate) fn end_faults(&mut self) {
         self.has_faults = false;
         HOSTS.iter().for_each(|host| self.disk(*host).heal());
         HOSTS.into_iter().for_each(|host| self.repair(host));

@@ -1,8 +1,11 @@
 //! Random histories. `TIDEWATER_SEEDS=0..1000000` runs more of them.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use tidewater_simulation::{
-    explore, explore_backups, explore_early_writes, explore_failover, explore_growth,
-    explore_owner_rollback, explore_pipelining, explore_preparation, explore_returns, seeds,
+    explore, explore_backups, explore_common_points, explore_early_writes, explore_failover,
+    explore_growth, explore_owner_rollback, explore_pipelining, explore_preparation,
+    explore_returns, seeds,
 };
 
 #[test]
@@ -48,4 +51,19 @@ fn a_sync_standby_takes_over_with_every_write_that_it_promised() {
 #[test]
 fn incremental_backups_restore_the_disk_through_random_faults() {
     seeds(0..1500, explore_backups);
+}
+
+#[test]
+fn the_standbys_of_a_vm_keep_a_point_in_common() {
+    let (histories, images) = (AtomicU64::new(0), AtomicU64::new(0));
+    seeds(0..1500, || {
+        images.fetch_add(explore_common_points(), Relaxed);
+        histories.fetch_add(1, Relaxed);
+    });
+    let (histories, images) = (histories.into_inner(), images.into_inner());
+    println!("{images} images of whole VMs were checked in {histories} histories");
+    assert!(
+        histories < 100 || images >= 2 * histories,
+        "too few common points came about"
+    );
 }

@@ -2,6 +2,7 @@
 
 mod backoff;
 mod cas_queue;
+mod common_points;
 mod forwarding;
 mod guests;
 mod handoff_turns;
@@ -33,6 +34,7 @@ use tidewater_volume::storage::Reserve;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
+use self::common_points::CommonPoints;
 use crate::config::{CompressionMode, Config};
 use crate::drives::Drives;
 use crate::drives::index::Index;
@@ -65,6 +67,7 @@ pub(crate) struct Context {
     pub handoff_turns: HandoffTurns,
     pub forwarding: Forwarding,
     pub guests: Guests,
+    pub common_points: CommonPoints,
     /// The space that is set aside under `--data`.
     pub reserve: Arc<Reserve>,
     pub drives: Drives,
@@ -95,6 +98,7 @@ impl Context {
             handoff_turns: HandoffTurns::default(),
             forwarding: Forwarding::default(),
             guests: Guests::default(),
+            common_points: CommonPoints::default(),
             config,
             security,
             client,

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use tidewater_api::agent::{HostTask, ScrubSlice, Verified};
 use tidewater_mirror::VerifyMode;
 use tidewater_ownership::{BackupId, CopyId, DiskId};
-use tidewater_volume::unblock;
+use tidewater_volume::{CommonPoint, unblock};
 
 use crate::copy::{self, BackupError, LocalCopy, VerifyError};
 use crate::host::Host;
 use crate::host::copy_store::{CopyStore, StoreError};
+use crate::host::cuts::await_standby_group;
 
 /// Why a host task failed. The operator sees these messages.
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +22,12 @@ enum HostTaskError {
     OwnerNotHere,
     #[error("its copy is not open; try again")]
     CopyNotOpen,
+    #[error("its standbys have no point in common")]
+    NoCommonPoint,
+    #[error("its standbys are not all open on one host")]
+    GroupIncomplete,
+    #[error("cannot read its standbys: {0}")]
+    Unreadable(std::io::Error),
     #[error(transparent)]
     Verify(#[from] VerifyError),
     #[error(transparent)]
@@ -31,7 +38,16 @@ enum HostTaskError {
 
 /// Runs the task with the number `id`, and has its result reported.
 pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
+    let mut held = None;
     let result = match host_task {
+        HostTask::HoldCommonPoint(standby) => {
+            hold_common_point(&host, standby)
+                .await
+                .map(|point| Verified {
+                    held: Some(held.insert(point).cut.clone()),
+                    ..Verified::default()
+                })
+        }
         HostTask::Verify(disk) => verify(&host, disk, VerifyMode::Count).await,
         HostTask::Repair(disk) => verify(&host, disk, VerifyMode::Repair).await,
         HostTask::Scrub(disk, slice) => scrub(&host, id, disk, slice).await,
@@ -45,6 +61,28 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
         *slot = Some(result.map_err(|error| error.to_string()));
     }
     host.context.report_due.notify_one();
+    if held.is_some() {
+        let mut orders = host.has_orders.subscribe();
+        let withdrawn = orders.wait_for(|_| !host.host_tasks.lock().contains_key(&id));
+        withdrawn.await.expect("the host keeps the sender alive");
+    }
+}
+
+/// Opens the common point of the unit that `standby` belongs to, for the disks that will be made from it.
+async fn hold_common_point(
+    host: &Host,
+    standby: CopyId,
+) -> Result<Arc<CommonPoint>, HostTaskError> {
+    let copy = host.copy(standby).ok_or(HostTaskError::CopyNotOpen)?;
+    if let Some(record) = copy.record_cache.record() {
+        await_standby_group(host, &record).await;
+    }
+    let group = copy.standby_group().ok_or(HostTaskError::GroupIncomplete)?;
+    let opened = unblock(move || group.open(|_| true, u64::MAX)).await;
+    let point = opened.map_err(HostTaskError::Unreadable)?;
+    let point = Arc::new(point.ok_or(HostTaskError::NoCommonPoint)?);
+    host.context.common_points.hold(&point);
+    Ok(point)
 }
 
 async fn verify(host: &Host, disk: DiskId, mode: VerifyMode) -> Result<Verified, HostTaskError> {

@@ -288,6 +288,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             bytes_received: 0,
             open_id: 0,
             point_taken_at: None,
+            common_point_taken_at: None,
             no_loss_since: None,
             attachments: Attachments::default(),
             furthest: Position::default(),

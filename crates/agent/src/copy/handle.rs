@@ -263,7 +263,7 @@ impl LocalCopy {
     }
 
     /// Returns the mirror to the replica `peer`, if this owner replicates to it.
-    pub(super) fn mirror(&self, peer: CopyId) -> Option<Arc<Mirror>> {
+    pub(crate) fn mirror(&self, peer: CopyId) -> Option<Arc<Mirror>> {
         self.status
             .borrow()
             .outgoing

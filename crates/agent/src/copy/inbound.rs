@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tidewater_mirror::{CpuShare, CutoverMessage, DriveShare, HandoffTarget, LaneId, receive};
 use tidewater_ownership::{DiskRecord, Epoch, Event};
 use tidewater_transport::{Connection, LowWaterReader, ThreadPool};
-use tidewater_volume::{crash, unblock};
+use tidewater_volume::{StandbyGroup, crash, unblock};
 use tokio::sync::oneshot;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::Instrument;
@@ -304,6 +304,10 @@ impl HandoffTarget for Receiver {
             pause = pause.max(context.downlink.count(from, is_standby, bytes, now));
         }
         pause
+    }
+
+    fn standby_group(&self) -> Option<StandbyGroup> {
+        self.0.standby_group()
     }
 
     fn bytes_received(&self) -> u64 {

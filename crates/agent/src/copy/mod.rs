@@ -22,6 +22,7 @@
 mod attachments;
 mod backups;
 mod change_records;
+mod common_point;
 mod effects;
 mod error;
 mod handle;

@@ -29,6 +29,7 @@ impl CopyTask {
         let has_move_ended = previous_move.is_some() && previous_move != move_in(record);
         self.raise(Event::RecordReceived(DiskRecord::clone(record)))
             .await;
+        self.copy.reconcile_common_point(record);
         self.copy.reconcile_notes(record, has_move_ended).await;
 
         // A record from before this copy won the disk would have it drop the standbys it inherited.

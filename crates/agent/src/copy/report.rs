@@ -71,6 +71,7 @@ impl LocalCopy {
             flushes_per_second: meters.flushes.rate(activity.flushes, now),
             bytes_received: point.map_or(self.received.borrow().bytes, |_| 0),
             point_taken_at: point.map(|point| point.taken_at),
+            common_point_taken_at: self.common_point_taken_at(),
             no_loss_since: match status.local_role {
                 LocalRole::Owner { no_loss_since } => Some(no_loss_since),
                 _ => None,
@@ -209,15 +210,17 @@ impl LocalCopy {
         let mirror = self.mirror(copy)?;
         let stats = mirror.stats();
         let status = *mirror.status().borrow();
+        let mut as_of = stats.as_of;
+        if self.record_cache.record()?.needs_common_point() {
+            as_of = as_of.min(self.context.common_points.as_of(copy, now));
+        }
         Some(StandbyReport {
             disk: self.volume.identity().disk,
             copy,
             epoch: self.volume.epochs().won,
             seeded: stats.has_point,
             caught_up: status.is_caught_up && !status.is_lost,
-            lag_seconds: stats
-                .as_of
-                .map(|as_of| now.saturating_duration_since(as_of).as_secs_f64()),
+            lag_seconds: as_of.map(|as_of| now.saturating_duration_since(as_of).as_secs_f64()),
             durable: stats.durable,
             open_id: stats.open_id,
             bytes_per_second: meters

@@ -196,6 +196,7 @@ impl CopyTask {
         let volume = Arc::clone(&self.copy.volume);
         volume.gate().close();
         self.copy.limiter.set(IoLimits::default());
+        (self.copy.context.common_points).list_standby(&volume, false);
         // Dropping the operations first keeps any of them from acting while the streams end.
         let (mut inbound, outgoing) = self.into_streams();
         if timeout(STOP_DRAIN_TIMEOUT, volume.gate().drained())

@@ -11,7 +11,6 @@ use tidewater_nbd::{Peer, Refusal};
 use tidewater_ownership::{
     AttachmentNumber, BackupId, DiskName, DiskRecord, Requester, Role, WriteSession,
 };
-use tidewater_volume::unblock;
 use tokio::time::timeout;
 
 use super::backup::BackupDevice;
@@ -22,6 +21,7 @@ use super::owner_proxy::OwnerProxy;
 use crate::context::{CachedRecord, GuestActivity, GuestEntry};
 use crate::copy::{BackupError, OpenBackup};
 use crate::export::snapshot::SnapshotDevice;
+use crate::host::cuts::await_standby_group;
 use crate::host::disk::Disk;
 use crate::host::{GuestConnection, Host};
 use crate::peer::access::{may_open, no_part};
@@ -314,9 +314,12 @@ impl Exports {
                 "the standby of {name} has gone back to an older recovery point, and is catching up"
             )));
         }
-        let volume = Arc::clone(&copy.volume);
-        match unblock(move || volume.replica().open_snapshot(PINNED_BYTES_MAX)).await {
+        await_standby_group(&self.0, &record).await;
+        match copy.open_point(PINNED_BYTES_MAX).await {
             Ok(Some(snapshot)) => Ok((Kind::Snapshot(SnapshotDevice(snapshot)), group)),
+            Ok(None) if record.needs_common_point() => Err(Refusal::Unavailable(format!(
+                "the standby of {name} has no point in common with its VM's other standbys yet"
+            ))),
             Ok(None) => Err(Refusal::Unavailable(format!(
                 "the standby of {name} has no point yet"
             ))),

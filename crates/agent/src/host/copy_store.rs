@@ -10,7 +10,7 @@ use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName, Role};
 use tidewater_volume::storage::{Directory, LocalDirectory};
 use tidewater_volume::{
-    FinalCheckpoint, Identity, NewImage, Succession, Volume, WriteOp, crash, pieces,
+    FinalCheckpoint, Identity, NewImage, SnapshotReader, Succession, Volume, WriteOp, crash, pieces,
 };
 
 use crate::context::Context;
@@ -45,6 +45,8 @@ pub(crate) enum StoreError {
     SourceGone,
     #[error("that copy has no point to recover from")]
     NoRecoveryPoint,
+    #[error("the recovery was interrupted, and its common point is no longer held; try again")]
+    CommonPointGone,
     #[error("its file system allows no file so large. Give a smaller size")]
     TooLarge(#[source] io::Error),
     #[error("cannot delete the copy: {0}")]
@@ -268,17 +270,18 @@ impl CopyStore {
     }
 
     /// Makes a new disk with the bytes of `source`: a standby's recovery point, or a former owner's
-    /// image.
+    /// image. If a common point of the standby is `held`, that is read instead of its newest point.
     pub(crate) fn recover(
         &self,
         record: &DiskRecord,
         copy: CopyId,
         source: &Volume,
+        held: Option<Arc<SnapshotReader>>,
     ) -> Result<Volume, StoreError> {
-        let snapshot = if source.epochs().won == Epoch::UNINITIALIZED {
+        let snapshot = if held.is_none() && source.epochs().won == Epoch::UNINITIALIZED {
             source.replica().open_snapshot(u64::MAX)?
         } else {
-            None
+            held
         };
         // The image of a copy without a point is read as it is, so nothing may be writing to it.
         if snapshot.is_none() && !source.gate().is_refusing() {
@@ -287,7 +290,8 @@ impl CopyStore {
         source.apply_staged()?;
         let directory = self.clear(copy)?;
         let image = directory.create(Path::new(IMAGE_FILE))?;
-        let size_bytes = source.size_bytes().min(record.size_bytes);
+        let size_bytes = (snapshot.as_ref()).map_or(source.size_bytes(), |it| it.size_bytes());
+        let size_bytes = size_bytes.min(record.size_bytes);
         let mut offset = 0;
         while offset < size_bytes {
             let extents = match &snapshot {

@@ -427,10 +427,16 @@ impl Disk {
             }
             Origin::Qcow2 { path } => self.convert_qcow2(record, path).await,
             Origin::Template { disk, name } => self.copy_template(record, disk, name, find).await,
-            Origin::Recovery { from } => {
+            Origin::Recovery { from } | Origin::CommonPoint { from, .. } => {
                 let source = find(from).ok_or(StoreError::SourceGone)?;
+                let mut held = None;
+                if let Origin::CommonPoint { cut, .. } = record.origin {
+                    let reader = (self.context.common_points)
+                        .held_reader(source.volume.identity().disk, cut);
+                    held = Some(reader.ok_or(StoreError::CommonPointGone)?);
+                }
                 let drive = drives.choose(id, source.volume.image().allocated_bytes(), None)?;
-                let make = move |store: CopyStore| store.recover(&record, id, &source.volume);
+                let make = move |store: CopyStore| store.recover(&record, id, &source.volume, held);
                 self.make(drive, make).await
             }
         }

@@ -6,6 +6,7 @@
 //! the first contents of a new disk.
 
 pub(crate) mod copy_store;
+pub(crate) mod cuts;
 pub(crate) mod disk;
 pub(crate) mod drive_watch;
 mod fill;

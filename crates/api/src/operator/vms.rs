@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{DiskName, HostName};
 use utoipa::ToSchema;
 
+use super::{RecoveredFrom, VmProtection};
+
 /// The disks that share a label, and the machine of that name that uses them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Vm {
@@ -21,6 +23,12 @@ pub struct Vm {
     pub disk_hosts: Vec<HostName>,
     /// The sum of the disks' sizes.
     pub size_bytes: u64,
+    /// How the VM's standbys are doing, if it is protected as a unit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protection: Option<VmProtection>,
+    /// In the response to a recovery, the point that the VM was made from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered_from: Option<RecoveredFrom>,
     /// The machine, if libvirt has a domain of this name.
     pub machine: Option<Machine>,
     /// The id of the evacuation that is moving this VM alone, as `vm move` starts it.

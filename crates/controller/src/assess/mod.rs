@@ -8,6 +8,7 @@ mod drives;
 mod evacuations;
 mod moves;
 mod power_off;
+mod protection;
 mod returns;
 mod space;
 mod standbys;
@@ -20,6 +21,9 @@ pub(crate) use moves::{
     move_stats, silent_seconds, source_problem,
 };
 pub(crate) use power_off::{Obstacle, power_off_obstacles};
+pub(crate) use protection::{
+    is_unit_seeding, lacks_common_point, may_replace_standby, standbys_host, unit,
+};
 pub(crate) use returns::{destinations, has_retiring_copies, homes, homes_to_restore};
 pub(crate) use space::{is_short_of_space, shortage};
 pub(crate) use standbys::{

@@ -155,7 +155,11 @@ pub(crate) fn bytes_lacking(
 
 /// How much the record's standby lacks, if an evacuation may hand the disk over to it. The owner's
 /// image must be able to take the standby's place, so that the disk stays protected.
+///
+/// A disk that needs a common point is copied instead. Its VM would have no such point from the first
+/// promotion until shortly after the last.
 pub(crate) fn promotable_standby_lacks(cluster: &Cluster, record: &DiskRecord) -> Option<u64> {
+    (!record.needs_common_point()).then_some(())?;
     let standby = &record.standby.as_ref()?.location;
     let report = standby_report(cluster, record, standby)?;
     let owner = cluster.copy_report(&record.owner)?;

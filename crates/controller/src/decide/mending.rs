@@ -128,7 +128,8 @@ pub(crate) fn drop_overtaken_replacement(
     let standby = record.standby.as_ref()?;
     let (old, new) = (&standby.location, standby.replacement.as_ref()?);
     let catalog = cluster.catalog;
-    let may_stay = catalog.hosts.get(&old.host).is_some_and(|it| !it.cordoned)
+    let may_stay = !standby.ordered_replacement
+        && catalog.hosts.get(&old.host).is_some_and(|it| !it.cordoned)
         && catalog.evacuation_of(&old.host).is_none()
         && !(catalog.active_evacuations()).any(|it| it.homes.contains_key(&record.id));
     // The standbys of a unit stay together, so they all follow once one has been replaced.

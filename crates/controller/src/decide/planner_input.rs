@@ -226,6 +226,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     Disk {
         id: record.id,
         vm: record.vm.clone(),
+        is_in_unit: record.needs_common_point(),
         owner: record.owner.host.clone(),
         drive: owner.and_then(|copy| copy.drive),
         holdings: holdings(cluster, record),

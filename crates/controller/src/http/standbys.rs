@@ -10,7 +10,7 @@ use utoipa_axum::routes;
 use super::destination;
 use super::disks::creation::once_serving;
 use super::reply::{Reply, Routes, Shared};
-use crate::changes::new_copy_on;
+use crate::assess;
 use crate::cluster::Cluster;
 use crate::controller::Caller;
 use crate::decide;
@@ -59,24 +59,23 @@ async fn add_standby(
                 "cannot add a standby to {disk}: {why}"
             )));
         }
-        let host = destination::choose(cluster, record, request.to.as_ref(), Purpose::Standby)?;
-        let in_the_way = record
-            .moving
-            .iter()
-            .filter(|job| job.background && job.to.host == host);
-        let withdrawal = in_the_way.map(|job| Change::Withdraw {
-            id: job.id,
-            reason: format!("{host} was chosen for the disk's standby"),
-        });
-        let location = new_copy_on(&host);
-        let changes = Vec::from_iter(withdrawal.chain([Change::AddStandby { location, mode }]));
+        // A disk that has lost its standby stays in its unit, and so needs the new one beside the others.
+        let beside_siblings = assess::standbys_host(assess::unit(cluster, record));
+        let to = request.to.as_ref().or(beside_siblings);
+        if let Some(host) = beside_siblings.filter(|host| to != Some(host)) {
+            return Err(ApiError::conflict(format!(
+                "the other standbys of the VM of {disk} are on {host}. Leave out --to, or move them all with `tidewater vm protect`"
+            )));
+        }
+        let host = destination::choose(cluster, record, to, Purpose::Standby)?;
+        let changes = decide::standby_changes(record, &host, mode)?;
         Ok((decide::revise(cluster, record, &changes)?, ()))
     });
     decision.await?;
     controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))
 }
 
-/// Deletes the standby. For a disk that lost its standby with a host, ends the alert about that.
+/// Deletes the standby, and takes the disk out of its VM's common points. For a disk that lost its standby with a host, ends the alert about that.
 #[utoipa::path(delete, path = "/v1/disks/{disk}/standby", tag = "standbys", params(("disk" = String, Path)),
     responses((status = OK, body = Disk)))]
 async fn remove_standby(
@@ -86,15 +85,19 @@ async fn remove_standby(
 ) -> Reply<Disk> {
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
-        if record.standby.is_none() && cluster.catalog.lost_standbys.contains_key(&record.id) {
-            let edit = cluster.new_update().expect(&record.id, Some(record));
+        let leave_unit =
+            (!record.protected_with.is_empty()).then_some(Change::ProtectWith(Vec::new()));
+        let has_lost_standby = cluster.catalog.lost_standbys.contains_key(&record.id);
+        if record.standby.is_none() && (has_lost_standby || leave_unit.is_some()) {
+            let edit = match leave_unit {
+                Some(change) => decide::revise(cluster, record, &[change])?,
+                None => cluster.new_update().expect(&record.id, Some(record)),
+            };
             let note = format!("{disk} needs no standby");
             return Ok((edit.delete::<LostStandby>(&record.id).note(note), ()));
         }
-        Ok((
-            decide::revise(cluster, record, &[Change::RemoveStandby])?,
-            (),
-        ))
+        let changes = Vec::from_iter([Change::RemoveStandby].into_iter().chain(leave_unit));
+        Ok((decide::revise(cluster, record, &changes)?, ()))
     });
     decision.await?;
     controller.read(|cluster| Ok(Json(render::disk(cluster, cluster.record(&disk)?))))

@@ -25,5 +25,5 @@ pub use grants::{Demand, share_uplink};
 pub use machines::{Departure, Machine, MachineWait, Memory, Transit, plan_migrations};
 pub use mending::StandbyPlacer;
 pub use model::{Decision, Disk, Job, MoveStage, Order, Plan, Site, Sites, Step, Wait};
-pub use placement::{NoPlace, Purpose, place, place_new, place_vm};
+pub use placement::{NoPlace, Purpose, place, place_new, place_standbys, place_vm};
 pub use transfers::bytes_left;

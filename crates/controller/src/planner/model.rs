@@ -60,6 +60,8 @@ pub struct Disk {
     pub id: DiskId,
     /// The VM label. Disks that share one go to one host, and hand over together.
     pub vm: Option<String>,
+    /// Whether its VM is protected as a unit, so that their standbys must stay on one host.
+    pub is_in_unit: bool,
     /// The owner's host, which is the source of any move.
     pub owner: HostName,
     /// The drive that holds the owner's copy, if its host has several.

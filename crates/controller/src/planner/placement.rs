@@ -160,6 +160,11 @@ pub fn place_vm(sites: &Sites, disks: &[&Disk]) -> Result<HostName, NoPlace> {
     place_together(sites, disks, Purpose::Move, &Quiet)
 }
 
+/// Chooses one host for the standbys of all of a VM's `disks`.
+pub fn place_standbys(sites: &Sites, disks: &[&Disk]) -> Result<HostName, NoPlace> {
+    place_together(sites, disks, Purpose::Standby, &Quiet)
+}
+
 /// Chooses one host for all of `disks`. The caller must first subtract the space that these disks
 /// have reserved from [`Site::incoming_bytes`].
 pub(super) fn place_together(

@@ -162,21 +162,25 @@ impl Round {
     }
 
     /// Finds a new host for each standby that must leave. If the disk itself must move too, that
-    /// happens first, because both would be sent over the owner's link.
+    /// happens first, because both would be sent over the owner's link. The standbys of a VM that is
+    /// protected as a unit all go to a host that has room for all of them.
     pub(super) fn rehome_standbys(&mut self) {
         let mut hosts_of_vms = BTreeMap::new();
-        for disk in &self.disks {
+        let mut units = BTreeMap::<_, Group>::new();
+        for (index, disk) in self.disks.iter().enumerate() {
             hosts_of_vms.extend(disk.vm.clone().zip(disk.replacement.clone()));
+            if disk.is_in_unit && disk.standby_must_leave {
+                units.entry(disk.vm.clone()).or_default().push(index);
+            }
         }
         for index in 0..self.disks.len() {
             let disk = &self.disks[index];
-            let replacement = disk
-                .replacement
-                .as_ref()
-                .and_then(|host| self.sites.hosts.get(host));
+            let can_seed = |host: &HostName| {
+                (self.sites.hosts.get(host)).is_some_and(|site| site.up && !site.evacuating)
+            };
             // A return does not wait for a replacement that is only prepared.
             let is_returning = disk.standby_home.is_some();
-            let is_under_way = replacement.is_some_and(|site| site.up && !site.evacuating)
+            let is_under_way = disk.replacement.as_ref().is_some_and(can_seed)
                 && !(is_returning && disk.background_replacement);
             let is_preparing = !is_returning
                 && (disk.standby.as_ref()).is_some_and(|host| self.sites.is_preparing(host));
@@ -189,10 +193,18 @@ impl Round {
             }
             let beside_siblings = (disk.vm.as_ref())
                 .and_then(|vm| hosts_of_vms.get(vm))
-                .filter(|host| !is_returning && self.suits_standby(disk, host));
+                .filter(|host| match disk.is_in_unit {
+                    _ if is_returning => false,
+                    true => can_seed(host) && **host != disk.owner,
+                    false => self.suits_standby(disk, host),
+                });
+            let together = match units.get(&disk.vm).filter(|_| disk.is_in_unit) {
+                Some(unit) => self.members(unit).collect(),
+                None => vec![disk],
+            };
             let choice = match beside_siblings {
                 Some(host) => Ok(host.clone()),
-                None => place_together(&self.sites, &[disk], Purpose::Standby, &self.links),
+                None => place_together(&self.sites, &together, Purpose::Standby, &self.links),
             };
             match choice {
                 Ok(to) => {

@@ -483,7 +483,9 @@ fn check_standby(
     let disk = &record.name;
     let owner = &record.owner.host;
     let host = &standby.host;
-    let is_seeded = !assess::is_seeding(cluster, record, standby);
+    let lacks_common_point = assess::lacks_common_point(cluster, record, standby);
+    let awaits_siblings = lacks_common_point && assess::is_unit_seeding(cluster, record);
+    let is_seeded = !assess::is_seeding(cluster, record, standby) && !awaits_siblings;
     let has_lost_point = assess::has_lost_point(cluster, record, standby);
     if has_lost_point {
         let message = format!(
@@ -508,14 +510,19 @@ fn check_standby(
     let lag_seconds = lag_seconds(cluster, record, standby);
     let is_late = counts && could_tell && lag_seconds > LAG_SECONDS_MAX;
     if is_late {
+        let also = match record.needs_common_point() {
+            true => ", and that the VM's disks are on one host and its standbys on another",
+            false => "",
+        };
         let how_far = match measured {
+            _ if lacks_common_point => "has no point in common with its VM's other standbys".into(),
             Some(seconds) => format!("may be {seconds:.1} s behind {owner}"),
             None if is_seeded => format!("is behind {owner} by an unknown time"),
             None => format!("has no point of the disk on {owner}"),
         };
         let message = format!(
             "the standby of {disk} on {host} {how_far}. Check both hosts and the link between \
-             them"
+             them{also}"
         );
         firing.about_disk(AlertKind::StandbyLag, record, host, message);
     }

@@ -1,6 +1,6 @@
 //! Standbys as operators see them.
 
-use tidewater_api::{DiskStandby, Standby, StandbyState, Standbys};
+use tidewater_api::{DiskStandby, Standby, StandbyState, Standbys, VmProtection};
 use tidewater_ownership::{CopyLocation, DiskRecord, Mode};
 
 use crate::cluster::Cluster;
@@ -56,7 +56,7 @@ pub(crate) fn standby(cluster: &Cluster, record: &DiskRecord) -> Option<Standby>
     let location = &standby.location;
     let report = assess::standby_report(cluster, record, location);
     let is_listed = standby.mode == Mode::Async || standby.in_sync_from.is_some();
-    let state = if assess::is_seeding(cluster, record, location) {
+    let state = if offers_no_point(cluster, record, location) {
         StandbyState::Seeding
     } else if is_listed && assess::is_caught_up(cluster, record, location) {
         StandbyState::Current
@@ -85,6 +85,43 @@ pub(crate) fn standby(cluster: &Cluster, record: &DiskRecord) -> Option<Standby>
     })
 }
 
+/// The standbys of a VM taken together, if it is protected as a unit.
+pub(super) fn protection(cluster: &Cluster, vm: &str) -> Option<VmProtection> {
+    let (members, others): (Vec<_>, Vec<_>) =
+        (cluster.catalog.of_vm(vm)).partition(|record| !record.protected_with.is_empty());
+    members.first()?;
+    let standbys = Vec::from_iter(members.iter().filter_map(|record| standby(cluster, record)));
+    let is_any = |state| standbys.iter().any(|standby| standby.state == state);
+    let state = if standbys.len() < members.len() || is_any(StandbyState::Seeding) {
+        StandbyState::Seeding
+    } else if is_any(StandbyState::Behind) {
+        StandbyState::Behind
+    } else {
+        StandbyState::Current
+    };
+    let lag_seconds = standbys
+        .iter()
+        .map(|standby| standby.lag_seconds)
+        .reduce(f64::max);
+    let mut unprotected_disks = Vec::from_iter(others.iter().map(|record| record.name.clone()));
+    unprotected_disks.sort();
+    Some(VmProtection {
+        host: assess::standbys_host(members.iter().copied()).cloned(),
+        mode: standbys.first().map_or(Mode::Async, |standby| standby.mode),
+        state,
+        lag_seconds: lag_seconds
+            .filter(|_| standbys.len() == members.len())
+            .unwrap_or(UNKNOWN_LAG_SECONDS),
+        unprotected_disks,
+    })
+}
+
+/// Whether the standby is shown as seeding. One that needs a common point offers its readers no other.
+fn offers_no_point(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
+    assess::is_seeding(cluster, record, standby)
+        || assess::lacks_common_point(cluster, record, standby)
+}
+
 /// The number that is shown as [`Standby::lag_seconds`]. A standby that is being seeded for the
 /// first time shows the time since it was added.
 pub(super) fn lag_seconds(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> f64 {
@@ -94,7 +131,7 @@ pub(super) fn lag_seconds(cluster: &Cluster, record: &DiskRecord, standby: &Copy
             .lags
             .get(&standby.copy)
             .map_or(0.0, |lag| lag.since);
-        let is_new = assess::is_seeding(cluster, record, standby)
+        let is_new = offers_no_point(cluster, record, standby)
             && !assess::has_lost_point(cluster, record, standby);
         cluster.now - since + if is_new { 0.0 } else { UNKNOWN_LAG_SECONDS }
     })

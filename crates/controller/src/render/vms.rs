@@ -22,6 +22,8 @@ pub(crate) fn vm(cluster: &Cluster, name: &str) -> Vm {
         size_bytes: records().map(|record| record.size_bytes).sum(),
         machine: (cluster.catalog.machines.get(name)).map(|entry| machine(cluster, name, entry)),
         moving: cluster.catalog.move_of_vm(name).map(|it| it.id.clone()),
+        protection: super::standbys::protection(cluster, name),
+        recovered_from: None,
     }
 }
 

@@ -69,6 +69,8 @@ pub(crate) struct Index {
     pub differing: BTreeSet<DiskId>,
     /// Disks with a standby.
     pub protected: BTreeSet<DiskId>,
+    /// Disks of the VMs that are protected as a unit.
+    pub in_units: BTreeSet<DiskId>,
     /// Disks whose standby is being replaced by one on another host.
     pub rehoming: BTreeSet<DiskId>,
     /// Disks with a retired copy that is to expire, and is not discarded yet.
@@ -394,7 +396,7 @@ impl Catalog {
     /// The disk that is being made from `copy` right now.
     pub(crate) fn recovery_from(&self, copy: CopyId) -> Option<&Versioned<DiskRecord>> {
         self.records(&self.index.uninitialized)
-            .find(|record| record.origin == Origin::Recovery { from: copy })
+            .find(|record| matches!(record.origin, Origin::Recovery { from } | Origin::CommonPoint { from, .. } if from == copy))
     }
 
     /// Whether a roll call has settled `record` in the present generation. Until then the record may
@@ -445,6 +447,7 @@ impl Index {
             (&mut self.moving, record.moving.is_some()),
             (&mut self.differing, !record.differences.is_empty()),
             (&mut self.protected, record.standby.is_some()),
+            (&mut self.in_units, !record.protected_with.is_empty()),
             (&mut self.rehoming, record.standby_locations().count() > 1),
             (
                 &mut self.retaining,

@@ -79,20 +79,10 @@ pub(super) fn reconcile(
         if let Some(change) = decide::drop_needless_replacement(cluster, record) {
             updates.extend(decide::revise(cluster, record, &[change]));
         }
-        let replacement = record
-            .standby
-            .as_ref()
-            .filter(|standby| !standby.background_replacement)
-            .and_then(|standby| standby.replacement.as_ref());
-        if let Some(ready) =
-            replacement.filter(|location| assess::is_caught_up(cluster, record, location))
-        {
-            updates.extend(decide::revise(
-                cluster,
-                record,
-                &[Change::ReplaceStandby { with: ready.copy }],
-            ));
-        }
+        updates.extend(decide::replace_standbys(cluster, record));
+    }
+    for record in catalog.records(&catalog.index.in_units) {
+        updates.extend(decide::prune_unit(cluster, record));
     }
     for record in catalog.records(&catalog.index.deleted) {
         if let Some(keep) = decide::keep_unreached_copy(cluster, record) {

@@ -154,6 +154,7 @@ fn enlarge(backup: &mut Value, model: &DiskRecord) {
             in_sync_from: None,
             replacement: None,
             background_replacement: false,
+            ordered_replacement: false,
         });
         entries.insert(format!("name/{}", record.name), json!(record.id));
         entries.insert(format!("disk/{}", record.id), json!(record));

@@ -241,6 +241,7 @@ async fn verification_is_a_task_for_the_owner(cluster: Cluster) {
                 io_stats: None,
                 exports: Vec::new(),
                 resume_at: None,
+                held: None,
                 compared: compared.clone(),
             })
         });

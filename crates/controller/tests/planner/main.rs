@@ -44,6 +44,7 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
     let disk = |id| Disk {
         id: DiskId::from_u128(id),
         vm: None,
+        is_in_unit: false,
         owner: host(owner),
         drive: None,
         holdings: Default::default(),

@@ -81,6 +81,9 @@ pub enum ProtocolError {
     /// An early recovery point came first in its stream, or ended a catch-up.
     #[error("the sender ran ahead of its logs before the standby had caught up")]
     EarlyPointTooSoon,
+    /// A cut is not of this disk, or does not follow a recovery point.
+    #[error("a cut is of other disks, or does not follow a recovery point")]
+    UnexpectedCut,
     /// A span is empty, or ends beyond the disk.
     #[error("the sender named bytes outside the disk")]
     SpanOutsideDisk,

@@ -8,7 +8,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{DiskRecord, Epoch, MoveId, MoveStats, Position};
+use tidewater_ownership::{Cut, CutId, DiskRecord, Epoch, MoveId, MoveStats, Position};
 use tidewater_volume::{
     ByteRange, Checkpoint, EarlyWrites, PackedBlocks, RecoveryPoint, ResumeState, Runs, WriteOp,
 };
@@ -110,6 +110,10 @@ pub enum Message {
         /// What the payload holds.
         spans: Vec<Span>,
     },
+    /// Tells a standby that the stream so far equals the disk at a cut of its whole VM. A durable
+    /// recovery point follows in the same round.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Cut(Cut),
 }
 
 impl Message {
@@ -196,6 +200,10 @@ pub enum Reply {
     /// has carried [`Content::Zstd`], because older senders do not know it.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     ShortOfCpu,
+    /// The standbys on the receiver's host have this cut as their common point. It is sent only on a
+    /// stream that has carried a [`Message::Cut`].
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    CommonPoint(CutId),
 }
 
 /// A message and its payload.

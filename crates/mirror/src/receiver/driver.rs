@@ -1,8 +1,8 @@
 //! Runs an [`Inbound`] on a connection.
 //!
-//! Four loops share one thread: one reads frames, one applies them, one saves checkpoints and one
-//! syncs a standby's image. The thread belongs to this stream, so short disk operations block it
-//! directly, and longer ones move to other threads.
+//! Five loops share one thread: one reads frames, one applies them, one saves checkpoints, one syncs a
+//! standby's image, and one advances the common point of a VM's standbys. The thread belongs to this
+//! stream, so short disk operations block it directly, and longer ones move to other threads.
 //!
 //! The constants are judgements, and were not tuned by measurement.
 
@@ -12,9 +12,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_ownership::{DiskRecord, Epoch};
-use tidewater_volume::{Buffer, Checkpoint, CopyQueue, Runs, Volume, crash, unblock};
+use tidewater_volume::{Buffer, Checkpoint, CopyQueue, Runs, StandbyGroup, Volume, crash, unblock};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, WriteHalf};
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::{Mutex, Notify, mpsc, watch};
 
 use crate::pacing::awake::Awake;
 use crate::pacing::cpu::CpuShare;
@@ -64,6 +64,11 @@ pub trait HandoffTarget {
     /// reading the next frame.
     fn pause_after(&self, _bytes: u64) -> Duration {
         Duration::ZERO
+    }
+
+    /// Returns the standbys with which this one must keep a point in common, if they are all here.
+    fn standby_group(&self) -> Option<StandbyGroup> {
+        None
     }
 }
 
@@ -115,6 +120,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         decompressor: Decompressor::new(target.cpu()),
         background_work: Arc::default(),
         ordered_work: Arc::default(),
+        cut_arrived: Notify::new(),
     };
     let (arrive, arrivals) = mpsc::channel(WAITING_FRAMES_MAX);
     let (unsaved, to_save) = watch::channel(None);
@@ -124,6 +130,7 @@ pub async fn receive<C: AsyncRead + AsyncWrite>(
         () = stop => Ok(None),
         Err(error) = receiver.keep_saving(to_save) => Err(error),
         Err(error) = receiver.keep_retiring(to_retire) => Err(error),
+        Err(error) = receiver.keep_advancing(target, &retire) => Err(error),
         cutover = receiver.apply_frames(arrivals, target, &unsaved, &retire) => cutover.map(Some),
         never = read_frames(reader, lanes, target, &receiver.decompressor, arrive) => match never {},
     };
@@ -222,6 +229,8 @@ struct Receiver<'a, W> {
     background_work: Arc<Mutex<()>>,
     /// Held by work on another thread that the next frame waits for.
     ordered_work: Arc<Mutex<()>>,
+    /// Notified when a recovery point has followed a cut.
+    cut_arrived: Notify,
 }
 
 impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
@@ -242,6 +251,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
         let mut next = None;
         let mut awake = Awake::default();
         let mut follows_point = false;
+        let mut has_unsealed_cut = false;
         loop {
             if next.is_none() {
                 // Only a standby that guests wait for gets one recovery point right after another.
@@ -276,6 +286,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             let (message, payload) = next.take().ok_or(io::ErrorKind::BrokenPipe)??;
             let arrived = Instant::now();
             follows_point = message.is_point();
+            has_unsealed_cut |= matches!(message, Message::Cut(_));
             if inbound.is_barrier(&message) {
                 let waiting = unsaved.send_replace(None);
                 let _idle = self.background_work.lock().await;
@@ -289,7 +300,7 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             // that ends a catch-up can take long, and is not.
             let is_quick = match message {
                 Message::Point { .. } | Message::EarlyPoint { .. } => !inbound.is_catching_up(),
-                Message::Ping | Message::Checkpoint(_) => true,
+                Message::Ping | Message::Checkpoint(_) | Message::Cut(_) => true,
                 // The sync at the cutover may be slow, and the sender must not take that for
                 // silence.
                 Message::Start { .. }
@@ -329,6 +340,9 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
                 durable: self.volume.durable_position(),
             })
             .await?;
+            if follows_point && std::mem::take(&mut has_unsealed_cut) {
+                self.cut_arrived.notify_one();
+            }
             if self.volume.replica().needs_folding() {
                 retire.send_replace(());
             }
@@ -414,6 +428,27 @@ impl<W: AsyncWrite + Unpin> Receiver<'_, W> {
             tokio::time::sleep(FOLD_PAUSE).await;
         }
         Ok(())
+    }
+
+    /// Advances the common point after each cut, and tells the sender. The stream neither waits for that
+    /// nor fails with it, because the trouble may be another standby's.
+    async fn keep_advancing(
+        &self,
+        target: &impl HandoffTarget,
+        retire: &watch::Sender<()>,
+    ) -> io::Result<Infallible> {
+        loop {
+            self.cut_arrived.notified().await;
+            let Some(group) = target.standby_group() else {
+                continue;
+            };
+            match unblock(move || group.advance()).await {
+                Ok(Some(cut)) => self.reply(Reply::CommonPoint(cut.id)).await?,
+                Ok(None) => {}
+                Err(error) => tracing::warn!(%error, "cannot advance the VM's common point"),
+            }
+            retire.send_replace(());
+        }
     }
 
     /// Runs `work` on another thread, which holds `lock` even if this future is dropped.

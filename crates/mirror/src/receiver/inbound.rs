@@ -5,7 +5,7 @@ use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_ownership::{BACKUPS_MAX, Epoch};
+use tidewater_ownership::{BACKUPS_MAX, Epoch, UNIT_DISKS_MAX};
 use tidewater_volume::{
     BLOCK_BYTES, COUNT_MAX, Checkpoint, CopyQueue, PackedBlocks, ResumeState, Runs, Volume,
     WriteOp, block_count, crash,
@@ -315,6 +315,14 @@ impl Inbound {
                 return Ok(Step::Save(checkpoint));
             }
             Message::Checkpoint(_) => return Err(ProtocolError::ForeignCheckpoint.into()),
+            Message::Cut(cut) => {
+                let is_plausible = cut.disks.len() <= UNIT_DISKS_MAX
+                    && cut.disks.contains(&self.volume.identity().disk);
+                if !is_plausible || !self.has_sealed_point || self.is_catching_up {
+                    return Err(ProtocolError::UnexpectedCut.into());
+                }
+                replica.mark_cut(cut)?;
+            }
             Message::Ping => {}
             Message::Repair { id, spans } => {
                 let compares =

@@ -6,7 +6,9 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
-use tidewater_ownership::{Attempt, CopyId, DiskRecord, Epoch, HostName, MoveStats, Position};
+use tidewater_ownership::{
+    Attempt, CopyId, CutId, DiskRecord, Epoch, HostName, MoveStats, Position,
+};
 use tidewater_volume::Volume;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -90,6 +92,8 @@ pub struct MirrorStats {
     pub has_point: Option<bool>,
     /// The standby durably has every write that was acknowledged to the guest before this time.
     pub as_of: Option<Instant>,
+    /// The common point of the VM's standbys, as the latest stream was last told it.
+    pub common_point: Option<CutId>,
 }
 
 /// A request to the running stream. Each sender in it carries the result back.
@@ -170,6 +174,7 @@ impl Mirror {
             open_id: 0,
             has_point: None,
             as_of: None,
+            common_point: None,
         };
         Self {
             volume: Arc::clone(volume),

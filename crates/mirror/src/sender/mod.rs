@@ -14,6 +14,7 @@
 
 pub(crate) mod compressor;
 pub(crate) mod cutover;
+pub(crate) mod cutter;
 pub(crate) mod driver;
 pub(crate) mod error;
 pub(crate) mod handle;

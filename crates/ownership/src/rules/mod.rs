@@ -123,6 +123,11 @@ impl DiskRecord {
                 self.standby_mut()?.background_replacement = true;
             }
             Change::ActivateReplacement => self.standby_mut()?.background_replacement = false,
+            Change::OrderReplacement => {
+                let standby = self.standby_mut()?;
+                standby.background_replacement = false;
+                standby.ordered_replacement = standby.replacement.is_some();
+            }
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
             Change::ProtectWith(disks) => self.protected_with.clone_from(disks),
 
@@ -142,6 +147,7 @@ impl DiskRecord {
             Change::SetVm(vm) => {
                 self.expect_no_foreground_move()?;
                 self.vm.clone_from(vm);
+                self.protected_with.clear();
             }
             Change::SetIoLimits(limits) => self.io_limits = *limits,
             Change::Attach(host, mode) => self.attach(host, *mode)?,

@@ -23,6 +23,7 @@ impl DiskRecord {
             in_sync_from: None,
             replacement: None,
             background_replacement: false,
+            ordered_replacement: false,
         });
         Ok(())
     }
@@ -65,6 +66,7 @@ impl DiskRecord {
         let standby = self.standby_mut()?;
         standby.replacement = to.cloned();
         standby.background_replacement = false;
+        standby.ordered_replacement = false;
         Ok(())
     }
 
@@ -81,6 +83,7 @@ impl DiskRecord {
         let old = std::mem::replace(&mut standby.location, new.ok_or(Refusal::Copy(with))?);
         standby.in_sync_from = None;
         standby.background_replacement = false;
+        standby.ordered_replacement = false;
         // Only an evacuation or its return replaces a standby, so this one may be wanted again.
         self.retire(old, None, now).is_tracked = true;
         Ok(())

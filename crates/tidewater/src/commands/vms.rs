@@ -1,8 +1,8 @@
 //! The `vm` commands.
 
 use clap::Subcommand;
-use tidewater_api::{Client, MoveVm, RestartVm};
-use tidewater_ownership::HostName;
+use tidewater_api::{AddStandby, Client, MoveVm, RecoverVm, RestartVm};
+use tidewater_ownership::{DiskName, HostName};
 
 use super::evacuations;
 use super::values::{GiveUp, Waiting};
@@ -44,6 +44,33 @@ pub(crate) enum VmCommand {
         #[arg(long)]
         host: HostName,
     },
+    /// Give all of a VM's disks standbys on one host, which together equal the VM at one instant
+    ///
+    /// Run it again to add the disks that the VM has gained since, or with --to to move the standbys.
+    /// `tidewater standby remove` ends the protection of a disk.
+    Protect {
+        /// The VM's name
+        vm: String,
+        /// Where to keep the standbys [default: where they are, or else a host with room for all of them]
+        #[arg(long, value_name = "HOST")]
+        to: Option<HostName>,
+        /// Make writes wait for the standbys, so that they can be promoted when the owner is gone
+        #[arg(long)]
+        sync: bool,
+    },
+    /// Make a new VM's disks from the point that a protected VM's standbys have in common
+    ///
+    /// That point is up to about half a second old, even with --sync. Only a promotion loses no write.
+    Recover {
+        /// The VM's name
+        vm: String,
+        /// The label of the new disks, which are named NEW-DISK
+        #[arg(long = "as", value_name = "NEW")]
+        new_name: DiskName,
+        /// Go on without the disks that have no part in that point
+        #[arg(long)]
+        partial: bool,
+    },
 }
 
 impl VmCommand {
@@ -68,6 +95,18 @@ impl VmCommand {
                 let ordered = client.move_vm(&vm, &request).await?;
                 evacuations::follow(client, ordered, waiting, None, output).await
             }
+            Self::Protect { vm, to, sync } => {
+                output.show(&client.protect_vm(&vm, &AddStandby { to, sync }).await?)
+            }
+            Self::Recover {
+                vm,
+                new_name,
+                partial,
+            } => output.show(
+                &client
+                    .recover_vm(&vm, &RecoverVm { new_name, partial })
+                    .await?,
+            ),
         }
     }
 }

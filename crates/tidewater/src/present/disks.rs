@@ -1,7 +1,7 @@
 //! Disks, their copies and their standbys.
 
 use tidewater_api::units::{show_seconds, show_size};
-use tidewater_api::{Disk, Filling, Standby, StandbyState, Verification, Waiting};
+use tidewater_api::{Disk, Filling, RecoveredFrom, Standby, StandbyState, Verification, Waiting};
 use tidewater_ownership::{HostName, Mode};
 
 use super::disk_io::limits;
@@ -48,22 +48,7 @@ impl ForPeople for Disk {
         let writer = (self.writer.as_ref()).map_or("any client".to_owned(), |host| {
             format!("only the guest on {host}")
         });
-        let origin = self.recovered_from.as_ref().map(|from| {
-            let age = match (from.age_seconds, from.point_taken_at) {
-                _ if from.is_unfinished => {
-                    "which may be incomplete. Check the file system".to_owned()
-                }
-                _ if from.may_be_overtaken => {
-                    "which may have taken writes after its standby was promoted, and so may match \
-                     no point of the disk. Check the file system"
-                        .to_owned()
-                }
-                (Some(age), _) => format!("as the disk was at most {} ago", show_seconds(age)),
-                (None, Some(at)) => format!("dated {}", moment(at)),
-                (None, None) => "of unknown age".to_owned(),
-            };
-            format!("the {} copy on {}, {age}", from.role, from.host)
-        });
+        let origin = self.recovered_from.as_ref().map(recovered_from);
         let summary = fields([
             ("Disk", Some(format!("{}, {}", self.name, disk_state(self)))),
             (
@@ -143,6 +128,22 @@ fn waiting(wait: &Waiting) -> String {
         text += &format!(". {host} could serve from epoch {epoch}, sequence {sequence}");
     }
     text
+}
+
+/// Describes the copy and the moment that a disk or a VM was recovered from.
+pub(super) fn recovered_from(from: &RecoveredFrom) -> String {
+    let age = match (from.age_seconds, from.point_taken_at) {
+        _ if from.is_unfinished => "which may be incomplete. Check the file system".to_owned(),
+        _ if from.may_be_overtaken => {
+            "which may have taken writes after its standby was promoted, and so may match \
+                     no point of the disk. Check the file system"
+                .to_owned()
+        }
+        (Some(age), _) => format!("as the disk was at most {} ago", show_seconds(age)),
+        (None, Some(at)) => format!("dated {}", moment(at)),
+        (None, None) => "of unknown age".to_owned(),
+    };
+    format!("the {} copy on {}, {age}", from.role, from.host)
 }
 
 fn standby(standby: &Standby) -> String {

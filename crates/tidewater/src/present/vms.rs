@@ -1,8 +1,10 @@
 //! VMs.
 
-use tidewater_api::Vm;
-use tidewater_api::units::show_size;
+use tidewater_api::units::{show_seconds, show_size};
+use tidewater_api::{StandbyState, Vm, VmProtection};
+use tidewater_ownership::Mode;
 
+use super::disks::recovered_from;
 use super::layout::{Row, cells, fields, joined, or_dash};
 use crate::output::ForPeople;
 
@@ -34,6 +36,11 @@ impl ForPeople for Vm {
             ("Disks", Some(joined(&self.disks))),
             ("Disks on", Some(joined(&self.disk_hosts))),
             ("Size", Some(show_size(self.size_bytes))),
+            ("Standbys", self.protection.as_ref().map(protection)),
+            (
+                "Recovered from",
+                self.recovered_from.as_ref().map(recovered_from),
+            ),
             ("Moving", self.moving.as_ref().map(follow)),
             ("Note", machine.and_then(|it| it.note.clone())),
             ("Error", machine.and_then(|it| it.error.clone())),
@@ -57,4 +64,24 @@ pub(crate) fn vm_note(vm: &Vm) -> Option<String> {
         .clone()
         .filter(|_| machine.migrating_to.is_none());
     error.or(machine.note.clone())
+}
+
+fn protection(protection: &VmProtection) -> String {
+    let VmProtection {
+        host,
+        mode,
+        state,
+        lag_seconds,
+        unprotected_disks,
+    } = protection;
+    let mode = if *mode == Mode::Sync { "sync" } else { "async" };
+    let progress = match state {
+        StandbyState::Seeding => "no common point yet".to_owned(),
+        _ => format!("lag {}", show_seconds(*lag_seconds)),
+    };
+    let mut text = format!("{} ({mode}, {state}, {progress})", or_dash(host.as_ref()));
+    if !unprotected_disks.is_empty() {
+        text += &format!(", without {}", joined(unprotected_disks));
+    }
+    text
 }

@@ -11,14 +11,20 @@
 //! to the [`spill`], which is slower but is indexed by block.
 //!
 //! The image, with every sealed write applied to it, always equals the newest recovery point.
+//!
+//! The standbys of a VM that is protected as a unit also keep an older instant that they all have, as
+//! [`pins`]. A [`StandbyGroup`] moves that instant on, and opens it for readers.
 
 mod early;
+mod group;
 mod journal;
+mod pins;
 mod snapshot;
 mod spill;
 mod standby;
 
 pub use early::EarlyWrites;
+pub use group::{CommonPoint, StandbyGroup};
 pub(crate) use snapshot::CopyOnWriteImage;
 pub use snapshot::SnapshotReader;
 pub use standby::{Replica, is_unreadable};

@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 use tidewater_device::{Error, Extent};
 
+use super::pins::Undo;
 use crate::error::VolumeError;
 use crate::extents::extents;
 use crate::image::Image;
@@ -51,6 +52,8 @@ pub struct SnapshotReader {
     saving: Mutex<()>,
     /// Why the reader has been disconnected, if it has.
     disconnected: OnceLock<String>,
+    /// Present if the image was already past the reader's instant when the reader was opened.
+    undo: Option<Arc<Undo>>,
 }
 
 /// Where a piece of old data ends in the disk, and where it starts in a reader's file.
@@ -82,6 +85,18 @@ impl CopyOnWriteImage {
         point: RecoveryPoint,
         pinned_bytes_max: u64,
     ) -> io::Result<Arc<SnapshotReader>> {
+        self.open_with_undo(directory, point, None, pinned_bytes_max)
+    }
+
+    /// Opens a reader of the image, which must equal `point` once any `undo` file is laid over it.
+    pub(super) fn open_with_undo(
+        &mut self,
+        directory: &Arc<dyn Directory>,
+        point: RecoveryPoint,
+        undo: Option<Arc<Undo>>,
+        pinned_bytes_max: u64,
+    ) -> io::Result<Arc<SnapshotReader>> {
+        let size_bytes = (undo.as_ref()).map_or(self.image.size_bytes(), |undo| undo.size_bytes());
         let name = Path::new("frozen");
         let file = directory.create(name)?;
         directory.remove(name)?;
@@ -89,14 +104,15 @@ impl CopyOnWriteImage {
             point,
             image: Arc::clone(&self.image),
             directory: Arc::clone(directory),
-            size_bytes: self.image.size_bytes(),
+            size_bytes,
             file,
-            saved: BlockBitmap::new(block_count(self.image.size_bytes())),
+            saved: BlockBitmap::new(block_count(size_bytes)),
             pieces: Mutex::default(),
             pinned_bytes: 0.into(),
             pinned_bytes_max,
             saving: Mutex::default(),
             disconnected: OnceLock::new(),
+            undo,
         });
         self.readers.retain(|reader| reader.strong_count() > 0);
         self.readers.push(Arc::downgrade(&reader));
@@ -153,6 +169,9 @@ impl SnapshotReader {
                 rest.start = piece.end;
             }
         }
+        if let Some(undo) = &self.undo {
+            undo.overlay(&mut buffer, bytes.start)?;
+        }
         self.check().map(|()| buffer)
     }
 
@@ -164,7 +183,9 @@ impl SnapshotReader {
         for (index, extent) in extents.iter_mut().enumerate() {
             let range = offset..offset + extent.length;
             offset = range.end;
-            if let Some((data, _)) = self.first_piece_in(&range).filter(|_| extent.hole) {
+            if extent.hole
+                && let Some(data) = self.first_old_data_in(&range)?
+            {
                 // The image has a hole where the snapshot has data, because of a later trim. The
                 // reply ends with the hole before that data, or with the data itself if there is no
                 // such hole.
@@ -179,6 +200,19 @@ impl SnapshotReader {
             }
         }
         self.check().map(|()| extents)
+    }
+
+    /// Returns the first part of `bytes` in which the image may already have differed from this reader's
+    /// instant when the reader was opened. Only a reader of a common point has such parts.
+    pub fn first_undone_in(&self, bytes: &ByteRange) -> io::Result<Option<ByteRange>> {
+        (self.undo.as_ref()).map_or(Ok(None), |undo| undo.first_saved_in(bytes))
+    }
+
+    /// Returns the first part of `bytes` that this reader does not take from the image.
+    fn first_old_data_in(&self, bytes: &ByteRange) -> io::Result<Option<ByteRange>> {
+        let own = self.first_piece_in(bytes).map(|(piece, _)| piece);
+        let both = own.into_iter().chain(self.first_undone_in(bytes)?);
+        Ok(both.min_by_key(|part| part.start))
     }
 
     /// Returns the first part of `bytes` for which old data is saved, and its offset in the file.

@@ -8,7 +8,6 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use super::snapshot::CopyOnWriteImage;
 use crate::crash;
 use crate::error::Corruption;
 use crate::image::Image;
@@ -34,8 +33,12 @@ pub(super) struct Spill {
 }
 
 impl Spill {
-    pub(super) fn create(directory: &dyn Directory, size_bytes: u64) -> io::Result<Self> {
-        let [data, index] = SPILL_FILES.map(|name| directory.create(Path::new(name)));
+    pub(super) fn create(
+        directory: &dyn Directory,
+        files: [&str; 2],
+        size_bytes: u64,
+    ) -> io::Result<Self> {
+        let [data, index] = files.map(|name| directory.create(Path::new(name)));
         let data = data?;
         data.claim()?;
         let salt = directory.salt()?;
@@ -57,11 +60,12 @@ impl Spill {
     /// is either ignored or has newer data. In both cases the sender will send it again.
     pub(super) fn open(
         directory: &dyn Directory,
+        files: [&'static str; 2],
         size_bytes: u64,
         salt: u64,
         index_bytes: u64,
     ) -> io::Result<Self> {
-        let [data, index] = SPILL_FILES.map(|name| {
+        let [data, index] = files.map(|name| {
             directory
                 .open(Path::new(name))?
                 .ok_or_else(|| io::Error::from(Corruption::SpillFileMissing { name }))
@@ -130,6 +134,13 @@ impl Spill {
         self.data.apply_all(&staged)
     }
 
+    /// Stages `writes`, which together must cover whole blocks. After an error none of them counts.
+    pub(super) fn put_all(&mut self, writes: &[WriteOp]) -> io::Result<()> {
+        self.data.apply_all(writes)?;
+        writes.iter().for_each(|write| self.add(write.blocks()));
+        Ok(())
+    }
+
     /// Returns the first run of staged blocks among `blocks`.
     pub(super) fn first_present_in(&self, blocks: BlockRange) -> Option<BlockRange> {
         self.present.next_run(blocks)
@@ -137,6 +148,7 @@ impl Spill {
 
     /// Puts the staged blocks over `buffer`, which holds the image from `offset` on.
     pub(super) fn overlay(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.data.check_readable()?;
         let bytes = offset..offset + buffer.len() as u64;
         for run in self.present.runs(BlockRange::covering(bytes.clone())) {
             let Some(shared) = overlap(&self.bytes(run), &bytes) else {
@@ -150,6 +162,19 @@ impl Spill {
 
     /// Makes all that is staged durable, and returns what the state file must then say.
     pub(super) fn sync(&mut self, is_sealed: bool) -> io::Result<Staging> {
+        Ok(Staging::Spill {
+            salt: self.salt,
+            index_bytes: self.sync_index()?,
+            is_sealed,
+        })
+    }
+
+    pub(super) fn salt(&self) -> u64 {
+        self.salt
+    }
+
+    /// Makes all that is staged durable, and returns the length of the index.
+    pub(super) fn sync_index(&mut self) -> io::Result<u64> {
         self.data.sync()?;
         let runs: Runs = std::mem::take(&mut self.unlisted).iter().collect();
         runs.chunks(1 << 16)
@@ -159,11 +184,7 @@ impl Spill {
         self.index.append(&Runs::new(), &[])?;
         let index_bytes = self.index.length();
         self.index.sync()?;
-        Ok(Staging::Spill {
-            salt: self.salt,
-            index_bytes,
-            is_sealed,
-        })
+        Ok(index_bytes)
     }
 
     /// Returns the most space that applying the spill can take in the image.
@@ -173,10 +194,10 @@ impl Spill {
             .min(image.size_bytes() - image.allocated_bytes())
     }
 
-    /// Writes the staged blocks to the image, about `step_bytes` at a time.
+    /// Has `apply` write the staged blocks to the image, about `step_bytes` at a time.
     pub(super) fn apply_to_image(
         &self,
-        image: &mut CopyOnWriteImage,
+        mut apply: impl FnMut(&[WriteOp]) -> io::Result<()>,
         step_bytes: u64,
     ) -> io::Result<()> {
         let runs = self.present.runs(self.present.whole_disk());
@@ -198,7 +219,7 @@ impl Spill {
             for (piece, data) in unread.iter().zip(self.data.read_all(&unread)?) {
                 writes.extend(WriteOp::sparse(piece.start, &data));
             }
-            image.apply_all(&writes)?;
+            apply(&writes)?;
             crash::point("spill-while-folding");
         }
         Ok(())

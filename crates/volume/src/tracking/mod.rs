@@ -28,6 +28,7 @@
 mod backlog;
 mod backpressure;
 mod commit_log;
+mod cut;
 mod intent_log;
 mod mirror_queue;
 mod peer_tracker;
@@ -39,6 +40,7 @@ mod tracker;
 
 pub use backlog::{Backlog, Front, ResumeState};
 pub use backpressure::Backpressure;
+pub use cut::take_cut;
 pub use peer_tracker::{CopyBatch, PeerTracker, StreamGuard};
 pub use staging_log::Staged;
 pub(crate) use staging_log::{PIECE_BYTES_MAX, Patience};

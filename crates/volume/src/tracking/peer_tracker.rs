@@ -11,6 +11,7 @@ use tidewater_ownership::CopyId;
 use tokio::sync::Notify;
 
 use super::backlog::Backlog;
+use super::cut::CutInbox;
 use crate::drive_queue::CopyQueue;
 use crate::image::Image;
 use crate::storage::{Access, unblock};
@@ -44,6 +45,8 @@ pub struct PeerTracker {
     streams: Arc<()>,
     image: Arc<Image>,
     backlog: Mutex<Backlog>,
+    /// This too is shared with the backlog.
+    pub(super) cut_inbox: CutInbox,
     /// The last extent of data that the first pass found. It only saves searching for it again.
     extent: Mutex<BlockRange>,
     /// What [`PeerTracker::map`] last returned.
@@ -95,6 +98,7 @@ impl PeerTracker {
             peer: backlog.resume_state().peer.into(),
             streams: Arc::default(),
             image: Arc::clone(image),
+            cut_inbox: backlog.cut_inbox(),
             backlog: backlog.into(),
             extent: Mutex::default(),
             last_map: Mutex::default(),

@@ -26,6 +26,7 @@ mod calm;
 mod clients;
 mod clocks;
 mod command_line;
+mod common_points;
 mod compression;
 mod conversions;
 mod dead_guests;

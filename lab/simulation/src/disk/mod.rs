@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidewater_ownership::DiskId;
 use tidewater_volume::BLOCK_BYTES;
 use tidewater_volume::storage::{Directory, File, Limits, Metadata};
 
@@ -47,6 +48,11 @@ pub struct Disk(Arc<Mutex<State>>);
 struct State {
     files: Files,
     limits: Limits,
+    /// The guest's disk whose copies the directory holds.
+    disk_id: DiskId,
+    /// Whether the files have been rolled back or damaged, or have run out of space, since
+    /// [`Disk::take_harm`].
+    is_harmed: bool,
     boots: u64,
     /// The next fault, and how many operations come before it.
     armed: Option<(Fault, u32)>,
@@ -148,13 +154,30 @@ impl Files {
 impl Disk {
     /// Makes an empty directory, whose volume will use `limits`.
     pub fn new(limits: Limits) -> Self {
+        Self::for_disk(DiskId::nil(), limits)
+    }
+
+    /// Like [`Disk::new`], for the copies of one of a VM's several disks.
+    pub(crate) fn for_disk(disk_id: DiskId, limits: Limits) -> Self {
         Self(Arc::new(
             State {
                 limits,
+                disk_id,
                 ..State::default()
             }
             .into(),
         ))
+    }
+
+    pub(crate) fn disk_id(&self) -> DiskId {
+        self.0.lock().disk_id
+    }
+
+    /// Returns whether the files have been rolled back or damaged, or have lacked space, since the last
+    /// call. Nothing else may cost a standby its pins.
+    pub(crate) fn take_harm(&self) -> bool {
+        let state = &mut *self.0.lock();
+        std::mem::replace(&mut state.is_harmed, state.room_bytes.is_some())
     }
 
     /// Lets `operations` more operations succeed, and makes the next one meet `fault`.
@@ -307,7 +330,10 @@ impl Disk {
 
     /// Flips bits in one byte of a file.
     pub fn damage(&self, name: &Path, offset: u64) {
-        let files = &mut self.0.lock().files;
+        let State {
+            files, is_harmed, ..
+        } = &mut *self.0.lock();
+        *is_harmed = true;
         files.inodes[files.names[name]].damage(offset);
     }
 
@@ -319,6 +345,7 @@ impl Disk {
     pub(crate) fn restore(&self, files: Files) {
         let mut state = self.0.lock();
         state.files = files;
+        state.is_harmed = true;
         state.crash = Some(Fault::PowerCut);
     }
 
@@ -343,7 +370,7 @@ impl Disk {
                 state.has_met_fault = true;
                 return Err(io::Error::other("simulated I/O error"));
             }
-            Some((Fault::Full, 0)) => state.room_bytes = Some(0),
+            Some((Fault::Full, 0)) => (state.room_bytes, state.is_harmed) = (Some(0), true),
             Some((crash, 0)) => state.crash = Some(crash),
         }
         state.crash.map_or(Ok(()), |crash| {

@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use tidewater_device::{Reply, Request, SECTOR_BYTES};
 use tidewater_mirror::{Error, ProtocolError, SendAllowance, VerifyAction, VerifyMode};
-use tidewater_ownership::{Change, CopyId, DiskRecord, Event, Mode, Position, Requester};
+use tidewater_ownership::{Change, CopyId, DiskId, DiskRecord, Event, Mode, Position, Requester};
 use tidewater_volume::storage::{Directory, Limits};
 use tidewater_volume::{BLOCK_BYTES, ByteRange, Staged, Volume, WriteOp};
 
@@ -80,8 +80,18 @@ impl World {
     /// Makes a world whose disk holds `sectors` sectors of zeroes. The peers' images start with
     /// random data in the sectors `garbage`, as a reused image would.
     pub fn new(sectors: u64, garbage: Range<u64>, limits: Limits) -> Self {
+        Self::for_disk(DiskId::nil(), sectors, garbage, limits)
+    }
+
+    /// Like [`World::new`], for one of a VM's several disks.
+    pub(crate) fn for_disk(
+        disk_id: DiskId,
+        sectors: u64,
+        garbage: Range<u64>,
+        limits: Limits,
+    ) -> Self {
         let host = |garbage: Range<u64>| {
-            let disk = Disk::new(limits);
+            let disk = Disk::for_disk(disk_id, limits);
             let write = stamped(garbage, &(0..0));
             let image = disk.create(IMAGE.as_ref()).expect("the disk is sound");
             if !write.payload().is_empty() {
@@ -482,6 +492,10 @@ impl World {
             assert!(
                 error.to_string() != ProtocolError::EarlyPointTooSoon.to_string(),
                 "no early point ends a catch-up"
+            );
+            assert!(
+                error.to_string() != ProtocolError::UnexpectedCut.to_string(),
+                "a cut follows a recovery point"
             );
             self.disconnect(peer);
         }

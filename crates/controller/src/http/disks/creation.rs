@@ -118,7 +118,7 @@ pub(super) fn check_size(size_bytes: u64) -> ApiResult<()> {
 }
 
 /// Builds the record of an uninitialized disk. A VM label must follow the rule for disk names.
-pub(super) fn new_record(
+pub(in crate::http) fn new_record(
     name: DiskName,
     size_bytes: u64,
     origin: Origin,
@@ -138,7 +138,10 @@ pub(super) fn new_record(
 
 /// Decides the update that stores a new record, provided that its name and any imported image are
 /// not in use.
-pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<RegistryUpdate> {
+pub(in crate::http) fn insertion(
+    cluster: &Cluster,
+    record: &DiskRecord,
+) -> ApiResult<RegistryUpdate> {
     let name = &record.name;
     let host = &record.owner.host;
     if cluster.catalog.names.contains_key(name) {
@@ -179,7 +182,7 @@ pub(super) fn insertion(cluster: &Cluster, record: &DiskRecord) -> ApiResult<Reg
 
 /// Waits until the owner has claimed the disk and stored its epoch, or the leader has given up on
 /// creating the disk.
-pub(super) async fn await_created(
+pub(in crate::http) async fn await_created(
     controller: &Controller,
     id: DiskId,
     name: &DiskName,

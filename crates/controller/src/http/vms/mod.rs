@@ -1,6 +1,9 @@
 //! The calls on VMs. This module shows and moves them and says which disks they have, and its submodules do
 //! the rest.
 
+mod protection;
+mod recovery;
+
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use futures_util::future::join_all;
@@ -23,6 +26,8 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(move_vm))
         .routes(routes!(restart_vm))
         .routes(routes!(set_vm))
+        .routes(routes!(protection::protect_vm))
+        .routes(routes!(recovery::recover_vm))
 }
 
 /// VMs, by name.

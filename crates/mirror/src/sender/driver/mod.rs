@@ -155,6 +155,7 @@ impl Mirror {
             // The standby has been rolled back, and nothing measures the age of its older point.
             stats.as_of = None;
         }
+        stats.common_point = None;
         stats.durable = hello.durable;
         stats.open_id = hello.open_id;
         stats.has_point = Some(hello.point.is_some());
@@ -251,6 +252,7 @@ impl Stream<'_> {
                     // because a peer that fails at every sync makes no progress.
                     self.mirror.stats.lock().heard_at = Instant::now();
                 }
+                Reply::CommonPoint(cut) => self.mirror.stats.lock().common_point = Some(cut),
                 Reply::Busy => self.busy_at.set(Instant::now()),
                 Reply::ShortOfCpu => {
                     let outbound = self.outbound.borrow();

@@ -27,7 +27,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_ownership::{CopyId, Sequence};
+use tidewater_ownership::{CopyId, Cut, Sequence};
 use tidewater_volume::{
     Backlog, Checkpoint, CopyBatch, PeerTracker, ResumeState, Runs, StandbyProgress, StreamGuard,
     Tracker, Volume,
@@ -162,6 +162,9 @@ struct StandbyState {
     sync_wait: SyncWait,
     /// The mirror queue's share of the host's memory, if the queue must keep to one.
     queue_share_bytes: Option<u64>,
+    /// The last cut that was planned, until the standby has applied this many frames. Holding it keeps
+    /// the next cut from being taken.
+    cut_in_flight: Option<(Arc<Cut>, u64)>,
 }
 
 impl Outbound {
@@ -478,6 +481,7 @@ impl Outbound {
             (AckAction::Comparison, _, Some(verification)) => verification.acknowledged(differing),
             (AckAction::Point { progress, as_of }, Some(standby), _) => {
                 standby.has_sealed_point = true;
+                (standby.cut_in_flight).take_if(|(_, frames)| *frames < self.in_flight.applied());
                 standby.sync_wait.confirm(progress);
                 standby.as_of = standby.as_of.max(as_of);
                 self.volume

@@ -9,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
+use tidewater_ownership::Cut;
 use tidewater_volume::{Backlog, EarlyWrites, Front, RecoveryPoint, StandbyProgress, WriteOp};
 
 use super::convergence::{Mode, Observation};
@@ -141,14 +142,15 @@ impl Outbound {
 
     /// Returns whether there is something to send that should not wait for the next heartbeat.
     fn has_urgent_work(&self) -> bool {
-        let backlog = self.peer_tracker.backlog();
+        let mut backlog = self.peer_tracker.backlog();
         let Some(standby) = &self.standby else {
             return backlog.is_mirroring()
                 && backlog.applied_cost_bytes() > self.planned_cost_bytes;
         };
         let is_awaited = self.is_point_awaited(standby.sent, &backlog);
         let can_end_catch_up = standby.is_catching_up && backlog.is_consistent();
-        is_awaited || can_end_catch_up || backlog.queued_write_bytes() >= standby.point_bytes()
+        let is_point_full = backlog.queued_write_bytes() >= standby.point_bytes();
+        is_awaited || can_end_catch_up || is_point_full || backlog.has_queued_cut()
     }
 
     /// Plans one round. `copy_bytes` is how much the rate limits allow it to copy. If it
@@ -176,7 +178,11 @@ impl Outbound {
         }
         self.plan_position(backlog);
         let early_blocks = self.queue_early(backlog);
-        let queued_write_bytes = self.plan_queued_writes(backlog, allowance.frame_bytes);
+        let follows_point = (self.standby.as_ref())
+            .is_some_and(|standby| standby.has_sealed_point && !standby.is_catching_up);
+        let cut = backlog.take_queued_cut().filter(|_| follows_point);
+        let has_cut = cut.is_some();
+        let queued_write_bytes = self.plan_queued_writes(backlog, cut, allowance.frame_bytes);
 
         // However much the guest writes, copying gets a share of the stream.
         let share = queued_write_bytes / BULK_GUARANTEE;
@@ -207,7 +213,14 @@ impl Outbound {
         }
         if is_consistent {
             let early = early_writes(backlog, early_blocks);
-            self.plan_point(backlog, early, now, unix_millis, as_of, is_forced);
+            self.plan_point(
+                backlog,
+                early,
+                now,
+                unix_millis,
+                as_of,
+                is_forced || has_cut,
+            );
         }
         self.plan_checkpoint(backlog, now, is_forced && !self.is_prepared());
         Ok(())
@@ -223,8 +236,14 @@ impl Outbound {
         }
     }
 
-    /// Plans all writes in the mirror queue, and returns their cost in bytes.
-    fn plan_queued_writes(&mut self, backlog: &mut Backlog, frame_bytes: u64) -> u64 {
+    /// Plans all writes in the mirror queue, and returns their cost in bytes. A `cut` is planned after
+    /// as many of them as it comes with.
+    fn plan_queued_writes(
+        &mut self,
+        backlog: &mut Backlog,
+        mut cut: Option<(usize, Arc<Cut>)>,
+        frame_bytes: u64,
+    ) -> u64 {
         let writes = backlog.take_queued_writes();
         if let Some(verification) = &mut self.verification {
             verification.note_sent(writes.iter().map(WriteOp::blocks));
@@ -248,10 +267,11 @@ impl Outbound {
         let mut blocks = Blocks::default();
         let mut bytes = 0;
         let mut left = total;
-        for write in writes {
+        for (index, write) in writes.into_iter().enumerate() {
             let left_after = left - write.cost_bytes();
+            let mut cut_before = cut.take_if(|(count, _)| *count == index);
             for part in write.split(frame_bytes) {
-                if bytes >= frame_bytes {
+                if bytes >= frame_bytes || (bytes > 0 && cut_before.is_some()) {
                     let frame = std::mem::take(&mut blocks).into();
                     self.plan(
                         frame,
@@ -261,6 +281,7 @@ impl Outbound {
                     );
                     bytes = 0;
                 }
+                self.plan_cut(cut_before.take());
                 bytes += part.cost_bytes();
                 left -= part.payload().len() as u64;
                 blocks.push(part);
@@ -275,7 +296,16 @@ impl Outbound {
                 },
             );
         }
+        self.plan_cut(cut);
         total
+    }
+
+    fn plan_cut(&mut self, cut: Option<(usize, Arc<Cut>)>) {
+        let Some((_, cut)) = cut else { return };
+        self.plan(Message::Cut(Cut::clone(&cut)).into(), AckAction::Nothing);
+        if let Some(standby) = &mut self.standby {
+            standby.cut_in_flight = Some((cut, self.in_flight.planned()));
+        }
     }
 
     /// Plans a recovery point, if the peer is a standby. The backlog must be consistent, which

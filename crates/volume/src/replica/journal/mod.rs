@@ -14,11 +14,12 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_ownership::Sequence;
+use tidewater_ownership::{Cut, PINS_MAX, Position, Sequence};
 
-use self::segment::Entry;
 pub(super) use self::segment::Segment;
+use self::segment::{Entry, Marks};
 use super::early::{EarlyList, EarlyWrites};
+use super::pins::Pin;
 use crate::crash;
 use crate::error::{Corruption, VolumeError};
 use crate::state::{JournalOffset, RecoveryPoint, Staging};
@@ -69,13 +70,20 @@ pub(super) struct Journal {
     older_early_batch: Option<Sequence>,
 }
 
-fn new_segment(files: &[Arc<dyn File>; 2], salt: u64, number: u64, limits: Limits) -> Arc<Segment> {
+fn new_segment(
+    files: &[Arc<dyn File>; 2],
+    salt: u64,
+    number: u64,
+    limits: Limits,
+    marks: Marks,
+) -> Arc<Segment> {
     Arc::new(Segment {
         number,
         file: Arc::clone(&files[usize::from(number % 2 == 1)]),
         salt: salt.wrapping_add(number),
         cached_bytes: 3 * limits.segment_bytes,
         progress: Default::default(),
+        marks,
     })
 }
 
@@ -89,7 +97,7 @@ impl Journal {
     }
 
     fn new(files: [Arc<dyn File>; 2], salt: u64, first: u64, limits: Limits, size: u64) -> Self {
-        let current = new_segment(&files, salt, first, limits);
+        let current = new_segment(&files, salt, first, limits, Marks::default());
         Self {
             writer: Writer::new(Arc::clone(&current.file), current.salt),
             files,
@@ -272,6 +280,19 @@ impl Journal {
         Ok(())
     }
 
+    /// Notes that the writes so far make the disk equal to `cut`. Nothing is written.
+    pub(super) fn mark_cut(&self, cut: Cut, position: Position) {
+        // A restart does not find a segment that is still empty, so it must not be named.
+        let place = match &self.older {
+            Some(older) if self.unsealed.end == 0 => older.place(older.unfolded().end),
+            _ => self.current.place(self.unsealed.end),
+        };
+        let mut marks = self.current.marks.lock();
+        if marks.len() < PINS_MAX {
+            marks.push(Pin::new(cut, position, place));
+        }
+    }
+
     /// Gives the device each step of the file that the `appended` bytes have completed.
     fn start_writeback(&self, appended: ByteRange) {
         let [start, end] = [appended.start, appended.end].map(|at| at - at % WRITEBACK_BYTES);
@@ -411,6 +432,7 @@ impl Journal {
     /// Durably cuts the current segment off at `bytes`, so that what followed cannot be taken for
     /// the continuation of what is written next.
     fn truncate(&mut self, bytes: u64) -> io::Result<()> {
+        (self.current.marks.lock()).retain(|mark| mark.place <= self.current.place(bytes));
         self.current.file.set_length(bytes)?;
         self.writer = self.current.reader_at(bytes).finish()?;
         self.writer.sync()?;
@@ -448,6 +470,12 @@ impl Journal {
 
     fn next_segment(&self) -> Arc<Segment> {
         let number = self.current.number.saturating_add(1);
-        new_segment(&self.files, self.salt, number, self.limits)
+        new_segment(
+            &self.files,
+            self.salt,
+            number,
+            self.limits,
+            Arc::clone(&self.current.marks),
+        )
     }
 }

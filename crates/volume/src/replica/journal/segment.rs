@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::Corruption;
 use crate::replica::early::{EarlyList, EarlyWrites};
-use crate::state::RecoveryPoint;
+use crate::replica::pins::Pin;
+use crate::state::{JournalOffset, RecoveryPoint};
 use crate::storage::{File, Reader, Writer, sync_and_evict};
 use crate::units::ByteRange;
 use crate::write_op::WriteOp;
@@ -38,7 +39,12 @@ pub(in crate::replica) struct Segment {
     /// Only this much of the file's start may stay in the page cache.
     pub(super) cached_bytes: u64,
     pub(super) progress: Mutex<Progress>,
+    pub(super) marks: Marks,
 }
+
+/// The cuts that the stream has marked, and that are not pinned yet. All segments of a journal share
+/// them, so that whoever folds one segment also sees the marks before it.
+pub(super) type Marks = Arc<Mutex<Vec<Pin>>>;
 
 /// How much of a segment may be folded, and how much has been.
 #[derive(Clone, Copy, Debug, Default)]
@@ -113,6 +119,21 @@ impl Segment {
     pub(in crate::replica) fn unfolded(&self) -> ByteRange {
         let progress = self.progress.lock();
         progress.folded_bytes..progress.durable_bytes
+    }
+
+    /// Returns the place in the journal that is `bytes` into this segment.
+    pub(in crate::replica) fn place(&self, bytes: u64) -> JournalOffset {
+        JournalOffset {
+            segment: self.number,
+            bytes,
+        }
+    }
+
+    /// Takes the marked cuts up to this segment's last durable recovery point.
+    pub(in crate::replica) fn take_durable_marks(&self) -> Vec<Pin> {
+        let mut marks = self.marks.lock();
+        let end = self.place(self.unfolded().end);
+        marks.extract_if(.., |mark| mark.place <= end).collect()
     }
 
     /// Records that the writes before `offset` are in the image.

@@ -33,6 +33,7 @@ impl Replica {
     /// Brings the image up to the newest durable recovery point and syncs it, so that little is
     /// left to do at a cutover. A copy with no recovery point does nothing.
     pub fn fold_all(&self) -> io::Result<()> {
+        self.folder.lock().expects_cutover = true;
         while self.fold_some()? {}
         self.point().map_or(Ok(()), |_| self.image.sync())
     }
@@ -61,12 +62,7 @@ impl Replica {
     pub fn open_snapshot(&self, pinned_bytes_max: u64) -> io::Result<Option<Arc<SnapshotReader>>> {
         let folder = &mut *self.folder.lock();
         let mut inner = self.inner.lock();
-        self.image.check()?;
-        if matches!(inner.area, StagingArea::Unknown) {
-            self.reload(folder, &mut inner)?;
-            // A stream that was under way has lost its place.
-            inner.area = StagingArea::Unknown;
-        }
+        self.prepare_for_reader(folder, &mut inner)?;
         let unfolded = self
             .sync_points(&mut inner)
             .inspect_err(|_| self.distrust_staging(&mut inner))?;
@@ -81,6 +77,21 @@ impl Replica {
         (folder.image)
             .open_snapshot(&self.directory, point, pinned_bytes_max)
             .map(Some)
+    }
+
+    /// Reads the files again if an error has left them unknown, on behalf of anyone but the stream.
+    pub(super) fn prepare_for_reader(
+        &self,
+        folder: &mut Folder,
+        inner: &mut Inner,
+    ) -> io::Result<()> {
+        self.image.check()?;
+        if matches!(inner.area, StagingArea::Unknown) {
+            self.reload(folder, inner)?;
+            // A stream that was under way has lost its place.
+            inner.area = StagingArea::Unknown;
+        }
+        Ok(())
     }
 
     /// Folds for as long as the stream is too far ahead of the image. No lock may be held.
@@ -142,18 +153,27 @@ impl Replica {
         if !has_work(&segment) {
             return Ok(false);
         }
-        self.fold_part(folder, &segment, segment.unfolded().end)?;
+        let end = segment.unfolded().end;
+        if self.stops_at_pin(folder, &segment)? {
+            return Ok(false);
+        }
+        self.fold_part(folder, &segment, end)?;
         folder.segment = Some(segment);
         Ok(true)
     }
 
-    /// Folds the next records of `segment`, but none past `end`.
+    /// Folds the next records of `segment`, but none past `end` or past the next pin.
     fn fold_part(&self, folder: &mut Folder, segment: &Segment, end: u64) -> io::Result<()> {
-        let mut records = segment.unfolded().start..end;
+        let start = segment.unfolded().start;
+        let pins = &mut folder.pins;
+        pins.add(segment.take_durable_marks())?;
+        pins.pass(segment.place(start))?;
+        let stop = pins.places().fold(segment.place(end), Ord::min);
+        let mut records = start..stop.bytes;
         let bytes_max = self.directory.limits().fold_bytes;
         let writes = segment.read(&mut records, bytes_max, self.image.size_bytes())?;
         if !writes.is_empty() {
-            folder.image.apply_all(&writes)?;
+            folder.apply_all(&writes)?;
             crash::point("point-while-folding");
         }
         segment.note_folded(records.start);

@@ -1,5 +1,6 @@
 //! Routes a stream's writes to the image, the journal or the spill.
 
+mod cuts;
 mod fold;
 mod points;
 mod reload;
@@ -18,6 +19,7 @@ use tidewater_ownership::{Epoch, Position};
 
 use super::early::EARLY_FILE;
 use super::journal::{JOURNAL_FILES, Journal, Segment};
+use super::pins::{PinnedCuts, Pins};
 use super::snapshot::CopyOnWriteImage;
 use super::spill::{SPILL_FILES, Spill};
 use crate::crash;
@@ -57,6 +59,9 @@ pub struct Replica {
     inner: Mutex<Inner>,
     /// Separate from `inner`, so that a report never waits while writes are applied to the image.
     points: Mutex<Points>,
+    pinned_cuts: PinnedCuts,
+    /// Held by the [`super::StandbyGroup`] that is changing or opening the pins. It is taken first.
+    pub(super) group_lock: Mutex<()>,
     /// Set when damaged staging has been dropped, until the next stream begins. A stream that is
     /// running has had those writes acknowledged, and would never send them again.
     has_dropped_damage: AtomicBool,
@@ -81,11 +86,23 @@ struct Points {
 #[derive(Debug)]
 struct Folder {
     image: CopyOnWriteImage,
+    pins: Pins,
     /// The journal's segment that was last being folded. Having it here saves waiting for `inner`,
     /// which a busy stream holds nearly all the time.
     segment: Option<Arc<Segment>>,
     /// Set once a guest or another copy may write to the image, so that no snapshot can be opened.
     is_given_up: bool,
+    /// Whether the stream has announced a promotion. Folding then does not stop at a pin, so that little
+    /// is left for the guest's pause.
+    expects_cutover: bool,
+}
+
+impl Folder {
+    /// Applies staged `writes` to the image, once the pins have saved what those overwrite.
+    fn apply_all(&mut self, writes: &[WriteOp]) -> io::Result<()> {
+        self.pins.save(writes)?;
+        self.image.apply_all(writes)
+    }
 }
 
 #[derive(Debug)]
@@ -111,20 +128,26 @@ impl Replica {
         state: &Arc<StateFile>,
         image: &Arc<Image>,
     ) -> io::Result<Self> {
+        let pinned_cuts = PinnedCuts::default();
+        let pins = Pins::new(directory, image, &pinned_cuts);
         let replica = Self {
             directory: Arc::clone(directory),
             state: Arc::clone(state),
             image: Arc::clone(image),
             folder: Mutex::new(Folder {
                 image: CopyOnWriteImage::new(image),
+                pins,
                 segment: None,
                 is_given_up: false,
+                expects_cutover: false,
             }),
             inner: Mutex::new(Inner {
                 area: StagingArea::Unknown,
                 unchecked_bytes_left: 0,
             }),
             points: Mutex::default(),
+            pinned_cuts,
+            group_lock: Mutex::default(),
             has_dropped_damage: false.into(),
             has_early_file: directory.open(Path::new(EARLY_FILE))?.is_some().into(),
             seed: Mutex::default(),
@@ -172,7 +195,8 @@ impl Replica {
         if !is_far_ahead(&self.inner.lock()) {
             self.reset_to_last_point()?;
             // A reader that is dropping damage now must have finished before the stream begins.
-            let _folder = self.folder.lock();
+            let mut folder = self.folder.lock();
+            folder.expects_cutover = false;
             self.has_dropped_damage.store(false, SeqCst);
             return Ok(());
         }
@@ -414,11 +438,14 @@ impl Replica {
         self.disconnect_readers();
         let folder = &mut *self.folder.lock();
         let inner = &mut *self.inner.lock();
+        folder.pins.discard_all()?;
         if matches!(inner.area, StagingArea::Journal(_) | StagingArea::Unknown) {
             // No recovery point may be folded over a guest's write. After an error, such as one in
             // an earlier call of this function, the files may still hold a journal.
             self.reload(folder, inner)?;
         }
+        // Folding has pinned any cut that the stream had only marked.
+        folder.pins.discard_all()?;
         if matches!(inner.area, StagingArea::Spill(_) | StagingArea::Journal(_)) {
             self.state.update(|state| {
                 state.checkpoint = None;
@@ -503,31 +530,28 @@ impl Replica {
         Ok(())
     }
 
-    /// Like [`Replica::expect_room`], with room as well for `unfolded_bytes` to fill the image's holes.
+    /// Like [`expect_room`], with room as well for `unfolded_bytes` to fill the image's holes.
     fn expect_room_to_fold(&self, bytes: u64, unfolded_bytes: u64) -> io::Result<()> {
-        self.expect_room(bytes + unfolded_bytes).or_else(|_| {
+        expect_room(&*self.directory, bytes + unfolded_bytes).or_else(|_| {
             let hole_bytes = self.image.size_bytes() - self.image.allocated_bytes();
-            self.expect_room(bytes + unfolded_bytes.min(hole_bytes))
+            expect_room(&*self.directory, bytes + unfolded_bytes.min(hole_bytes))
         })
     }
+}
 
-    /// A replica can wait for space, but the guests of the disks that its host owns cannot. So it
-    /// leaves them as much free space as the reserve has, which grows with what the host owns.
-    fn expect_room(&self, bytes: u64) -> io::Result<()> {
-        let headroom_bytes = self
-            .directory
-            .reserve()
-            .wanted_bytes()
-            .max(HEADROOM_BYTES_MIN);
-        let free_bytes = self.directory.free_bytes()?;
-        let needed_bytes = bytes + headroom_bytes;
-        if free_bytes < needed_bytes {
-            return Err(VolumeError::NoHeadroom {
-                needed_bytes,
-                free_bytes,
-            }
-            .into());
+/// Fails unless `bytes` more can be written in `directory`. A replica can wait for space, but the guests
+/// of the disks that its host owns cannot. So it leaves them as much free space as the reserve has,
+/// which grows with what the host owns.
+pub(super) fn expect_room(directory: &dyn Directory, bytes: u64) -> io::Result<()> {
+    let headroom_bytes = directory.reserve().wanted_bytes().max(HEADROOM_BYTES_MIN);
+    let free_bytes = directory.free_bytes()?;
+    let needed_bytes = bytes + headroom_bytes;
+    if free_bytes < needed_bytes {
+        return Err(VolumeError::NoHeadroom {
+            needed_bytes,
+            free_bytes,
         }
-        Ok(())
+        .into());
     }
+    Ok(())
 }

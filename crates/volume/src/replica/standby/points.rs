@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::{Points, Replica, StagingArea};
+use super::{Points, Replica, StagingArea, expect_room};
 use crate::replica::early::{self, EARLY_FILE, EarlyWrites};
 use crate::replica::journal::Journal;
 use crate::state::{RecoveryPoint, Staging};
@@ -44,7 +44,7 @@ impl Replica {
             let is_new_point = newest.is_none_or(|newest| newest.position != point.position);
             match &mut inner.area {
                 StagingArea::Spill(spill) => {
-                    self.expect_room(spill.apply_bytes_max(&self.image))?;
+                    expect_room(&*self.directory, spill.apply_bytes_max(&self.image))?;
                     self.store_point(point, spill.sync(true)?)?;
                     // Whoever comes next must first apply the spill to the image.
                     inner.area = StagingArea::Unknown;

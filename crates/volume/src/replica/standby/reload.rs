@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::{Folder, Inner, Points, Replica, StagingArea};
+use super::{Folder, Inner, Points, Replica, StagingArea, expect_room};
 use crate::replica::journal::{JOURNAL_FILES, Journal};
 use crate::replica::spill::{SPILL_FILES, Spill};
 use crate::state::{Cache, RecoveryPoint, Staging, State};
@@ -32,7 +32,13 @@ impl Replica {
     pub(super) fn reload(&self, folder: &mut Folder, inner: &mut Inner) -> io::Result<()> {
         folder.segment = None;
         let State { staging, point, .. } = self.state.get();
-        let applied = match std::mem::replace(&mut inner.area, StagingArea::Unknown) {
+        let area = std::mem::replace(&mut inner.area, StagingArea::Unknown);
+        folder.pins.reload()?;
+        if point.is_none() {
+            // Such a copy's stream writes straight into its image.
+            folder.pins.discard_all()?;
+        }
+        let applied = match area {
             StagingArea::Journal(journal) => self.empty_journal(folder, journal),
             _ => self.apply_files_to_image(folder, staging),
         };
@@ -53,6 +59,7 @@ impl Replica {
                     folder
                         .image
                         .disconnect_all("the standby's files are damaged");
+                    folder.pins.discard_all()?;
                 }
                 self.state.update(|state| {
                     state.checkpoint = None;
@@ -102,12 +109,13 @@ impl Replica {
             return Ok(());
         };
         self.store_early_writes(journal)?;
+        Self::move_pins_out_of(folder, journal)?;
         // An attempt that was interrupted may have left files that take up the room.
         self.remove_files(SPILL_FILES)?;
-        self.expect_room(journal.catch_up_distinct_bytes())?;
+        expect_room(&*self.directory, journal.catch_up_distinct_bytes())?;
         self.image.sync()?;
         let size_bytes = self.image.size_bytes();
-        let mut spill = Spill::create(&*self.directory, size_bytes)?;
+        let mut spill = Spill::create(&*self.directory, SPILL_FILES, size_bytes)?;
         let (segment, mut records) = journal.unsealed();
         while !records.is_empty() {
             let bytes_max = self.directory.limits().fold_bytes;
@@ -148,11 +156,14 @@ impl Replica {
                 index_bytes,
                 is_sealed,
             } => {
-                let spill = Spill::open(directory, size_bytes, salt, index_bytes)?;
+                let spill = Spill::open(directory, SPILL_FILES, size_bytes, salt, index_bytes)?;
                 if !is_sealed {
                     return Ok((None, StagingArea::Spill(spill)));
                 }
-                spill.apply_to_image(&mut folder.image, directory.limits().fold_bytes)?;
+                spill.apply_to_image(
+                    |writes| folder.apply_all(writes),
+                    directory.limits().fold_bytes,
+                )?;
                 Ok((None, StagingArea::Empty))
             }
         }
@@ -169,6 +180,7 @@ impl Replica {
         self.note_durable(&journal);
         self.store_early_writes(&journal)?;
         self.fold_up_to(folder, journal.durable_ends())?;
+        Self::move_pins_out_of(folder, &journal)?;
         let point = journal.durable_point();
         if !journal.rewind_to_checkpoint()? {
             return Ok((point, StagingArea::Empty));

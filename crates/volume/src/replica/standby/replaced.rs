@@ -35,7 +35,7 @@ impl Replica {
             .iter()
             .map(|run| run.to_bytes(self.image.size_bytes()));
         for piece in ranges.flat_map(|bytes| pieces(bytes, PIECE_BYTES)) {
-            self.expect_room(piece.end - piece.start)?;
+            super::expect_room(&*self.directory, piece.end - piece.start)?;
             if !self.copy_to(&*data, piece.clone(), &mut lines)? {
                 for block in pieces(piece, BLOCK_BYTES) {
                     self.copy_to(&*data, block, &mut lines)?;

@@ -54,8 +54,13 @@ impl Backlog {
             front.cost_bytes,
             "early writes leave no gap"
         );
-        let queue = self.mirror_queue.get_or_insert_default();
-        writes.into_iter().for_each(|write| queue.push(write));
+        self.receive_cut();
+        let mut queued_bytes = self.front().cost_bytes;
+        for write in writes {
+            self.reach(queued_bytes, false);
+            queued_bytes += write.cost_bytes();
+            self.mirror_queue.get_or_insert_default().push(write);
+        }
         self.early = Some(front).filter(|front| front.newest > self.applied.sequence);
     }
 

@@ -126,6 +126,15 @@ impl Tracker {
         self.pipeline.lock().front()
     }
 
+    /// Calls `note` with the index of each of `trackers` and the cost of its writes so far. No write
+    /// joins any of them from the first call until the last has returned.
+    pub(super) fn with_writes_held(trackers: &[&Self], mut note: impl FnMut(usize, u64)) {
+        let pipelines = Vec::from_iter(trackers.iter().map(|tracker| tracker.pipeline.lock()));
+        for (index, pipeline) in pipelines.iter().enumerate() {
+            note(index, pipeline.front().cost_bytes);
+        }
+    }
+
     /// Queues the staged writes that a sync standby's `backlog` lacks, and returns their blocks. The
     /// standby must be told those: see [`crate::EarlyWrites`].
     pub fn queue_early(&self, backlog: &mut Backlog) -> Runs {

@@ -88,6 +88,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         flushes_per_second: u64::MAX,
         open_id: 0,
         bytes_received: u64::MAX,
+        common_point_taken_at: None,
         point_taken_at: Some(u64::MAX),
         no_loss_since: Some(Epoch(u64::MAX)),
         error: None,

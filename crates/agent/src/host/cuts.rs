@@ -1,0 +1,72 @@
+//! Takes the cuts of the protected VMs that this host owns, and waits for the standbys of those that it
+//! protects.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_mirror::{CUT_INTERVAL, Mirror};
+use tidewater_ownership::{DiskId, DiskRecord, HostName};
+
+use super::Host;
+
+/// How long a reader waits for the standbys of a VM to be opened. It is a judgement.
+const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Takes cuts for as long as the agent runs. A host with no part in any protected VM only waits for orders.
+pub(crate) async fn keep_cutting(host: Arc<Host>) {
+    let mut orders = host.has_orders.subscribe();
+    loop {
+        orders.mark_unchanged();
+        let records = host.records().map(|(_, record)| record);
+        let records = Vec::from_iter(records.filter(|record| record.needs_common_point()));
+        let firsts = records
+            .iter()
+            .filter(|record| record.protected_with[0] == record.id);
+        let units = firsts.flat_map(|first| {
+            let hosts = first.standby_locations();
+            hosts.filter_map(|standby| mirrors_of_unit(&host, first, &standby.host))
+        });
+        host.context
+            .common_points
+            .cut(units.collect(), Instant::now());
+        if records.is_empty() {
+            orders
+                .changed()
+                .await
+                .expect("the host keeps the sender alive");
+        } else {
+            tokio::time::sleep(CUT_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns the mirror from each disk of the unit to its standby on `to`, if this host has all of them.
+fn mirrors_of_unit(host: &Host, first: &DiskRecord, to: &HostName) -> Option<Vec<Arc<Mirror>>> {
+    let mirror = |id: &DiskId| {
+        let disk = host.disk(*id)?;
+        let record = disk.record_cache.record()?;
+        let standby = record.standby_locations().find(|at| at.host == *to)?;
+        disk.copy(record.owner.copy)?.mirror(standby.copy)
+    };
+    first.protected_with.iter().map(mirror).collect()
+}
+
+/// Waits for a while if the standbys of the unit that `record` belongs to should all be on this host, but
+/// are not all open yet, as after a restart.
+pub(crate) async fn await_standby_group(host: &Host, record: &DiskRecord) {
+    let is_expected = |id: &DiskId| {
+        let sibling = host.disk(*id).and_then(|disk| disk.record_cache.record());
+        sibling.is_some_and(|it| {
+            it.standby_locations()
+                .any(|at| at.host == *host.context.name())
+        })
+    };
+    let deadline = Instant::now() + OPENING_TIMEOUT;
+    while record.needs_common_point()
+        && host.context.common_points.group(record).is_none()
+        && record.protected_with.iter().all(is_expected)
+        && Instant::now() < deadline
+    {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}

@@ -1,0 +1,70 @@
+//! What the records and the reports say about a VM that is protected as a unit.
+//!
+//! A *unit* is the disks that list each other in [`DiskRecord::protected_with`].
+
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
+
+use super::standbys::{is_caught_up, is_seeding, standby_report};
+use crate::cluster::Cluster;
+use crate::store::Versioned;
+
+/// The records of the unit that `record` belongs to, including its own. A disk that has left the unit is
+/// not among them, even if `record` still lists it.
+pub(crate) fn unit<'a>(
+    cluster: &'a Cluster,
+    record: &'a DiskRecord,
+) -> impl Iterator<Item = &'a Versioned<DiskRecord>> {
+    let listed = cluster.catalog.records(&record.protected_with);
+    listed.filter(|member| member.vm == record.vm && member.protected_with.contains(&record.id))
+}
+
+/// The host that has, or is getting, the standbys of most of `records`.
+pub(crate) fn standbys_host<'a>(
+    records: impl Iterator<Item = &'a Versioned<DiskRecord>>,
+) -> Option<&'a HostName> {
+    let target = |record: &'a Versioned<DiskRecord>| {
+        let standby = record.standby.as_ref()?;
+        let replacement =
+            (standby.replacement.as_ref()).filter(|_| !standby.background_replacement);
+        Some(&replacement.unwrap_or(&standby.location).host)
+    };
+    let hosts = Vec::from_iter(records.filter_map(target));
+    let count = |host: &&HostName| hosts.iter().filter(|other| *other == host).count();
+    hosts.iter().copied().max_by_key(count)
+}
+
+/// Whether the standby needs a point in common with others, and its host has reported that it has none.
+pub(crate) fn lacks_common_point(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+) -> bool {
+    let report = cluster.copy_report(standby);
+    record.needs_common_point() && report.is_some_and(|copy| copy.common_point_taken_at.is_none())
+}
+
+/// Whether some standby of the unit is still being seeded, so that no common point can be expected yet.
+pub(crate) fn is_unit_seeding(cluster: &Cluster, record: &DiskRecord) -> bool {
+    unit(cluster, record).any(|member| {
+        let mut standbys = member.standby_locations();
+        standbys.any(|standby| is_seeding(cluster, member, standby))
+    })
+}
+
+/// Whether `replacement` can take the place of the record's standby, without protecting less.
+///
+/// In a unit, a standby's lag is that of the common point. So a replacement counts as caught up only once
+/// the new host has such a point. There is no need to wait for that if the old host has none either.
+pub(crate) fn may_replace_standby(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    replacement: &CopyLocation,
+) -> bool {
+    let has_none_to_lose = (record.standby.as_ref())
+        .is_some_and(|standby| lacks_common_point(cluster, record, &standby.location));
+    is_caught_up(cluster, record, replacement)
+        || (has_none_to_lose
+            && cluster.is_up(&replacement.host)
+            && cluster.is_up(&record.owner.host)
+            && standby_report(cluster, record, replacement).is_some_and(|report| report.caught_up))
+}

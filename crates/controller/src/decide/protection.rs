@@ -1,0 +1,113 @@
+//! The changes that keep the standbys of a VM together, when the VM is protected as a unit.
+
+use tidewater_ownership::{
+    Change, CopyLocation, DiskRecord, HostName, Mode, Standby, UNIT_DISKS_MAX,
+};
+
+use super::revise::{revise, revise_within};
+use crate::assess;
+use crate::changes::new_copy_on;
+use crate::cluster::Cluster;
+use crate::failure::{ApiError, ApiResult};
+use crate::store::{RegistryUpdate, Versioned};
+
+/// The update that makes `records` a unit with its standbys on `host`. A standby on another host is
+/// replaced, and keeps protecting its disk until then.
+pub(crate) fn protect(
+    cluster: &Cluster,
+    records: &[&Versioned<DiskRecord>],
+    host: &HostName,
+    mode: Mode,
+) -> ApiResult<RegistryUpdate> {
+    if records.len() > UNIT_DISKS_MAX {
+        return Err(ApiError::conflict(format!(
+            "at most {UNIT_DISKS_MAX} disks can be protected as a unit. Use `tidewater standby add` for each"
+        )));
+    }
+    let disks = Vec::from_iter(records.iter().map(|record| record.id));
+    let mut update = cluster.new_update();
+    for record in records {
+        let mut changes = standby_changes(record, host, mode)?;
+        if record.protected_with != disks {
+            changes.push(Change::ProtectWith(disks.clone()));
+        }
+        if !changes.is_empty() {
+            update = revise_within(cluster, update, record, &changes, None)?;
+        }
+    }
+    Ok(update)
+}
+
+/// The changes that give the disk a standby on `host`, if it has none there.
+pub(crate) fn standby_changes(
+    record: &DiskRecord,
+    host: &HostName,
+    mode: Mode,
+) -> ApiResult<Vec<Change>> {
+    let in_the_way = (record.moving.iter()).filter(|job| job.background && job.to.host == *host);
+    let withdrawal = in_the_way.map(|job| Change::Withdraw {
+        id: job.id,
+        reason: format!("{host} was chosen for the disk's standby"),
+    });
+    let location = new_copy_on(host);
+    let changes = match &record.standby {
+        None => vec![Change::AddStandby { location, mode }],
+        Some(standby) if standby.mode != mode => {
+            let disk = &record.name;
+            return Err(ApiError::conflict(format!(
+                "{disk} has an asynchronous standby. Leave out --sync, or first run `tidewater standby remove {disk}`"
+            )));
+        }
+        Some(Standby {
+            location,
+            replacement: None,
+            ..
+        }) if location.host == *host => return Ok(Vec::new()),
+        Some(standby) if standby.location.host == *host => vec![Change::RehomeStandby(None)],
+        Some(Standby {
+            replacement: Some(replacement),
+            ..
+        }) if replacement.host == *host => vec![Change::OrderReplacement],
+        Some(_) => vec![
+            Change::RehomeStandby(Some(location)),
+            Change::OrderReplacement,
+        ],
+    };
+    Ok(withdrawal.chain(changes).collect())
+}
+
+/// The update that takes the disks which have left the record's unit off its list, if there are any.
+pub(crate) fn prune_unit(
+    cluster: &Cluster,
+    record: &Versioned<DiskRecord>,
+) -> Option<RegistryUpdate> {
+    let members = || assess::unit(cluster, record);
+    (members().count() < record.protected_with.len()).then_some(())?;
+    let left = members().map(|member| member.id).collect();
+    revise(cluster, record, &[Change::ProtectWith(left)]).ok()
+}
+
+/// The update that makes the record's replacement its standby, if that is ready. The disks of a unit whose
+/// replacements are on one host change over together, in an update that is returned for the first of them.
+pub(crate) fn replace_standbys(
+    cluster: &Cluster,
+    record: &Versioned<DiskRecord>,
+) -> Option<RegistryUpdate> {
+    let host = &active_replacement(record)?.host;
+    let members = assess::unit(cluster, record).filter(|member| member.id != record.id);
+    let together =
+        members.filter(|member| active_replacement(member).is_some_and(|at| at.host == *host));
+    let mut update = cluster.new_update();
+    for member in together.chain([record]) {
+        let ready = active_replacement(member).filter(|_| member.id >= record.id)?;
+        assess::may_replace_standby(cluster, member, ready).then_some(())?;
+        let change = Change::ReplaceStandby { with: ready.copy };
+        update = revise_within(cluster, update, member, &[change], None).ok()?;
+    }
+    Some(update)
+}
+
+fn active_replacement(record: &DiskRecord) -> Option<&CopyLocation> {
+    let standby = record.standby.as_ref()?;
+    (standby.replacement.as_ref()).filter(|_| !standby.background_replacement)
+}

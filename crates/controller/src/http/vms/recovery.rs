@@ -1,0 +1,218 @@
+//! Makes a new VM's disks from the common point of another's standbys.
+//!
+//! That point moves on several times a second, and each new disk is made by a task of its own. So the
+//! standbys' host is first asked to hold one point open, and every new record names that point. A disk
+//! whose host no longer holds it fails to be made, and is never made from another point.
+
+use std::time::Duration;
+
+use axum::extract::{Path, State};
+use axum::{Extension, Json};
+use tidewater_api::agent::HostTask;
+use tidewater_api::{CopyRole, RecoverVm, RecoveredFrom, Vm};
+use tidewater_ownership::{
+    Change, CopyLocation, Cut, DiskId, DiskName, DiskRecord, HostName, Origin,
+};
+
+use crate::changes::new_copy_on;
+use crate::cluster::Cluster;
+use crate::controller::{Caller, Controller};
+use crate::failure::{ApiError, ApiResult};
+use crate::host_tasks::{HostTaskHandle, HostTaskState};
+use crate::http::disks::creation::{await_created, insertion, new_record};
+use crate::http::reply::{Reply, Shared};
+use crate::store::RegistryUpdate;
+use crate::{assess, clock, decide, render};
+
+/// How long to wait for a report that shows a common point, which a host that has just started or has just
+/// got one has yet to send. Hosts report every second.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Makes new disks that together equal the VM's disks at one instant. The old VM is left as it is.
+#[utoipa::path(post, path = "/v1/vms/{vm}/recover", tag = "vms", params(("vm" = String, Path)),
+    responses((status = OK, body = Vm)))]
+pub(super) async fn recover_vm(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(vm): Path<String>,
+    Json(request): Json<RecoverVm>,
+) -> Reply<Vm> {
+    controller.await_hosts().await;
+    let is_reported = |cluster: &Cluster| {
+        let source = choose_standby(cluster, &vm);
+        source.is_err()
+            || source.is_ok_and(|(record, at)| !assess::lacks_common_point(cluster, record, at))
+    };
+    controller.wait_at_most(REPORT_TIMEOUT, is_reported).await;
+    let source = controller.read_current(|cluster| {
+        let (record, standby) = choose_standby(cluster, &vm)?;
+        let age_seconds = assess::measured_lag(cluster, record, standby);
+        Ok((
+            standby.clone(),
+            record.needs_common_point(),
+            age_seconds,
+            assess::point_taken_at(cluster, standby),
+        ))
+    });
+    let (standby, is_group, age_seconds, own_point_taken_at) = source.await?;
+    let held = match is_group {
+        true => Some(hold_common_point(&controller, &vm, &standby).await?),
+        false => None,
+    };
+    let cut = held.as_ref().map(|(_, cut)| cut);
+    let decision = controller.decide(&caller, |cluster| {
+        new_disks(cluster, &vm, &request, &standby.host, cut)
+    });
+    let disks = decision.await?;
+    for (id, name) in &disks {
+        if let Err(error) = await_created(&controller, *id, name).await {
+            delete_all(&controller, &caller, &disks).await?;
+            return Err(error);
+        }
+    }
+    let recovered_from = Some(RecoveredFrom {
+        host: standby.host.clone(),
+        role: CopyRole::Standby,
+        point_taken_at: cut
+            .map(|cut| clock::from_unix_millis(cut.taken_at))
+            .or(own_point_taken_at),
+        age_seconds,
+        is_unfinished: false,
+        may_be_overtaken: false,
+    });
+    let shown = controller.read(|cluster| render::vm(cluster, request.new_name.as_str()));
+    Ok(Json(Vm {
+        recovered_from,
+        ..shown
+    }))
+}
+
+fn refusal(vm: &str, why: impl std::fmt::Display) -> ApiError {
+    ApiError::conflict(format!(
+        "cannot recover {vm}: {why}. `tidewater disk recover` makes a disk from its own standby's newest \
+         point, which may not fit the VM's other disks"
+    ))
+}
+
+/// Chooses one of the unit's standbys, through which its host finds the others.
+fn choose_standby<'a>(
+    cluster: &'a Cluster,
+    vm: &str,
+) -> ApiResult<(&'a DiskRecord, &'a CopyLocation)> {
+    decide::expect_vm(cluster, vm)?;
+    let members = cluster
+        .catalog
+        .of_vm(vm)
+        .filter(|record| !record.protected_with.is_empty());
+    let standbys =
+        members.filter_map(|record| Some((&record.value, &record.standby.as_ref()?.location)));
+    let best = standbys.min_by_key(|(record, at)| assess::lacks_common_point(cluster, record, at));
+    let (record, standby) =
+        best.ok_or_else(|| refusal(vm, "it has no standbys from `tidewater vm protect`"))?;
+    decide::expect_up(cluster, &standby.host)?;
+    if !assess::is_seeded(cluster, record, standby) {
+        return Err(refusal(vm, "its standbys are still seeding"));
+    }
+    Ok((record, standby))
+}
+
+/// Has the host of `standby` hold the common point open, until the returned handle is dropped.
+async fn hold_common_point<'a>(
+    controller: &'a Controller,
+    vm: &str,
+    standby: &CopyLocation,
+) -> ApiResult<(HostTaskHandle<'a>, Cut)> {
+    let host = &standby.host;
+    let task = HostTaskHandle::new(controller, host, HostTask::HoldCommonPoint(standby.copy));
+    let task = task.ok_or_else(|| {
+        ApiError::conflict(format!(
+            "{host} is busy with too many tasks. Try again later"
+        ))
+    })?;
+    let outcome = controller.until(|cluster| match task.state(cluster) {
+        HostTaskState::Done(Ok(done)) => Some(
+            done.held
+                .ok_or_else(|| refusal(vm, "its host holds no point")),
+        ),
+        HostTaskState::Done(Err(why)) => Some(Err(refusal(vm, why))),
+        HostTaskState::Running => decide::expect_up(cluster, host).err().map(Err),
+        HostTaskState::Forgotten => Some(Err(ApiError::unavailable("the leader has changed"))),
+    });
+    let cut = outcome.await?;
+    Ok((task, cut))
+}
+
+/// Decides the update that creates a new disk from each standby on `host` that has a part in `cut`. A unit
+/// of one disk has no cut, and is recovered from its standby's newest point.
+fn new_disks(
+    cluster: &Cluster,
+    vm: &str,
+    RecoverVm { new_name, partial }: &RecoverVm,
+    host: &HostName,
+    cut: Option<&Cut>,
+) -> ApiResult<(RegistryUpdate, Vec<(DiskId, DiskName)>)> {
+    if cluster.catalog.of_vm(new_name.as_str()).next().is_some() {
+        return Err(ApiError::conflict(format!(
+            "there is a VM {new_name} already. Choose another name"
+        )));
+    }
+    let mut update = cluster.new_update();
+    let mut disks = Vec::new();
+    for old in cluster.catalog.of_vm(vm) {
+        let is_in_point = cut.map_or(old.protected_with == [old.id] && disks.is_empty(), |cut| {
+            cut.disks.contains(&old.id)
+        });
+        let standby = old.standby.as_ref().map(|standby| &standby.location);
+        let Some(standby) = standby.filter(|at| at.host == *host && is_in_point) else {
+            if *partial {
+                continue;
+            }
+            return Err(ApiError::conflict(format!(
+                "cannot recover {vm}: its disk {} has no part in the standbys' common point. --partial \
+                 recovers the other disks",
+                old.name
+            )));
+        };
+        let name = format!("{new_name}-{}", old.name)
+            .parse()
+            .map_err(ApiError::invalid)?;
+        let from = standby.copy;
+        let origin = cut.map_or(Origin::Recovery { from }, |cut| Origin::CommonPoint {
+            from,
+            cut: cut.id,
+        });
+        let new = new_record(
+            name,
+            old.size_bytes,
+            origin,
+            new_copy_on(host),
+            Some(new_name.to_string()),
+        )?;
+        // Rewriting the old record makes a concurrent update that would discard the standby conflict.
+        update = update
+            .and(insertion(cluster, &new)?)
+            .replace(&old.id, Some(old), &old.value);
+        disks.push((new.id, new.name));
+    }
+    if disks.is_empty() {
+        return Err(refusal(vm, "its standbys have changed meanwhile"));
+    }
+    Ok((update, disks))
+}
+
+/// Deletes what is left of a recovery that has failed, so that no VM remains with only some of its disks.
+async fn delete_all(
+    controller: &Controller,
+    caller: &Caller,
+    disks: &[(DiskId, DiskName)],
+) -> ApiResult<()> {
+    let deletion = |cluster: &Cluster| {
+        let records = cluster.catalog.records(disks.iter().map(|(id, _)| id));
+        let mut update = cluster.new_update();
+        for record in records.filter(|record| !record.deleted) {
+            update = decide::revise_within(cluster, update, record, &[Change::Delete], None)?;
+        }
+        Ok((update, ()))
+    };
+    controller.decide(&caller.without_request(), deletion).await
+}

@@ -1,0 +1,123 @@
+//! A standby's own part in a common point: marking cuts in its journal, pinning them, and opening them
+//! for readers. A [`crate::StandbyGroup`] does the rest.
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_ownership::{Cut, CutId};
+
+use super::{Folder, Replica, StagingArea};
+use crate::error::VolumeError;
+use crate::replica::journal::{Journal, Segment};
+use crate::replica::snapshot::SnapshotReader;
+
+impl Replica {
+    /// Records that the stream so far equals the disk at `cut`. The cut can be pinned once a durable
+    /// recovery point has followed. It is ignored before the first point, and during a catch-up.
+    pub fn mark_cut(&self, cut: Cut) -> io::Result<()> {
+        self.run_step(|inner| {
+            if let Some(point) = self.point()
+                && !matches!(inner.area, StagingArea::Spill(_))
+            {
+                let journal = self.journal(inner)?;
+                // Writes that have been lost to damage would be missing from the cut.
+                self.expect_no_damage()?;
+                if !journal.is_catching_up() {
+                    journal.mark_cut(cut, point.position);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns the cuts that are durably pinned, oldest first. This never waits for I/O.
+    pub fn pinned_cuts(&self) -> Vec<Cut> {
+        self.pinned_cuts.lock().clone()
+    }
+
+    /// Releases every pin, because the disk is no longer protected together with others.
+    pub fn discard_pins(&self) -> io::Result<()> {
+        self.with_pins(|folder, _| folder.pins.discard_all())
+    }
+
+    /// Pins the marked cuts that have become durable.
+    pub(in crate::replica) fn pin_marked_cuts(&self) -> io::Result<()> {
+        self.with_pins(|folder, ends| {
+            let marks = ends
+                .iter()
+                .flat_map(|(segment, _)| segment.take_durable_marks());
+            folder.pins.add(marks.collect())
+        })
+    }
+
+    /// Releases the pins of all cuts that are not `wanted`.
+    pub(in crate::replica) fn retain_pins(&self, wanted: impl Fn(CutId) -> bool) -> io::Result<()> {
+        self.with_pins(|folder, _| folder.pins.retain(wanted))
+    }
+
+    /// Like [`Replica::open_snapshot`], for `cut`. Returns `None` unless that is pinned.
+    pub(in crate::replica) fn open_cut(
+        &self,
+        cut: CutId,
+        pinned_bytes_max: u64,
+    ) -> io::Result<Option<Arc<SnapshotReader>>> {
+        self.with_pins(|folder, mut ends| {
+            if let Some((pin, None)) = folder.pins.find(cut) {
+                ends.retain(|(segment, _)| segment.place(0) <= pin.place);
+                for (segment, end) in &mut ends {
+                    *end = segment.place(*end).min(pin.place).bytes;
+                }
+                self.fold_up_to(folder, ends)?;
+            }
+            let Some((pin, undo)) = folder.pins.find(cut) else {
+                return Ok(None);
+            };
+            // A reader that cannot be opened says nothing about the standby's own files.
+            let opened =
+                (folder.image).open_with_undo(&self.directory, pin.point(), undo, pinned_bytes_max);
+            Ok(Some(opened))
+        })?
+        .transpose()
+    }
+
+    /// Runs `step` beside the stream, and gives it the [`Journal::durable_ends`].
+    fn with_pins<T>(
+        &self,
+        step: impl FnOnce(&mut Folder, Vec<(Arc<Segment>, u64)>) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let folder = &mut *self.folder.lock();
+        if folder.is_given_up {
+            return Err(VolumeError::NotReplica.into());
+        }
+        let mut inner = self.inner.lock();
+        self.prepare_for_reader(folder, &mut inner)?;
+        let ends = match &inner.area {
+            StagingArea::Journal(journal) => journal.durable_ends(),
+            _ => Vec::new(),
+        };
+        drop(inner);
+        step(folder, ends).inspect_err(|_| self.distrust_staging(&mut self.inner.lock()))
+    }
+
+    /// Returns whether background folding has reached a pin in `segment`, and should wait for the next
+    /// common point instead of starting an undo file.
+    pub(super) fn stops_at_pin(&self, folder: &mut Folder, segment: &Segment) -> io::Result<bool> {
+        let pins = &mut folder.pins;
+        pins.add(segment.take_durable_marks())?;
+        let folded = segment.place(segment.unfolded().start);
+        let is_far_ahead = || matches!(&self.inner.lock().area, StagingArea::Journal(journal) if journal.is_far_ahead());
+        Ok(
+            pins.places().any(|place| place <= folded)
+                && !folder.expects_cutover
+                && !is_far_ahead(),
+        )
+    }
+
+    /// Makes the pins independent of `journal`, all of whose recovery points must be in the image.
+    pub(super) fn move_pins_out_of(folder: &mut Folder, journal: &Journal) -> io::Result<()> {
+        let ends = journal.durable_ends();
+        let (last, end) = ends.last().expect("a journal has a segment");
+        folder.pins.add(last.take_durable_marks())?;
+        folder.pins.leave_journal(last.place(*end))
+    }
+}

@@ -1,0 +1,45 @@
+# One instant for all of a VM's standbys
+
+Date: 2027-01-05. Status: in force.
+
+## The problem
+
+Each standby committed its recovery points alone. A guest that wrote a counter to one disk, flushed, and then wrote it to a second left its two standbys at different counts in 2 of 5 link
+cuts. The standbys must have an instant in common through catch-ups, power cuts and moves, and the guest must not pause for it.
+
+## Taking the instant
+
+The options were compared by reasoning, and only the last in each table was built.
+
+| option | verdict |
+| --- | --- |
+| Close all gates for a moment | It is a pause, and with a sync standby it lasts for a round trip. |
+| One pipeline for all of a VM's disks | One slow drive would hold up every disk, and each move would have to split the pipeline. |
+| Seal every disk's batch at once | A batch cannot always be sealed: a write may be half staged, or its next staging file in use. |
+| **Count each disk's writes under all the pipelines' locks** | Chosen. The locks are never held over I/O, and a write takes no new lock. The cut may fall inside a batch, so it is a mark on the stream and not a recovery point. |
+
+## Keeping it
+
+| option | verdict |
+| --- | --- |
+| Commit recovery points on all standbys together | A sync standby's flush would wait for its siblings. One disk's catch-up would stop the others' protection. |
+| Never fold past the common point | The journal grows with every write while a sibling is away, and a restart, a spill, a verification and a promotion all need the newest point in the image. |
+| Always save old blocks before folding | Every block costs a read and a second write, for good. [Catch-up](catch-up.md) found that to be about all that a drive can do at 75,000 writes a second. |
+| **Stop folding at the common point, and save old blocks only when something must go past it** | Chosen. The usual case copies nothing more, and every existing path stays as it was, apart from one call before the image changes. |
+
+There is no record of which cut is committed. Each standby lists its pins, and the common point is the newest cut in all the lists. A record would have been one more file that can be
+rolled back alone. Reading is safe whatever has happened to the lists: a reader gets the same random id from every standby, or nothing.
+
+## What was left out
+
+- **A common point across promotions.** The former owners' images become the standbys, each at its own handoff. Keeping a pin on an owner would put the saving of old blocks into the
+  guest's path. So the VM is shown as `seeding` for that moment, and evacuations copy such a VM instead of promoting it.
+- **`vm recover` without loss from sync standbys.** Their newest points fit together only if none has been dropped or rebooted, which is what a promotion already checks.
+
+## What went wrong
+
+- **A pin named a journal segment that was still empty.** A restart does not find such a segment, and so dropped the pin. Seed 37 of the simulation showed it.
+- **The first fix served wrong bytes.** It noted such a mark in the previous segment, which had been folded already, so folding went past the mark without seeing it. Seed 782 showed it.
+  The rule is that whoever folds a write must first see every mark before it, and all segments now share one list of marks.
+- **The model's first property was too strong.** It said that the newest cut in all the lists never goes back. A standby can pin a cut just as another releases it, so that it is in all the
+  lists for a moment. Readers and the owner learn of a common point only under the group's lock, and the property now speaks of those.
