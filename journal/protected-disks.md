@@ -41,8 +41,9 @@ from the source as before. We judged that case too rare to pay for a second kind
 the source's. So the planner adds up what each link still has to send, and gives each disk to the link that would finish it sooner. In that example it promotes four disks
 and copies four. A VM's disks go together, to the host that has most of their standbys' data.
 
-A standby is not used if it is seeding, lacks more than a quarter of the disk, has an error, or is known to differ. Nor is it used if the source's image could not take
-its place, as with an imported file on another file system.
+A standby is not used if it is seeding, lacks more than both 64 MiB and a quarter of the disk, has an error, or is known to differ. Nor is it used if the source's image could not take
+its place, as with an imported file on another file system. A broken stream is no obstacle if the standby's agent has restarted since. At first it was, and a disk whose
+standby had restarted a second before the order was copied whole.
 
 **The disk stays protected.** At the handoff the source's image equals the disk, so it becomes the standby with no copying. The evacuation then replaces that standby as it
 replaces any other on its hosts, and drops it only once the replacement has caught up.

@@ -21,6 +21,9 @@ const SUCCESSOR_SECONDS: f64 = 1.5;
 /// catch-up would come before the seeding of its replacement, and a plain copy is then nearly as fast.
 /// The value is a judgement.
 const PROMOTABLE_LACK_DIVISOR: u64 = 4;
+/// A standby may always lack this much, however small its disk is. It is what an owner queues in memory
+/// for a standby that is keeping up.
+const PROMOTABLE_LACK_BYTES_MIN: u64 = 64 << 20;
 
 /// What the present owner reports about the standby, at the present epoch.
 pub(crate) fn standby_report<'a>(
@@ -163,11 +166,16 @@ pub(crate) fn promotable_standby_lacks(cluster: &Cluster, record: &DiskRecord) -
     let standby = &record.standby.as_ref()?.location;
     let report = standby_report(cluster, record, standby)?;
     let owner = cluster.copy_report(&record.owner)?;
-    let is_near = report.caught_up
-        || report.bytes_remaining <= owner.allocated_bytes / PROMOTABLE_LACK_DIVISOR;
+    let may_lack = (owner.allocated_bytes / PROMOTABLE_LACK_DIVISOR).max(PROMOTABLE_LACK_BYTES_MIN);
+    let is_near = report.caught_up || report.bytes_remaining <= may_lack;
+    // A stream that was broken by a restart of the standby's agent is about to be opened again. Its
+    // error may then be reported for a moment longer, although the standby has caught up.
+    let is_back = (cluster.copy_report(standby)).is_some_and(|own| {
+        own.error.is_none() && (report.caught_up || own.open_id != report.open_id)
+    });
     let is_sound = report.seeded == Some(true)
         && is_seeded(cluster, record, standby)
-        && standby_error(cluster, record, standby).is_none()
+        && (is_back || standby_error(cluster, record, standby).is_none())
         && !record.differs(standby.copy)
         && !is_nearly_full(cluster, standby);
     let can_succeed =
