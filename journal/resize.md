@@ -26,7 +26,8 @@ host moved 216 to 223 kB. A guest on NBD sees the new size only when it connects
 **Telling a running guest.** A hypervisor on vhost-user-blk is sent a configuration change, but only once the owner has grown. The record grows
 first, and a guest that was told then could write where there is no image yet. The message is repeated each time the device starts until the
 hypervisor has read the size on that connection, which covers a resize while the agent was down. The `vhost` crate cannot send this message and
-keeps the socket for it to itself, so the server takes a duplicate by peeking at the message that carries it.
+keeps the socket for it to itself, so the server takes a duplicate by peeking at the message that carries it. A test grows a Linux guest under QEMU 7.2,
+and the same was run once under libvirt 11.3 with QEMU 10. There the guest logs its size again after each restart of the agent, which does no harm.
 
 **There is no way back,** and ext4 allows no file of 16 TiB. A record that its owner can't follow would
 leave every new connection waiting. So the controller first has the owner and the standby check the
