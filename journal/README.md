@@ -44,6 +44,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [fencing](fencing.md) | one guest at a time, enforced by the owner; when a disk may be deleted |
 | [second-boots](second-boots.md) | how a second boot is told from a migration; attaching again; the runs under libvirt |
 | [machines](machines.md) | a service on each host migrates VMs for the controller, and a verdict from both hosts ends each migration |
+| [adoption](adoption.md) | a running domain is switched to its copy while it is paused, so that no crash can boot a stale disk |
 | [hang-ups](hang-ups.md) | keeping a dead client's writes from landing over its successor's |
 | [migration](migration.md) | a guest's unanswered requests are kept in its own memory |
 | [registry](registry.md) | the embedded store, and etcd |

@@ -152,11 +152,43 @@ pub enum Task {
         /// The exports to put in its definition.
         exports: Exports,
     },
+    /// Lists the disks that an adoption would take over. The output is a JSON object with a [`LocalDisk`]
+    /// for each target, such as `vda`.
+    Inspect {
+        /// The domain's name.
+        vm: String,
+    },
+    /// Copies a running domain's disks, and switches the domain over to the copies. The output is a warning
+    /// for the operator, or is empty. Cancelling the task ends the copy that is under way.
+    Adopt {
+        /// The domain's name.
+        vm: String,
+        /// The disk that is to replace each target.
+        disks: BTreeMap<String, AdoptedDisk>,
+    },
     /// Destroys and undefines a domain that has lost its disks to the same VM on another host.
     Remove {
         /// The domain's name.
         vm: String,
     },
+}
+
+/// A disk that a domain has in a file or on a block device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocalDisk {
+    /// The size that the guest sees.
+    pub size_bytes: u64,
+    /// The space that the disk takes up, apart from any backing files.
+    pub allocated_bytes: u64,
+}
+
+/// The disk that replaces one of a domain's.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AdoptedDisk {
+    /// The disk's name.
+    pub name: DiskName,
+    /// The name of the NBD export of its attachment.
+    pub export: String,
 }
 
 /// A domain's stored XML.

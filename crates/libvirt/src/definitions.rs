@@ -53,6 +53,7 @@ pub(crate) async fn keep_current(service: &Service) {
 /// Puts `exports` in the stored definition of `vm`. That is read afresh, so that no edit of an operator is lost.
 async fn redefine(service: &Service, vm: &str, exports: &Exports) -> Outcome<()> {
     let virsh = &service.virsh;
+    let _editing = service.editing.lock().await;
     let xml = DomainXml::parse(&virsh.definition(vm).await?, &service.config.host.vhost_dir)?;
     if let Some(edited) = xml.with_exports(exports)
         && virsh.names("--persistent").await?.contains(vm)

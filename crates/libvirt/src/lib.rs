@@ -7,10 +7,12 @@
 //!
 //! - `virsh` runs libvirt's command line, and `xml` reads and edits a domain's XML.
 //! - `survey` lists the domains, and `tasks` carries out the tasks.
+//! - `adoption` takes over the disks that a running domain has in files or on block devices.
 //! - `definitions` copies the domains' definitions to the registry, and keeps their exports' names current.
 //! - `deferred` starts the domains that could not start by themselves while the cluster was not ready.
 //! - `service` runs those loops, and talks to the controllers.
 
+mod adoption;
 mod config;
 mod deferred;
 mod definitions;

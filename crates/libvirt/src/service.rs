@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use tidewater_api::Client;
 use tidewater_api::libvirt::{Orders, Report, TaskId, TaskState};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::Config;
 use crate::survey::Survey;
 use crate::virsh::Virsh;
 use crate::xml::DomainXml;
-use crate::{deferred, definitions, tasks};
+use crate::{adoption, deferred, definitions, tasks};
 
 /// How often libvirt is asked for its domains if nothing has happened. It is a judgement.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,6 +23,8 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_secs(3);
 /// The pause after a request to the controllers has failed.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How long the service waits for an edit of a definition before it stops. It is a judgement.
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What the service's loops and tasks share.
 #[derive(Debug)]
@@ -36,6 +38,8 @@ pub(crate) struct Service {
     pub tasks: watch::Sender<BTreeMap<TaskId, TaskState>>,
     /// The stored XML of the domains that have any of Tidewater's disks.
     pub definitions: watch::Sender<BTreeMap<String, DomainXml>>,
+    /// Held while a stored definition is read, edited and stored again.
+    pub editing: Mutex<()>,
     /// Starts the next survey early.
     pub survey_due: Notify,
     /// The latest report. There is none until the first survey has ended.
@@ -58,10 +62,12 @@ pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = 
         orders: watch::Sender::default(),
         tasks: watch::Sender::default(),
         definitions: watch::Sender::default(),
+        editing: Mutex::default(),
         survey_due: Notify::new(),
         report: watch::Sender::default(),
         contact: watch::Sender::default(),
     });
+    tokio::spawn(adoption::finish_interrupted_switches(Arc::clone(&service)));
     tokio::select! {
         () = service.keep_surveying() => {}
         () = service.keep_reporting() => {}
@@ -72,6 +78,8 @@ pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = 
         () = deferred::keep_starting(&service) => {}
         () = shutdown => {}
     }
+    // An adoption holds this while it has a guest paused, which would otherwise last until the next run.
+    let _editing = timeout(STOP_TIMEOUT, service.editing.lock()).await;
 }
 
 impl Service {

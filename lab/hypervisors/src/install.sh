@@ -1,7 +1,7 @@
 # Sets up one host as docs/guide.md does, with a member of etcd, a controller and an agent.
 # The rig sets $name, $address, $rack, $shared, and the lists $members, $stores and $controllers.
 cat "$shared/hosts" >/etc/hosts
-cp -r "$shared/ssh" /root/.ssh
+cp -rT "$shared/ssh" /root/.ssh
 
 # The disks are kept directly on ext4, not on the container's overlay.
 mkdir /srv/tidewater /srv/images /var/lib/tidewater
@@ -9,7 +9,6 @@ echo '/srv/tidewater /var/lib/tidewater none bind' >>/etc/fstab
 mount /var/lib/tidewater
 dpkg --install "$shared/tidewater.deb"
 chown tidewater: /var/lib/tidewater
-adduser libvirt-qemu tidewater
 
 tidewater tls issue "$shared/ca" --role host --name "$name" --address "$address" --out /etc/tidewater/host
 tidewater tls issue "$shared/ca" --role controller --name "$name" --address "$address" \
@@ -51,7 +50,7 @@ sed -i /etc/tidewater/agent.conf \
   -e "s|^NAME=.*|NAME=$name|" -e "s|^RACK=.*|RACK=$rack|" -e "s|^ADDRESS=.*|ADDRESS=$address|" \
   -e "s|^CONTROLLERS=.*|CONTROLLERS=$controllers|" \
   -e 's|^OPTIONS=.*|OPTIONS="--allow-import /srv/images"|'
-systemctl enable --now tidewater-controller tidewater-agent
+systemctl enable --now tidewater-controller tidewater-agent tidewater-libvirt
 
 # libvirt probes QEMU the first time that it needs to, which is slow enough to do ahead.
 virsh capabilities >/dev/null

@@ -1,6 +1,6 @@
 //! The hosts, and what an operator does to the VMs on them.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
@@ -10,7 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 use tidewater_guests::{make_boot_files, repository};
 use tidewater_rig::{
-    Authority, Cli, Container, Containers, Run, TIMEOUT, built_binary, have_root, wait_until,
+    Authority, Cli, Container, Containers, Run, TIMEOUT, built_binary, have_root, wait_for,
+    wait_until,
 };
 
 use crate::console::Vm;
@@ -92,6 +93,27 @@ impl Site {
         found.unwrap_or_else(|| panic!("{name} is not one of {HOSTS:?}"))
     }
 
+    /// Runs a shell script on all the hosts at once.
+    pub fn on_every_host(&self, script: &str) -> Result<()> {
+        on_each(&self.hosts, |host| host.shell(script)).map(drop)
+    }
+
+    /// Boots an operator's workstation. It has the package, and may log in to the hosts. Its
+    /// `/etc/profile` tells `tidewater` where the cluster is.
+    pub fn boot_workstation(&self) -> Result<Container> {
+        let workstation = self.containers.boot("desk")?;
+        let address = |host: &Container| format!("{}:7400", host.place().address());
+        let controllers: Vec<_> = self.hosts.iter().map(address).collect();
+        workstation.shell(&format!(
+            "cd {}; cat hosts >/etc/hosts; cp -rT ssh /root/.ssh; dpkg --install tidewater.deb
+             echo export TIDEWATER_CONTROLLER={} TIDEWATER_TLS={} >>/etc/profile",
+            self.containers.shared_directory().display(),
+            controllers.join(","),
+            self.authority.issue("operator", "desk", None)?.display()
+        ))?;
+        Ok(workstation)
+    }
+
     /// Waits until the controllers count every host as up.
     pub fn await_hosts(&self) -> Result<()> {
         wait_until("every host to be up", TIMEOUT, || {
@@ -128,6 +150,36 @@ impl Site {
         Ok(path)
     }
 
+    /// Makes a block device on `host` that holds an empty ext4, and returns its path there. The
+    /// device exists for as long as the returned file is open, but its path only until a reboot.
+    pub fn make_block_device(&self, host: &str, name: &str) -> Result<(String, File)> {
+        let backing = self.containers.sandbox().path(&format!("{name}.device"));
+        File::create(&backing)?;
+        let mut format = Command::new("mkfs.ext4");
+        format
+            .args(["-q", "-b", "4096"])
+            .arg(&backing)
+            .arg(DISK_SIZE)
+            .run()?;
+        let device = wait_for("a free loop device", TIMEOUT, || {
+            Command::new("losetup")
+                .args(["--find", "--show"])
+                .arg(&backing)
+                .run()
+        })?;
+        let device = device.trim();
+        // Detaching a device that is in use makes it go when its last user does.
+        let open = File::open(device)?;
+        Command::new("losetup").args(["--detach", device]).run()?;
+        let numbers = Command::new("stat")
+            .args(["--format=%Hr %Lr", device])
+            .run()?;
+        let path = format!("/dev/{name}");
+        self.host(host)
+            .shell(&format!("mknod {path} b {numbers}"))?;
+        Ok((path, open))
+    }
+
     /// Defines a domain on `host` with `disks`, boots it, and waits until it writes.
     pub fn start_domain(&self, name: &str, host: &str, disks: &[Storage]) -> Result<Vm> {
         let log = self.containers.sandbox().log_path(&format!("vm-{name}"));
@@ -154,11 +206,20 @@ impl Site {
         shared.join(format!("{name}.xml"))
     }
 
+    /// The hosts that have a definition of the VM. Hosts without power are left out.
+    pub fn hosts_defining(&self, vm: &Vm) -> Result<Vec<&str>> {
+        self.hosts_listing(vm, "--all --persistent")
+    }
+
     /// The hosts on which libvirt has a QEMU for the VM. Hosts without power are left out.
     pub fn hosts_running(&self, vm: &Vm) -> Result<Vec<&str>> {
+        self.hosts_listing(vm, "")
+    }
+
+    fn hosts_listing(&self, vm: &Vm, flags: &str) -> Result<Vec<&str>> {
         let mut found = Vec::new();
         for host in self.hosts.iter().filter(|host| host.has_power()) {
-            let domains = host.shell("virsh list --name")?;
+            let domains = host.shell(&format!("virsh list --name {flags}"))?;
             if domains.lines().any(|domain| domain == vm.name()) {
                 found.push(host.name());
             }

@@ -4,7 +4,7 @@ use reqwest::Method;
 use tidewater_ownership::DiskName;
 
 use super::{Client, ClientResult, segment};
-use crate::operator::{Disk, Evacuation, MoveVm, RestartVm, SetVm, Vm};
+use crate::operator::{AdoptVm, Disk, Evacuation, MoveVm, RestartVm, SetVm, Vm};
 
 impl Client {
     /// All VMs, ordered by name.
@@ -28,6 +28,18 @@ impl Client {
     pub async fn restart_vm(&self, vm: &str, request: &RestartVm) -> ClientResult<Vm> {
         let path = format!("/v1/vms/{}/restart", segment(vm)?);
         self.send(Method::POST, &path, request).await
+    }
+
+    /// Starts to take over the disks of a running libvirt domain.
+    pub async fn adopt_vm(&self, vm: &str, request: &AdoptVm) -> ClientResult<Vm> {
+        let path = format!("/v1/vms/{}/adoption", segment(vm)?);
+        self.send(Method::PUT, &path, request).await
+    }
+
+    /// Stops the adoption of a domain.
+    pub async fn cancel_adoption(&self, vm: &str) -> ClientResult<Vm> {
+        let path = format!("/v1/vms/{}/adoption", segment(vm)?);
+        self.send_without_body(Method::DELETE, &path).await
     }
 
     /// Makes a disk part of a VM, or of none.

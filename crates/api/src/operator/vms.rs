@@ -33,6 +33,9 @@ pub struct Vm {
     pub machine: Option<Machine>,
     /// The id of the evacuation that is moving this VM alone, as `vm move` starts it.
     pub moving: Option<String>,
+    /// The latest `vm adopt` of the VM. One that has completed is shown until the VM next boots.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub adoption: Option<Adoption>,
 }
 
 /// The libvirt domain of a VM.
@@ -80,6 +83,36 @@ pub struct MoveVm {
     pub to: Option<HostName>,
     /// How long a disk's move may be without its peer before it fails. The default is 600.
     pub give_up_seconds: Option<u64>,
+}
+
+/// A request to take over the disks of a running libvirt domain.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AdoptVm {
+    /// The host that runs the domain.
+    #[schema(value_type = String)]
+    pub host: HostName,
+}
+
+/// The taking over of a running domain's disks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Adoption {
+    /// Whether it has ended.
+    pub state: AdoptionState,
+    /// How far it has got, why it has failed, or what the operator must know now that it has completed.
+    pub note: Option<String>,
+}
+
+/// Whether an adoption has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum AdoptionState {
+    /// The disks are being copied.
+    Running,
+    /// The domain and its stored definition use the copies.
+    Completed,
+    /// It has failed or was cancelled. The domain keeps the originals that it had not switched from.
+    Failed,
 }
 
 /// A request to say which VM a disk belongs to.

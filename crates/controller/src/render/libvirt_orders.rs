@@ -2,7 +2,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use tidewater_api::libvirt::{Exports, NbdExport, Orders, Resident, Task, TaskId};
+use tidewater_api::libvirt::{AdoptedDisk, Exports, NbdExport, Orders, Resident, Task, TaskId};
 use tidewater_ownership::{AttachmentNumber, DiskRecord, HostName};
 
 use crate::assess;
@@ -23,6 +23,7 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
     for (vm, entry) in cluster.catalog.machines.concerning(host) {
         (vm, entry.version.0).hash(&mut hasher);
         orders.tasks.extend(task(cluster, host, vm, entry));
+        orders.tasks.extend(adoption_task(cluster, host, vm, entry));
         if entry.host == *host && !entry.is_in_transit() {
             let resident = Resident {
                 definition: entry.definition.clone(),
@@ -60,6 +61,33 @@ fn task(cluster: &Cluster, host: &HostName, vm: &str, entry: &VmEntry) -> Option
     }
     let id = entry.leftovers.get(host)?;
     (!assess::is_attached(cluster, vm, host)).then(|| (*id, Task::Remove { vm: vm.to_owned() }))
+}
+
+/// The task that fills the disks of an adoption, once they are all attached. It stays in the orders during
+/// a roll call, because cancelling it would end a copy that may have taken hours.
+fn adoption_task(
+    cluster: &Cluster,
+    host: &HostName,
+    vm: &str,
+    entry: &VmEntry,
+) -> Option<(TaskId, Task)> {
+    let adoption = entry.adopting().filter(|it| it.host == *host)?;
+    let describe = |(target, id): (&String, _)| {
+        let record = cluster.catalog.disks.get(id)?;
+        let disk = AdoptedDisk {
+            name: record.name.clone(),
+            export: export_name(record, record.attachments.on(host)?.number),
+        };
+        Some((target.clone(), disk))
+    };
+    let disks = adoption.disks.iter().map(describe).collect::<Option<_>>()?;
+    Some((
+        adoption.task,
+        Task::Adopt {
+            vm: vm.to_owned(),
+            disks,
+        },
+    ))
 }
 
 fn migration_task(

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_api::libvirt::DomainState;
-use tidewater_api::{Machine, MachineState, Vm};
+use tidewater_api::{Adoption, AdoptionState, Machine, MachineState, Vm};
 
 use crate::assess;
 use crate::cluster::Cluster;
@@ -21,10 +21,29 @@ pub(crate) fn vm(cluster: &Cluster, name: &str) -> Vm {
         disk_hosts: Vec::from_iter(disk_hosts),
         size_bytes: records().map(|record| record.size_bytes).sum(),
         machine: (cluster.catalog.machines.get(name)).map(|entry| machine(cluster, name, entry)),
+        adoption: adoption(cluster, name),
         moving: cluster.catalog.move_of_vm(name).map(|it| it.id.clone()),
         protection: super::standbys::protection(cluster, name),
         recovered_from: None,
     }
+}
+
+fn adoption(cluster: &Cluster, vm: &str) -> Option<Adoption> {
+    let adoption = cluster.catalog.machines.get(vm)?.adoption.as_ref()?;
+    let (state, note) = match (&adoption.result, cluster.libvirt(&adoption.host)) {
+        (Some(Ok(warning)), _) => (AdoptionState::Completed, warning.clone()),
+        (Some(Err(reason)), _) => (AdoptionState::Failed, reason.clone()),
+        (None, None) => (
+            AdoptionState::Running,
+            assess::libvirt_problem(cluster, &adoption.host),
+        ),
+        (None, Some(status)) => {
+            let progress = status.progress(adoption.task).unwrap_or_default();
+            (AdoptionState::Running, progress.to_owned())
+        }
+    };
+    let note = Some(note).filter(|note| !note.is_empty());
+    Some(Adoption { state, note })
 }
 
 fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Machine {

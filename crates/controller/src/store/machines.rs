@@ -35,6 +35,20 @@ pub(crate) struct VmEntry {
     /// The hosts that may still have a domain which has lost the disks, each with the task that removes
     /// that domain. Until then the VM may not start there.
     pub leftovers: BTreeMap<HostName, TaskId>,
+    /// The latest `vm adopt`. One that has completed is forgotten when the machine next boots.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub adoption: Option<Adoption>,
+}
+
+/// The taking over of the disks that the domain on `host` has in files or on block devices.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Adoption {
+    pub host: HostName,
+    pub task: TaskId,
+    /// The disk that was created to replace each target, such as `vda`.
+    pub disks: BTreeMap<String, DiskId>,
+    /// Once the adoption has ended, a warning that may be empty, or the reason why it failed.
+    pub result: Option<Result<String, String>>,
 }
 
 /// A migration from the entry's host. It ends only once libvirt has been asked where the machine runs.
@@ -94,6 +108,7 @@ impl VmEntry {
             failure: None,
             moved_by: None,
             leftovers: BTreeMap::new(),
+            adoption: None,
         }
     }
 
@@ -106,6 +121,11 @@ impl VmEntry {
     /// Whether the machine is being migrated or restarted.
     pub(crate) fn is_in_transit(&self) -> bool {
         self.migration.is_some() || self.restart.is_some()
+    }
+
+    /// The adoption that is under way.
+    pub(crate) fn adopting(&self) -> Option<&Adoption> {
+        self.adoption.as_ref().filter(|it| it.result.is_none())
     }
 
     /// The memory that a host must have free in order to take the machine as it is now.
@@ -153,7 +173,7 @@ impl Machines {
                 let names = self.by_host.entry(host.clone()).or_default();
                 names.insert(vm.to_owned());
             }
-            if after.is_in_transit() || after.wants_disks {
+            if after.is_in_transit() || after.wants_disks || after.adopting().is_some() {
                 self.busy.insert(vm.to_owned());
             }
             self.entries.insert(vm.to_owned(), after);
@@ -182,7 +202,7 @@ impl Machines {
         names.filter_map(|vm| self.entries.get_key_value(vm))
     }
 
-    /// The machines that are in transit, or whose disks have yet to be told to follow them.
+    /// The machines that are in transit or being adopted, or whose disks have yet to be told to follow them.
     pub(crate) fn busy(&self) -> impl Iterator<Item = NamedMachine<'_>> {
         (self.busy.iter()).filter_map(|vm| self.entries.get_key_value(vm))
     }

@@ -11,6 +11,7 @@ use tidewater_api::libvirt::{Task, TaskId, TaskState};
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::adoption;
 use crate::service::Service;
 use crate::virsh::Outcome;
 
@@ -54,6 +55,12 @@ impl Run {
         self.set_state(TaskState::Running(text));
     }
 
+    /// The task as the latest orders have it, unless it has been cancelled.
+    pub(crate) fn task(&self) -> Option<Task> {
+        let task = self.service.orders.borrow().tasks.get(&self.id).cloned();
+        task.filter(|_| !self.cancelled.is_cancelled())
+    }
+
     fn set_state(&self, state: TaskState) {
         if !self.cancelled.is_cancelled() {
             (self.service.tasks).send_modify(|states| drop(states.insert(self.id, state)));
@@ -62,8 +69,7 @@ impl Run {
 
     async fn until_done(self) {
         // A task that is tried again is read again, because its details may have changed.
-        let current = || self.service.orders.borrow().tasks.get(&self.id).cloned();
-        while let Some(task) = current().filter(|_| !self.cancelled.is_cancelled()) {
+        while let Some(task) = self.task() {
             let outcome = self.carry_out(&task).await;
             match &outcome {
                 Ok(_) => tracing::info!(?task, "a task is done"),
@@ -106,6 +112,10 @@ impl Run {
                 let restart = restart::restart(&self.service, vm, *start, *autostart, exports);
                 self.unless_cancelled(restart).await
             }
+            Task::Inspect { vm } => {
+                adoption::inspect(virsh, vm, &self.service.config.host.vhost_dir).await
+            }
+            Task::Adopt { vm, disks } => adoption::adopt(self, vm, disks.keys().collect()).await,
             Task::Remove { vm } => self.unless_cancelled(restart::remove(virsh, vm)).await,
         }
     }

@@ -1,6 +1,7 @@
 //! The subcommands. Each module holds the flags of a group of commands, and the code that runs
 //! them.
 
+mod adoption;
 mod backups;
 mod dashboard;
 mod disk_io;

@@ -4,6 +4,7 @@ use clap::Subcommand;
 use tidewater_api::{AddStandby, Client, MoveVm, RecoverVm, RestartVm};
 use tidewater_ownership::{DiskName, HostName};
 
+use super::adoption::Adopt;
 use super::evacuations;
 use super::values::{GiveUp, Waiting};
 use crate::output::Output;
@@ -17,6 +18,12 @@ pub(crate) enum VmCommand {
         /// The VM's name, which is the --vm label of its disks
         vm: String,
     },
+    /// Take over the disks that a running libvirt domain has in files or on block devices
+    ///
+    /// Each is copied to a new disk named DOMAIN-TARGET, such as web-vda, while the guest keeps running. The
+    /// domain and its stored definition are then switched over, and the originals are left as they are. The
+    /// adoption carries on if this command is interrupted.
+    Adopt(Adopt),
     /// Move all of a VM's disks to one host, and migrate its machine if libvirt runs it
     ///
     /// The move carries on if this command is interrupted. It is an evacuation that empties no host, so
@@ -81,6 +88,7 @@ impl VmCommand {
             Self::Restart { vm, host } => {
                 output.show(&client.restart_vm(&vm, &RestartVm { host }).await?)
             }
+            Self::Adopt(adopt) => adopt.run(client, output).await,
             Self::Move {
                 vm,
                 to,

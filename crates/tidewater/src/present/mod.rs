@@ -16,4 +16,4 @@ mod vms;
 pub(crate) use certificates::ListedCertificate;
 pub(crate) use layout::table;
 pub(crate) use moves::{evacuation_left, move_note};
-pub(crate) use vms::{vm_note, vm_state};
+pub(crate) use vms::{adoption_state, vm_note, vm_state};

@@ -1,7 +1,7 @@
 //! VMs.
 
 use tidewater_api::units::{show_seconds, show_size};
-use tidewater_api::{StandbyState, Vm, VmProtection};
+use tidewater_api::{AdoptionState, StandbyState, Vm, VmProtection};
 use tidewater_ownership::Mode;
 
 use super::disks::recovered_from;
@@ -42,10 +42,22 @@ impl ForPeople for Vm {
                 self.recovered_from.as_ref().map(recovered_from),
             ),
             ("Moving", self.moving.as_ref().map(follow)),
+            ("Adoption", adoption_state(self)),
             ("Note", machine.and_then(|it| it.note.clone())),
             ("Error", machine.and_then(|it| it.error.clone())),
         ])
     }
+}
+
+/// Says how the VM's latest adoption is going.
+pub(crate) fn adoption_state(vm: &Vm) -> Option<String> {
+    let adoption = vm.adoption.as_ref()?;
+    Some(match (adoption.state, &adoption.note) {
+        (AdoptionState::Running, note) => note.clone().unwrap_or("starting".into()),
+        (AdoptionState::Completed, None) => "completed".into(),
+        (AdoptionState::Completed, Some(warning)) => format!("completed, but {warning}"),
+        (AdoptionState::Failed, reason) => format!("failed: {}", or_dash(reason.as_ref())),
+    })
 }
 
 /// Says what the VM's machine is doing, or gives a dash if libvirt has none.

@@ -4,6 +4,7 @@
 //! a round trip. It is also polled on a timer, which keeps the figures fresh and covers a lost
 //! event.
 
+mod adoption;
 mod creation;
 mod host;
 mod progress;
@@ -37,6 +38,10 @@ pub(crate) trait Job: Clone {
     const NOUN: &str;
 
     fn id(&self) -> String;
+    /// The arguments of the command that waits for the job again.
+    fn wait_command(&self) -> String {
+        format!("{} show {} --wait", Self::NOUN, self.id())
+    }
     /// Whether the wait is over. For a preparation, it is once everything has been copied.
     fn has_ended(&self) -> bool;
     /// Whether `event` is a reason to poll this job at once.
@@ -85,9 +90,8 @@ pub(crate) async fn until_ended<J: Job>(
         outcome = poll => outcome,
         never = listen(client, &subject, &changed) => match never {},
     };
-    let noun = J::NOUN;
-    let id = subject.id();
-    outcome.with_context(|| format!("stopped waiting; `tidewater {noun} show {id} --wait` resumes"))
+    let command = subject.wait_command();
+    outcome.with_context(|| format!("stopped waiting; `tidewater {command}` resumes"))
 }
 
 /// Follows the event stream for ever, and notifies `changed` whenever the job may have changed.

@@ -1,3 +1,5 @@
 //! What an operator does with VMs under libvirt, on three hosts that run the real package.
 
+mod adoption;
+mod checks;
 mod restarts;

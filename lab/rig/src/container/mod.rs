@@ -222,7 +222,11 @@ impl Container {
 
     /// A random number that changes each time the container boots.
     pub fn boot_id(&self) -> Result<String> {
-        self.shell("cat /proc/sys/kernel/random/boot_id")
+        // No command may enter a container that is shutting down. systemd would stop it with SIGSTOP,
+        // which makes `nsenter` stop too, and the container cannot end until `nsenter` has reaped it.
+        let init = self.init_process()?;
+        let path = format!("/proc/{init}/root/proc/sys/kernel/random/boot_id");
+        Ok(fs::read_to_string(path)?)
     }
 
     /// Reboots in good order, and waits until systemd has started the container up again.

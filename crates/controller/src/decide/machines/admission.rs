@@ -135,6 +135,9 @@ fn boot(cluster: &Cluster, entry: &mut VmEntry, vm: &str, host: &HostName) {
     // A disk that an operator has moved away stays there when its VM merely reboots.
     entry.wants_disks |= former != *host || cluster.catalog.machines.get(vm).is_none();
     entry.is_running = true;
+    entry
+        .adoption
+        .take_if(|it| matches!(it.result, Some(Ok(_))));
 }
 
 /// The records of the domain's disks, provided that `host` may use them for it and they can be served.

@@ -1,8 +1,9 @@
 //! Decisions about the machines of VMs, which are libvirt's domains.
 //!
-//! The registry has a [`VmEntry`] for each machine. Four things change it:
+//! The registry has a [`VmEntry`] for each machine. Five things change it:
 //!
 //! - `admission`: libvirt's hook asks whether a domain may start on its host, or migrate there.
+//! - `adoption`: an operator has a running domain's disks taken over.
 //! - `migration`: an evacuation orders a migration, or one that is under way takes its next step. Its end
 //!   is judged by `verdict`, from what both hosts really run and from the disks' attachments.
 //! - `observation`: a host's report shows that a domain has appeared, changed or gone.
@@ -11,6 +12,7 @@
 //! `input` describes the machines to the planner, and `vm_move` orders the move of a whole VM.
 
 mod admission;
+mod adoption;
 mod input;
 mod migration;
 mod observation;
@@ -19,6 +21,7 @@ mod verdict;
 mod vm_move;
 
 pub(crate) use admission::{admit, hosts_to_ask};
+pub(crate) use adoption::{begin_adoption, cancel_adoption, expect_adoptable};
 pub(crate) use input::MachineInput;
 pub(super) use input::{add_machines, memory};
 pub(crate) use migration::start_migration;
@@ -32,11 +35,12 @@ use crate::cluster::Cluster;
 use crate::failure::ApiResult;
 use crate::store::{RegistryUpdate, VmEntry};
 
-/// The next step for each machine that is in transit, or has left its disks behind.
+/// The next step for each machine that is in transit, is being adopted, or has left its disks behind.
 pub(crate) fn advance_machines(cluster: &Cluster) -> Vec<RegistryUpdate> {
     let next = |(vm, entry): crate::store::NamedMachine| match (&entry.migration, entry.restart) {
         (Some(migration), _) => migration::advance(cluster, vm, entry, migration),
         (None, Some(task)) => restart::finish(cluster, vm, entry, task),
+        (None, None) if entry.adopting().is_some() => adoption::advance(cluster, vm, entry),
         (None, None) => vm_move::follow(cluster, vm, entry),
     };
     cluster.catalog.machines.busy().filter_map(next).collect()

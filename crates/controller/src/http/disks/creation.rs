@@ -108,7 +108,7 @@ async fn import_disk(
 }
 
 /// Refuses a size that no disk can have.
-pub(super) fn check_size(size_bytes: u64) -> ApiResult<()> {
+pub(in crate::http) fn check_size(size_bytes: u64) -> ApiResult<()> {
     if !is_disk_size(size_bytes) {
         return Err(ApiError::invalid(format!(
             "a disk cannot have {size_bytes} bytes: give a multiple of 512, from 512 up to 64T"

@@ -1,6 +1,7 @@
 //! The calls on VMs. This module shows and moves them and says which disks they have, and its submodules do
 //! the rest.
 
+mod adoption;
 mod protection;
 mod recovery;
 
@@ -28,6 +29,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(set_vm))
         .routes(routes!(protection::protect_vm))
         .routes(routes!(recovery::recover_vm))
+        .merge(adoption::routes())
 }
 
 /// VMs, by name.

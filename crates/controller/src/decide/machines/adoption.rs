@@ -1,0 +1,167 @@
+//! Begins, advances and ends the adoption of a running domain's disks.
+//!
+//! One update creates an empty disk for each of the domain's, and notes them in the machine's entry. The
+//! leader attaches them once they exist, and the host's libvirt service then fills them and switches the
+//! domain over. An adoption overwrites its disks, so it uses none but those that it has created.
+
+use std::collections::BTreeMap;
+
+use tidewater_api::libvirt::LocalDisk;
+use tidewater_api::units::show_size;
+use tidewater_ownership::{AttachMode, Change, DiskId, Epoch, HostName};
+
+use super::store;
+use crate::assess;
+use crate::changes::random_id;
+use crate::cluster::Cluster;
+use crate::decide::revise_within;
+use crate::failure::{ApiError, ApiResult};
+use crate::store::{Adoption, RegistryUpdate, VmEntry};
+
+/// Refuses to adopt a domain on `host` if a VM of that name is somewhere else, or is on its way.
+pub(crate) fn expect_adoptable(cluster: &Cluster, vm: &str, host: &HostName) -> ApiResult<()> {
+    let entry = cluster.catalog.machines.get(vm);
+    if let Some(other) = assess::vm_host(cluster, vm).filter(|other| *other != host) {
+        return Err(ApiError::conflict(format!(
+            "the VM {vm} is on {other}. If the domain on {host} is another VM, give it another name"
+        )));
+    } else if entry.is_some_and(|entry| entry.is_in_transit()) {
+        return Err(ApiError::conflict(format!(
+            "{vm} is being migrated or restarted. Try again afterwards"
+        )));
+    }
+    Ok(())
+}
+
+/// The update that begins to adopt the `local` disks of `vm`. It reuses the disks of an adoption that has
+/// failed, and calls `create` with a target and a size for each of the others.
+pub(crate) fn begin_adoption(
+    cluster: &Cluster,
+    vm: &str,
+    host: &HostName,
+    local: &BTreeMap<String, LocalDisk>,
+    create: impl Fn(&str, u64) -> ApiResult<(RegistryUpdate, DiskId)>,
+) -> ApiResult<RegistryUpdate> {
+    expect_adoptable(cluster, vm, host)?;
+    let entry = cluster.catalog.machines.get(vm);
+    let mut entry = entry.map_or(VmEntry::on(host), |entry| entry.value.clone());
+    let mut disks = match entry.adoption.take() {
+        Some(Adoption { result: None, .. }) => return Ok(cluster.new_update()),
+        Some(failed) if failed.result.as_ref().is_some_and(Result::is_err) => failed.disks,
+        _ => BTreeMap::new(),
+    };
+    disks.retain(|_, id| cluster.catalog.disks.get(id).is_some_and(|it| !it.deleted));
+    if disks.is_empty() && local.is_empty() {
+        return match cluster.catalog.of_vm(vm).next() {
+            Some(_) => Ok(cluster.new_update()),
+            None => Err(ApiError::conflict(format!(
+                "{vm} has no writable disk in a file or on a block device"
+            ))),
+        };
+    }
+
+    let new = Vec::from_iter(
+        local
+            .iter()
+            .filter(|(target, _)| !disks.contains_key(*target)),
+    );
+    expect_room(cluster, host, new.iter().map(|(_, disk)| *disk))?;
+    let mut update = cluster.new_update();
+    for (target, disk) in new {
+        let (creation, id) = create(target, disk.size_bytes)?;
+        update = update.and(creation);
+        disks.insert(target.clone(), id);
+    }
+    entry.is_running = true;
+    entry.adoption = Some(Adoption {
+        host: host.clone(),
+        task: random_id(),
+        disks,
+        result: None,
+    });
+    let update = update.and(store(cluster, vm, &entry));
+    Ok(update.note(format!("the adoption of {vm} on {host} begins")))
+}
+
+/// The update that stops the adoption of `vm`. The disks that it has switched over stay in use.
+pub(crate) fn cancel_adoption(cluster: &Cluster, vm: &str) -> ApiResult<RegistryUpdate> {
+    let entry = cluster.catalog.machines.get(vm);
+    let entry = entry.filter(|entry| entry.adopting().is_some());
+    let entry = entry.ok_or_else(|| ApiError::conflict(format!("{vm} is not being adopted")))?;
+    Ok(end(cluster, vm, entry, Err("it was cancelled".into())))
+}
+
+/// The update that attaches the adoption's disks, or notes how it has ended.
+pub(super) fn advance(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<RegistryUpdate> {
+    let Adoption {
+        host, task, disks, ..
+    } = entry.adopting()?;
+    let fail = |reason| Some(end(cluster, vm, entry, Err(reason)));
+    if let Some(result) = cluster
+        .libvirt(host)
+        .and_then(|status| status.outcome(*task))
+    {
+        return Some(end(cluster, vm, entry, result.clone()));
+    } else if entry.host != *host {
+        return fail(format!("the VM has left {host}"));
+    }
+    let mut update = None;
+    for (target, id) in disks {
+        let Some(record) = cluster.catalog.disks.get(id).filter(|it| !it.deleted) else {
+            let reason = cluster
+                .fleet
+                .creation_failure(*id)
+                .unwrap_or("it was deleted");
+            return fail(format!("there is no disk for {target}: {reason}"));
+        };
+        if record.epoch == Epoch::UNINITIALIZED || !cluster.catalog.is_settled(record) {
+            return None;
+        } else if record.attachments.on(host).is_none() {
+            let attach = [Change::Attach(host.clone(), AttachMode::Exclusive)];
+            let so_far = update.unwrap_or_else(|| cluster.new_update());
+            match revise_within(cluster, so_far, record, &attach, None) {
+                Ok(attached) => update = Some(attached),
+                Err(refusal) => return fail(refusal.to_string()),
+            }
+        }
+    }
+    update
+}
+
+fn end(
+    cluster: &Cluster,
+    vm: &str,
+    entry: &VmEntry,
+    result: Result<String, String>,
+) -> RegistryUpdate {
+    let note = match &result {
+        Ok(_) => format!("{vm} is adopted"),
+        Err(reason) => format!("the adoption of {vm} has failed: {reason}"),
+    };
+    let mut ended = entry.clone();
+    if let Some(adoption) = &mut ended.adoption {
+        adoption.result = Some(result);
+    }
+    store(cluster, vm, &ended).note(note)
+}
+
+/// Refuses copies that would fill the host. The originals are kept, so they give no space back.
+fn expect_room<'a>(
+    cluster: &Cluster,
+    host: &HostName,
+    disks: impl Iterator<Item = &'a LocalDisk>,
+) -> ApiResult<()> {
+    let needed = disks.fold(0u64, |sum, disk| {
+        sum.saturating_add(disk.allocated_bytes.min(disk.size_bytes))
+    });
+    match cluster.host_status(host) {
+        Some(status) if status.capacity_bytes > 0 && status.free_bytes < needed => {
+            Err(ApiError::conflict(format!(
+                "the copies need {}, and {host} has {} free",
+                show_size(needed),
+                show_size(status.free_bytes)
+            )))
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,101 @@
+//! Starts and cancels the adoption of a running libvirt domain's disks.
+
+use std::collections::BTreeMap;
+
+use axum::extract::{Path, State};
+use axum::{Extension, Json};
+use tidewater_api::libvirt::{LocalDisk, Task};
+use tidewater_api::{AdoptVm, Vm};
+use tidewater_ownership::{DiskName, HostName, Origin};
+use tidewater_version::Version;
+use utoipa_axum::routes;
+
+use crate::changes::new_copy_on;
+use crate::cluster::Cluster;
+use crate::controller::{Caller, Controller};
+use crate::decide::{self, machines};
+use crate::failure::{ApiError, ApiResult};
+use crate::http::disks::creation::{check_size, insertion, new_record};
+use crate::http::reply::{Reply, Routes, Shared};
+use crate::render;
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(adopt_vm, cancel_adoption))
+}
+
+/// Starts to take over the disks that a running domain has in files or on block devices. Each becomes a
+/// disk named VM-TARGET, such as `web-vda`. The VM's `adoption` shows the progress. Asking again continues
+/// an adoption that has failed, and changes nothing otherwise.
+#[utoipa::path(put, path = "/v1/vms/{vm}/adoption", tag = "vms", params(("vm" = String, Path)),
+    responses((status = OK, body = Vm)))]
+async fn adopt_vm(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(vm): Path<DiskName>,
+    Json(AdoptVm { host }): Json<AdoptVm>,
+) -> Reply<Vm> {
+    let vm = vm.as_str();
+    controller.await_hosts().await;
+    let under_way = controller.read_current(|cluster| {
+        decide::expect_version(cluster, Version::VMS, "`vm adopt`")?;
+        decide::expect_host(cluster, &host)?;
+        machines::expect_adoptable(cluster, vm, &host)?;
+        let entry = cluster.catalog.machines.get(vm);
+        Ok(entry
+            .and_then(|it| it.adopting())
+            .map(|_| render::vm(cluster, vm)))
+    });
+    if let Some(shown) = under_way.await? {
+        return Ok(Json(shown));
+    }
+    let local = local_disks(&controller, vm, &host).await?;
+    let decision = controller.decide(&caller, |cluster| {
+        let create = |target: &str, size_bytes| {
+            decide::expect_usable(cluster, &host)?;
+            check_size(size_bytes)?;
+            let name = format!("{vm}-{target}")
+                .parse()
+                .map_err(ApiError::invalid)?;
+            let owner = new_copy_on(&host);
+            let record = new_record(name, size_bytes, Origin::Zeroes, owner, Some(vm.into()))?;
+            Ok((insertion(cluster, &record)?, record.id))
+        };
+        Ok((
+            machines::begin_adoption(cluster, vm, &host, &local, create)?,
+            (),
+        ))
+    });
+    decision.await?;
+    Ok(Json(controller.read(|cluster| render::vm(cluster, vm))))
+}
+
+/// Stops an adoption. The disks that it has switched over stay on Tidewater, and the others stay on their
+/// originals.
+#[utoipa::path(delete, path = "/v1/vms/{vm}/adoption", tag = "vms", params(("vm" = String, Path)),
+    responses((status = OK, body = Vm)))]
+async fn cancel_adoption(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(vm): Path<String>,
+) -> Reply<Vm> {
+    let cancel = |cluster: &Cluster| Ok((machines::cancel_adoption(cluster, &vm)?, ()));
+    controller.decide(&caller, cancel).await?;
+    Ok(Json(controller.read(|cluster| render::vm(cluster, &vm))))
+}
+
+/// Asks libvirt on `host` which of the domain's disks are to be adopted.
+async fn local_disks(
+    controller: &Controller,
+    vm: &str,
+    host: &HostName,
+) -> ApiResult<BTreeMap<String, LocalDisk>> {
+    let refuse = |why: String| ApiError::conflict(format!("cannot adopt {vm} on {host}: {why}"));
+    match controller
+        .ask_libvirt(host, Task::Inspect { vm: vm.into() })
+        .await
+    {
+        Ok(json) => serde_json::from_str(&json).map_err(|why| refuse(why.to_string())),
+        Err(why) if why.is_refusal() => Err(refuse(why.to_string())),
+        Err(unknown) => Err(unknown),
+    }
+}

@@ -1,0 +1,345 @@
+//! What an adoption reads from a domain's XML, and how it rewrites the stored definition.
+//!
+//! Edits replace ranges of the text, so everything else in a definition stays exactly as it was.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use roxmltree::{Document, Node};
+
+use crate::virsh::Outcome;
+
+/// The agent puts a disk's NBD socket beside its vhost-user socket, and these extensions differ.
+const NBD_EXTENSION: &str = "nbd";
+const VHOST_EXTENSION: &str = "sock";
+
+/// For how long QEMU holds the guest's requests while the agent is away. A pause is better than an
+/// error, so this is far longer than a restart of the agent takes.
+const RECONNECT_SECONDS: u32 = 600;
+
+/// The XML namespace of the note that says for which disk an adoption has paused a domain.
+pub(super) const NAMESPACE: &str = "urn:tidewater:adoption";
+
+/// The children of a `<disk>` that a vhost-user disk keeps.
+const KEPT: [&str; 5] = ["target", "boot", "alias", "address", "acpi"];
+/// The children of a `<disk>` that only describe its old storage.
+const REPLACED: [&str; 3] = ["driver", "source", "backingStore"];
+
+/// How far the adoption of one of a running domain's disks has got.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// The guest uses its original storage, and nothing is being copied.
+    Original,
+    /// QEMU is copying the original to the Tidewater disk.
+    Copying,
+    /// The copy is complete, and each write now goes to both the original and the Tidewater disk.
+    Mirroring,
+    /// The guest uses the Tidewater disk.
+    Switched,
+}
+
+/// A domain's XML, either that of its running QEMU or its stored definition.
+#[derive(Debug)]
+pub(super) struct Definition<'a>(Document<'a>);
+
+impl<'a> Definition<'a> {
+    pub(super) fn parse(xml: &'a str) -> Outcome<Self> {
+        let document = Document::parse(xml);
+        (document.map(Self)).map_err(|error| format!("cannot read libvirt's XML: {error}"))
+    }
+
+    /// The targets, such as `vda`, of the writable disks that are on this host's own storage.
+    pub(super) fn local_disks(&self) -> Vec<String> {
+        let is_local = |disk: &Node| {
+            matches!(disk.attribute("type"), Some("file" | "block" | "volume"))
+                && matches!(disk.attribute("device"), None | Some("disk"))
+                && child(*disk, "readonly").is_none()
+        };
+        let local = self.disks().filter(is_local);
+        local.filter_map(target_of).map(String::from).collect()
+    }
+
+    /// Refuses a running disk whose guest would find something else after its next boot from
+    /// `stored`, once that has been rewritten. A disk that `stored` lacks is gone by then anyway.
+    pub(super) fn check(&self, target: &str, stored: &Self) -> Outcome<()> {
+        let (Some(running), Some(disk)) = (self.disk(target), stored.disk(target)) else {
+            return Ok(());
+        };
+        let location = |disk| {
+            let source = child(disk, "source");
+            ["file", "dev", "pool", "volume"].map(|name| source.and_then(|it| it.attribute(name)))
+        };
+        if location(running) != location(disk) {
+            return Err(format!(
+                "its stored definition gives {target} other storage than it is running on"
+            ));
+        }
+        let bus = child(disk, "target").and_then(|target| target.attribute("bus"));
+        if bus != Some("virtio") {
+            return Err(format!(
+                "{target} is on the {} bus, and Tidewater serves only virtio disks to libvirt",
+                bus.unwrap_or("default")
+            ));
+        }
+        let encryption = disk.descendants().find(|it| it.has_tag_name("encryption"));
+        let unknown = (disk.children().filter(Node::is_element))
+            .find(|setting| !is_one_of(*setting, &KEPT) && !is_one_of(*setting, &REPLACED));
+        match encryption.or(unknown).map(|it| it.tag_name().name()) {
+            None => Ok(()),
+            Some(setting @ ("encryption" | "shareable" | "transient")) => Err(format!(
+                "Tidewater has no equivalent of {target}'s <{setting}>"
+            )),
+            Some(setting) => Err(format!(
+                "{target} has <{setting}>, which a vhost-user disk cannot keep. If the guest can do \
+                 without it from its next boot on, remove it with `virsh edit`"
+            )),
+        }
+    }
+
+    /// The stage of the running domain's disk `target`, which is to be served at `socket`.
+    pub(super) fn stage(&self, target: &str, socket: &Path) -> Outcome<Stage> {
+        let disk =
+            (self.disk(target)).ok_or_else(|| format!("it no longer has a disk {target}"))?;
+        let is_on_socket = |storage| vhost_socket_of(storage).is_some_and(|used| used == socket);
+        match child(disk, "mirror") {
+            _ if is_on_socket(disk) => Ok(Stage::Switched),
+            None => Ok(Stage::Original),
+            Some(mirror) if !is_on_socket(mirror) => {
+                Err(format!("{target} has a block job that is not Tidewater's"))
+            }
+            Some(mirror) if mirror.attribute("ready") == Some("yes") => Ok(Stage::Mirroring),
+            Some(_) => Ok(Stage::Copying),
+        }
+    }
+
+    /// The vhost-user socket of the Tidewater disk that `target` uses, if it uses one.
+    pub(super) fn socket(&self, target: &str) -> Option<PathBuf> {
+        vhost_socket_of(self.disk(target)?)
+    }
+
+    /// Whether QEMU is copying `target` to a Tidewater disk, or mirroring it there.
+    pub(super) fn is_copying(&self, target: &str) -> bool {
+        let mirror = self.disk(target).and_then(|disk| child(disk, "mirror"));
+        mirror.and_then(vhost_socket_of).is_some()
+    }
+
+    /// Whether libvirt has told QEMU to switch `target` to its copy, and has yet to hear the result.
+    pub(super) fn is_pivoting(&self, target: &str) -> bool {
+        let mirror = self.disk(target).and_then(|disk| child(disk, "mirror"));
+        mirror.is_some_and(|mirror| mirror.attribute("ready") == Some("pivot"))
+    }
+
+    /// The disk that [`pause_note`] names, if the domain has such a note.
+    pub(super) fn paused_for(&self) -> Option<&str> {
+        let mut notes = child(self.0.root_element(), "metadata")?.children();
+        let note = notes.find(|note| note.has_tag_name((NAMESPACE, "paused")))?;
+        note.attribute("disk")
+    }
+
+    /// Whether QEMU waits for the agent when the connection of `target` breaks. libvirt before
+    /// 9.2 silently drops that setting from an NBD disk.
+    pub(super) fn reconnects(&self, target: &str) -> bool {
+        let source = self.disk(target).and_then(|disk| child(disk, "source"));
+        source.is_none_or(|source| child(source, "reconnect").is_some())
+    }
+
+    /// This definition with `target` on the vhost-user `socket`, and with the shared memory that
+    /// vhost-user needs. It is `None` if the definition has no such disk, or is like that already.
+    pub(super) fn on_vhost_user(&self, target: &str, socket: &Path) -> Option<String> {
+        let disk = self.disk(target);
+        let disk = disk.filter(|disk| disk.attribute("type") != Some("vhostuser"))?;
+        let mut edits = [
+            (disk.range(), self.vhost_user_disk(disk, socket)),
+            self.shared_memory()?,
+        ];
+        edits.sort_by_key(|(range, _)| std::cmp::Reverse(range.start));
+        let mut xml = self.0.input_text().to_owned();
+        for (range, text) in edits {
+            xml.replace_range(range, &text);
+        }
+        Some(xml)
+    }
+
+    fn vhost_user_disk(&self, disk: Node, socket: &Path) -> String {
+        let model = disk.attribute("model");
+        let model = model.map_or_else(String::new, |model| format!(" model='{}'", escape(model)));
+        let socket = escape(&socket.to_string_lossy());
+        let kept = self.text_of(disk.children().filter(|it| is_one_of(*it, &KEPT)));
+        format!(
+            "<disk type='vhostuser' device='disk'{model}><driver name='qemu' type='raw'/>\
+             <source type='unix' path='{socket}'><reconnect enabled='yes' timeout='1'/></source>\
+             {kept}</disk>"
+        )
+    }
+
+    /// The edit that makes the domain's memory shared, and keeps its other settings.
+    fn shared_memory(&self) -> Option<(Range<usize>, String)> {
+        let domain = self.0.root_element();
+        let backing = child(domain, "memoryBacking");
+        let kept: Vec<_> = (backing.iter().flat_map(Node::children))
+            .filter(|it| !it.has_tag_name("access") && it.attribute("type") != Some("anonymous"))
+            .collect();
+        let has_source = (kept.iter()).any(|it| is_one_of(*it, &["source", "hugepages"]));
+        let source = match has_source {
+            true => "",
+            false => "<source type='memfd'/>",
+        };
+        let kept = self.text_of(kept.into_iter());
+        let before_devices = child(domain, "devices")?.range().start;
+        Some((
+            backing.map_or(before_devices..before_devices, |backing| backing.range()),
+            format!("<memoryBacking>{kept}{source}<access mode='shared'/></memoryBacking>"),
+        ))
+    }
+
+    fn text_of<'n>(&self, nodes: impl Iterator<Item = Node<'n, 'n>>) -> String {
+        nodes.map(|it| &self.0.input_text()[it.range()]).collect()
+    }
+
+    fn disks(&self) -> impl Iterator<Item = Node<'_, '_>> {
+        let devices = child(self.0.root_element(), "devices");
+        (devices.into_iter().flat_map(|devices| devices.children()))
+            .filter(|device| device.has_tag_name("disk"))
+    }
+
+    fn disk(&self, target: &str) -> Option<Node<'_, '_>> {
+        self.disks().find(|disk| target_of(*disk) == Some(target))
+    }
+}
+
+/// The destination that `virsh blockcopy` is given: `export`, on the NBD socket beside `socket`.
+/// Without `discard`, QEMU would write out every hole of the original.
+pub(super) fn copy_destination(socket: &Path, export: &str) -> String {
+    let socket = escape(&socket.with_extension(NBD_EXTENSION).to_string_lossy());
+    format!(
+        "<disk type='network'><driver type='raw' discard='unmap'/>\
+         <source protocol='nbd' name='{}'><host transport='unix' socket='{socket}'/>\
+         <reconnect delay='{RECONNECT_SECONDS}'/></source></disk>",
+        escape(export)
+    )
+}
+
+/// The note that a domain carries while an adoption has paused it in order to switch `target`.
+pub(super) fn pause_note(target: &str) -> String {
+    format!("<paused disk='{}'/>", escape(target))
+}
+
+/// The vhost-user socket of the Tidewater disk that a `<disk>` or a `<mirror>` uses, whether it uses
+/// that socket or the NBD socket beside it.
+fn vhost_socket_of(storage: Node) -> Option<PathBuf> {
+    let source = child(storage, "source")?;
+    if storage.attribute("type") == Some("vhostuser") {
+        return source.attribute("path").map(PathBuf::from);
+    }
+    let socket = Path::new(child(source, "host")?.attribute("socket")?);
+    let is_tidewaters =
+        source.attribute("name")?.starts_with("follow/") && socket.extension()? == NBD_EXTENSION;
+    is_tidewaters.then(|| socket.with_extension(VHOST_EXTENSION))
+}
+
+fn child<'a, 'input>(node: Node<'a, 'input>, name: &str) -> Option<Node<'a, 'input>> {
+    node.children().find(|child| child.has_tag_name(name))
+}
+
+fn target_of<'a>(disk: Node<'a, '_>) -> Option<&'a str> {
+    child(disk, "target")?.attribute("dev")
+}
+
+fn is_one_of(node: Node, names: &[&str]) -> bool {
+    names.contains(&node.tag_name().name())
+}
+
+fn escape(attribute: &str) -> String {
+    (attribute.replace('&', "&amp;").replace('<', "&lt;")).replace('\'', "&apos;")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SOCKET: &str = "/run/vhost/web.v2-vda.sock";
+    const ORIGINAL: &str = "<driver name='qemu' type='qcow2' cache='none'/>\
+        <source file='/images/web.qcow2'/><target dev='vda' bus='virtio'/><boot order='1'/>";
+
+    fn domain(memory: &str, disk: &str) -> String {
+        format!(
+            "<domain><name>web</name>{memory}<devices><disk type='file' device='disk'>{disk}</disk>\
+             <disk type='file' device='cdrom'><target dev='hda'/><readonly/></disk>\
+             <graphics type='vnc' passwd='secret'/></devices></domain>"
+        )
+    }
+
+    fn rewritten(xml: &str) -> Option<String> {
+        (Definition::parse(xml).unwrap()).on_vhost_user("vda", SOCKET.as_ref())
+    }
+
+    #[test]
+    fn a_rewritten_definition_changes_only_the_disk_and_the_memory() {
+        let before = domain("", ORIGINAL);
+        assert_eq!(Definition::parse(&before).unwrap().local_disks(), ["vda"]);
+        let after = rewritten(&before).unwrap();
+        let stage = Definition::parse(&after)
+            .unwrap()
+            .stage("vda", SOCKET.as_ref());
+        assert_eq!(stage, Ok(Stage::Switched));
+        for kept in [
+            "<boot order='1'/>",
+            "passwd='secret'",
+            "device='cdrom'",
+            "'memfd'",
+        ] {
+            assert!(after.contains(kept), "{after}");
+        }
+        assert!(
+            !after.contains("qcow2") && !after.contains("cache"),
+            "{after}"
+        );
+        assert_eq!(rewritten(&after), None);
+    }
+
+    #[test]
+    fn huge_pages_stay_and_become_shared() {
+        let memory = "<memoryBacking><hugepages/><access mode='private'/></memoryBacking>";
+        let after = rewritten(&domain(memory, ORIGINAL)).unwrap();
+        assert!(
+            after.contains("<memoryBacking><hugepages/><access mode='shared'/></memoryBacking>")
+        );
+    }
+
+    #[test]
+    fn a_disk_that_the_next_boot_would_see_differently_is_refused() {
+        let running = domain("", ORIGINAL);
+        let running = Definition::parse(&running).unwrap();
+        let check =
+            |disk: &str| running.check("vda", &Definition::parse(&domain("", disk)).unwrap());
+        assert_eq!(check(ORIGINAL), Ok(()));
+        for (disk, reason) in [
+            (ORIGINAL.replace("virtio", "scsi"), "scsi bus"),
+            (ORIGINAL.replace("web.qcow2", "next.qcow2"), "other storage"),
+            (format!("{ORIGINAL}<serial>a1</serial>"), "<serial>"),
+            (format!("{ORIGINAL}<shareable/>"), "<shareable>"),
+            (
+                ORIGINAL.replace("2'/><t", "2'><encryption/></source><t"),
+                "<encryption>",
+            ),
+        ] {
+            assert!(check(&disk).unwrap_err().contains(reason), "{disk}");
+        }
+    }
+
+    #[test]
+    fn only_a_copy_to_this_disks_socket_is_taken_for_the_adoptions() {
+        let stage = |socket: &str, ready: &str| {
+            let destination = copy_destination(socket.as_ref(), "follow/web@1-2/3")
+                .replace("<disk ", &format!("<mirror {ready} "))
+                .replace("</disk>", "</mirror>");
+            let xml = domain("", &format!("{ORIGINAL}{destination}"));
+            Definition::parse(&xml)
+                .unwrap()
+                .stage("vda", SOCKET.as_ref())
+        };
+        assert_eq!(stage(SOCKET, ""), Ok(Stage::Copying));
+        assert_eq!(stage(SOCKET, "ready='yes'"), Ok(Stage::Mirroring));
+        assert!(stage("/run/vhost/db.sock", "ready='yes'").is_err());
+    }
+}

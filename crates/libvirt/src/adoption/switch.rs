@@ -1,0 +1,158 @@
+//! Switches a domain from a disk's original to its copy.
+//!
+//! Two things must change: the running QEMU, and the stored definition that the next boot uses. If the host
+//! lost power after only one of them had, the guest could boot from a disk that lacks its latest writes. So
+//! the guest is paused for that moment. Both disks are then equal, and it does not matter which one it boots
+//! from. It runs again only once the stored definition durably agrees with QEMU.
+//!
+//! A note in the running domain's metadata says that it was paused for this reason. A service that restarts
+//! finds the note, and finishes the switch without needing a controller.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_api::libvirt::DomainState;
+use tokio::time::sleep;
+
+use super::definition::{self, Definition, NAMESPACE, Stage};
+use super::running_xml;
+use crate::service::Service;
+use crate::virsh::{Outcome, Virsh};
+
+/// libvirt syncs a definition's new file, but not the directory in which it has renamed that file.
+const DEFINITIONS_DIRECTORY: &str = "/etc/libvirt/qemu";
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Fails unless the stored definition of `vm` could have `target` on the vhost-user `socket`.
+pub(super) async fn check(virsh: &Virsh, vm: &str, target: &str, socket: &Path) -> Outcome<()> {
+    let (running, stored) = (running_xml(virsh, vm).await?, stored_xml(virsh, vm).await?);
+    let stored = Definition::parse(&stored)?;
+    Definition::parse(&running)?.check(target, &stored)?;
+    if let Some(edited) = stored.on_vhost_user(target, socket) {
+        // This validates a definition as `define` does, but stores nothing.
+        let validate = ["domxml-to-native", "qemu-argv", "--xml", "/dev/stdin"];
+        let validated = virsh.run_with_input(&validate, &edited).await;
+        validated.map_err(|why| format!("libvirt would not boot it on vhost-user: {why}"))?;
+    }
+    Ok(())
+}
+
+/// Switches `target` to its copy, if that is complete. The caller must not drop the future.
+pub(super) async fn switch(
+    service: &Service,
+    vm: &str,
+    target: &str,
+    socket: &Path,
+) -> Outcome<()> {
+    let virsh = &service.virsh;
+    let _editing = service.editing.lock().await;
+    let xml = running_xml(virsh, vm).await?;
+    if Definition::parse(&xml)?.stage(target, socket)? != Stage::Mirroring {
+        return Ok(());
+    }
+    check(virsh, vm, target, socket).await?;
+    let pivot = async {
+        if virsh.state(vm).await? == Some(DomainState::Running) {
+            let note = definition::pause_note(target);
+            let set_note = [NAMESPACE, "--live", "--key", "tidewater", "--set", &note];
+            virsh.on(vm, "metadata", &set_note).await?;
+            virsh.run_for_long(&["suspend", "--domain", vm], "").await?;
+        }
+        let pivot = ["blockjob", "--domain", vm, "--path", target, "--pivot"];
+        virsh.run_for_long(&pivot, "").await
+    };
+    let pivoted = pivot.await;
+    store_and_resume(virsh, vm, target).await;
+    pivoted.map(drop)
+}
+
+/// Completes the switch of a disk that QEMU already has on Tidewater.
+pub(super) async fn finish(service: &Service, vm: &str, target: &str) -> Outcome<()> {
+    let _editing = service.editing.lock().await;
+    try_to_store_and_resume(&service.virsh, vm, target).await
+}
+
+/// Finishes the switches that an earlier run of the service had paused domains for.
+pub(crate) async fn finish_interrupted_switches(service: Arc<Service>) {
+    let virsh = &service.virsh;
+    let finish_all = async || -> Outcome<()> {
+        let _editing = service.editing.lock().await;
+        let domains = virsh.list().await?.into_iter();
+        for (vm, _) in domains.filter(|(_, listed)| listed.state.is_active()) {
+            let xml = running_xml(virsh, &vm).await?;
+            if let Some(target) = Definition::parse(&xml)?.paused_for() {
+                store_and_resume(virsh, &vm, target).await;
+            }
+        }
+        Ok(())
+    };
+    // The survey warns of a libvirt that does not answer.
+    while finish_all().await.is_err() {
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Keeps trying for as long as the domain runs, because its guest must stay paused until this succeeds.
+async fn store_and_resume(virsh: &Virsh, vm: &str, target: &str) {
+    while let Err(error) = try_to_store_and_resume(virsh, vm, target).await {
+        let state = virsh.state(vm).await;
+        if state.is_ok_and(|state| !state.is_some_and(DomainState::is_active)) {
+            return;
+        }
+        tracing::error!(
+            vm,
+            target,
+            error,
+            "a domain stays paused until its definition is stored"
+        );
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Makes the stored definition use the storage that QEMU has for `target`, and then lets the guest run if
+/// the adoption has paused it.
+async fn try_to_store_and_resume(virsh: &Virsh, vm: &str, target: &str) -> Outcome<()> {
+    let xml = running_xml(virsh, vm).await?;
+    let running = Definition::parse(&xml)?;
+    if running.is_pivoting(target) {
+        return Err(format!("QEMU has yet to switch {target} over"));
+    }
+    if let Some(socket) = running.socket(target) {
+        let stored = stored_xml(virsh, vm).await?;
+        let edited = Definition::parse(&stored)?.on_vhost_user(target, &socket);
+        if let Some(edited) = edited {
+            virsh.define(&edited).await?;
+        }
+        let synced = sync_definitions().await;
+        synced.map_err(|why| format!("cannot sync {DEFINITIONS_DIRECTORY}: {why}"))?;
+    }
+    if running.paused_for() == Some(target) {
+        if virsh.state(vm).await? == Some(DomainState::Paused) {
+            virsh.on(vm, "resume", &[]).await?;
+        }
+        virsh
+            .on(vm, "metadata", &[NAMESPACE, "--live", "--remove"])
+            .await?;
+    }
+    Ok(())
+}
+
+async fn sync_definitions() -> io::Result<()> {
+    match tokio::fs::File::open(DEFINITIONS_DIRECTORY).await {
+        Ok(directory) => directory.sync_all().await,
+        // libvirt was built to keep its definitions elsewhere.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            let synced = tokio::task::spawn_blocking(rustix::fs::sync).await;
+            synced.map_err(io::Error::other)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+async fn stored_xml(virsh: &Virsh, vm: &str) -> Outcome {
+    virsh
+        .on(vm, "dumpxml", &["--inactive", "--security-info"])
+        .await
+}

@@ -1,0 +1,42 @@
+//! `vm adopt --wait`, which follows a VM until its adoption has ended.
+
+use tidewater_api::{AdoptionState, Client, ClientError, Event, Vm};
+
+use super::Job;
+use super::progress::Line;
+use crate::present::adoption_state;
+
+impl Job for Vm {
+    const NOUN: &str = "vm";
+
+    fn id(&self) -> String {
+        self.name.clone()
+    }
+
+    fn wait_command(&self) -> String {
+        let host = self.host.as_ref().map_or("HOST", |host| host.as_str());
+        format!("vm adopt {} --host {host} --wait", self.name)
+    }
+
+    fn has_ended(&self) -> bool {
+        (self.adoption.as_ref()).is_none_or(|it| it.state != AdoptionState::Running)
+    }
+
+    fn is_affected_by(&self, _: &Event) -> bool {
+        false
+    }
+
+    fn lines(&self) -> Vec<Line> {
+        vec![Line {
+            subject: format!("VM {}", self.name),
+            phase: "adopting".into(),
+            sent_bytes: 0,
+            remaining_bytes: self.size_bytes,
+            detail: adoption_state(self).unwrap_or_default(),
+        }]
+    }
+
+    async fn latest(&self, client: &Client) -> Result<Self, ClientError> {
+        client.vm(&self.name).await
+    }
+}

@@ -1,0 +1,53 @@
+//! What the scenarios expect of a VM once Tidewater has finished with it.
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use tidewater_hypervisors::{Site, Vm};
+use tidewater_rig::{TIMEOUT, wait_for};
+
+/// Runs an operator's command, whose arguments hold no spaces, and returns its JSON.
+pub(crate) fn operate(site: &Site, command: &str) -> Result<Value> {
+    let arguments: Vec<_> = command.split_whitespace().collect();
+    Ok(site.cli().json(&arguments)?)
+}
+
+/// Runs a command that starts an evacuation, and returns its id.
+pub(crate) fn evacuation(site: &Site, command: &str) -> Result<String> {
+    let evacuation = operate(site, command)?;
+    Ok(evacuation["id"].as_str().context("no id")?.into())
+}
+
+/// Returns the VM's host, and fails unless libvirt and Tidewater agree on it, that host alone has
+/// the VM's definition, and it owns all the VM's disks.
+pub(crate) fn home_of<'a>(site: &'a Site, vm: &Vm) -> Result<&'a str> {
+    let host = site.host_of(vm)?;
+    let shown = operate(site, &format!("vm show {}", vm.name()))?;
+    ensure!(shown["host"] == host, "it runs on {host}, but: {shown}");
+    for disk in shown["disks"].as_array().context("no disks")? {
+        let disk = site.cli().disk(disk.as_str().context("no name")?)?;
+        ensure!(disk.owner == host, "{} is on {}", disk.name, disk.owner);
+    }
+    let defined = site.hosts_defining(vm)?;
+    ensure!(defined == [host], "it is defined on {defined:?}");
+    Ok(host)
+}
+
+/// Waits until [`home_of`] gives a host that `is_wanted`, and the VM has written there.
+pub(crate) fn await_home<'a>(
+    site: &'a Site,
+    vm: &Vm,
+    is_wanted: impl Fn(&str) -> bool,
+) -> Result<&'a str> {
+    let host = wait_for(&format!("{} to settle", vm.name()), TIMEOUT, || {
+        let host = home_of(site, vm)?;
+        ensure!(is_wanted(host), "it is on {host}");
+        Ok(host)
+    })?;
+    vm.wait_for_more()?;
+    Ok(host)
+}
+
+/// Fails unless the VM is writing, and has never been booted again.
+pub(crate) fn ensure_uninterrupted(vm: &Vm) -> Result<()> {
+    vm.wait_for_boot(1)
+}
