@@ -2,4 +2,6 @@
 
 mod adoption;
 mod checks;
+mod evacuations;
 mod restarts;
+mod second_boots;

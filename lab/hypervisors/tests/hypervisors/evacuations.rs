@@ -1,0 +1,167 @@
+//! Hosts that are emptied of running VMs, rebooted, and given their VMs back.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use anyhow::{Result, ensure};
+use tidewater_guests::repository;
+use tidewater_hypervisors::{HOSTS, Site};
+use tidewater_rig::{Run, TIMEOUT, wait_until};
+
+use crate::checks::{await_home, ensure_uninterrupted, evacuation, home_of, operate};
+
+/// At this rate a migration would last about half a minute.
+const SLOW_MBIT: u64 = 30;
+const FAST_MBIT: u64 = 100_000;
+
+#[test]
+fn a_host_is_prepared_evacuated_rebooted_and_given_its_vms_back() -> Result<()> {
+    Site::run(|site| {
+        let vms = [
+            site.start_vm("web", "ash", &["web"])?,
+            site.start_vm("db", "ash", &["db-root", "db-data"])?,
+            site.start_vm("mail", "ash", &["mail"])?,
+        ];
+
+        let id = evacuation(site, "evacuate --host ash --prepare --wait")?;
+        for vm in &vms {
+            ensure!(home_of(site, vm)? == "ash", "preparing moved {}", vm.name());
+        }
+
+        operate(site, &format!("evacuation start {id} --wait"))?;
+        operate(site, "host wait ash --safe")?;
+        for vm in &vms {
+            ensure!(home_of(site, vm)? != "ash", "{} has stayed", vm.name());
+        }
+
+        site.host("ash").reboot()?;
+        vms.iter().try_for_each(ensure_uninterrupted)?;
+        site.await_hosts()?;
+
+        operate(site, &format!("evacuation return {id} --wait"))?;
+        for vm in &vms {
+            await_home(site, vm, |host| host == "ash")?;
+            ensure_uninterrupted(vm)?;
+        }
+
+        // The domains were set to start with their host, and must still do so.
+        site.containers().cut_power(site.host("ash"))?;
+        site.containers().restore_power(site.host("ash"))?;
+        vms.iter().try_for_each(|vm| vm.wait_for_boot(2))
+    })
+}
+
+#[test]
+fn an_evacuation_and_its_return_outlive_agents_that_are_killed_during_migrations() -> Result<()> {
+    // The first migration loses its source's agent, and the second its destination's.
+    evacuate_and_return_despite(|site, _| {
+        let ash = site.host("ash");
+        ash.shell("systemctl kill --signal=KILL tidewater-agent")
+            .map(drop)
+    })
+}
+
+#[test]
+fn an_evacuation_and_its_return_outlive_libvirt_services_that_are_killed() -> Result<()> {
+    evacuate_and_return_despite(|site, _| {
+        site.on_every_host("systemctl kill --signal=KILL tidewater-libvirt")
+    })
+}
+
+#[test]
+fn an_evacuation_and_its_return_outlive_migrations_that_end_with_no_controller() -> Result<()> {
+    evacuate_and_return_despite(|site, source| {
+        site.on_every_host(
+            "systemctl kill --signal=KILL tidewater-controller; systemctl stop tidewater-controller",
+        )?;
+        limit_links(site, FAST_MBIT)?;
+        wait_until("the migration to end", TIMEOUT, || {
+            Ok(!is_migrating(site, source))
+        })?;
+        site.on_every_host("systemctl start tidewater-controller")
+    })
+}
+
+#[test]
+fn the_example_patches_every_rack_while_the_vms_keep_running() -> Result<()> {
+    Site::run(|site| {
+        let web = site.start_vm("web", "ash", &["web-root", "web-data"])?;
+        let db = site.start_vm("db", "birch", &["db"])?;
+        operate(site, "standby add db --to cedar --sync")?;
+        let boot_ids = || HOSTS.map(|host| site.host(host).boot_id().ok());
+        let before = boot_ids();
+
+        let shared = site.containers().shared_directory();
+        let reboot = shared.join("reboot-host");
+        fs::write(&reboot, include_str!("reboot-host.sh"))?;
+        fs::set_permissions(&reboot, fs::Permissions::from_mode(0o755))?;
+        fs::copy(
+            repository().join("examples/patch-racks"),
+            shared.join("patch-racks"),
+        )?;
+        let workstation = site.boot_workstation()?;
+        let script = format!(
+            ". /etc/profile; cd {}; ./patch-racks ./reboot-host",
+            shared.display()
+        );
+        let mut patching = workstation.command("timeout")?;
+        patching.args(["600", "sh", "-c", &script]).run()?;
+
+        let after = boot_ids();
+        ensure!(
+            (before.iter().zip(&after)).all(|(before, after)| after.is_some() && before != after)
+        );
+        for (vm, home) in [(&web, "ash"), (&db, "birch")] {
+            await_home(site, vm, |host| host == home)?;
+            ensure_uninterrupted(vm)?;
+            site.check_after_cold_boot(vm)?;
+        }
+        Ok(())
+    })
+}
+
+/// Evacuates ash, reboots it and returns its VM. `fault` is called in the middle of both migrations,
+/// with the host that the VM is leaving. The migration then runs on at full speed.
+fn evacuate_and_return_despite(fault: impl Fn(&Site, &str) -> Result<()>) -> Result<()> {
+    Site::run(|site| {
+        let web = site.start_vm("web", "ash", &["web-root", "web-data"])?;
+        let interrupt = |source| {
+            wait_until("the migration to be under way", TIMEOUT, || {
+                Ok(is_migrating(site, source))
+            })?;
+            fault(site, source)?;
+            limit_links(site, FAST_MBIT)
+        };
+
+        let id = evacuation(site, "evacuate --host ash --prepare --wait")?;
+        limit_links(site, SLOW_MBIT)?;
+        operate(site, &format!("evacuation start {id}"))?;
+        interrupt("ash")?;
+        let refuge = await_home(site, &web, |host| host != "ash")?;
+        operate(site, "host wait ash --safe")?;
+        site.host("ash").reboot()?;
+        site.await_hosts()?;
+
+        limit_links(site, SLOW_MBIT)?;
+        operate(site, &format!("evacuation return {id}"))?;
+        interrupt(refuge)?;
+        await_home(site, &web, |host| host == "ash")?;
+        ensure_uninterrupted(&web)?;
+        site.check_after_cold_boot(&web)
+    })
+}
+
+/// Whether the host has sent some of the memory of the VM `web`, and is sending more.
+fn is_migrating(site: &Site, source: &str) -> bool {
+    let job = site.host(source).shell("virsh domjobinfo web");
+    job.is_ok_and(|job| {
+        let mut lines = job.lines();
+        job.contains("Outgoing migration")
+            && lines.any(|line| line.starts_with("Memory processed:") && line.ends_with("MiB"))
+    })
+}
+
+fn limit_links(site: &Site, mbit: u64) -> Result<()> {
+    let network = site.containers().network();
+    (HOSTS.iter()).try_for_each(|host| network.limit_ingress(site.host(host).place(), mbit))
+}

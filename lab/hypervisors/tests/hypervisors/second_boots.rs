@@ -1,0 +1,72 @@
+//! VMs that are started on one host while they run on another.
+
+use anyhow::{Context, Result, ensure};
+use tidewater_hypervisors::Site;
+use tidewater_rig::StandbyState;
+
+use crate::checks::{await_home, ensure_uninterrupted, home_of, operate};
+
+#[test]
+fn a_second_boot_is_refused_and_leaves_libvirt_and_the_first_vm_working() -> Result<()> {
+    Site::run(|site| {
+        let web = site.start_vm("web", "ash", &["web-root", "web-data"])?;
+        let birch = site.host("birch");
+        birch.shell(&format!(
+            "virsh define {}",
+            site.definition_path("web").display()
+        ))?;
+
+        let ensure_refused = || {
+            let refusal = birch.shell("virsh start web").err();
+            let refusal = refusal.context("it started twice")?.to_string();
+            ensure!(refusal.contains(" ash"), "it does not say where: {refusal}");
+            ensure!(site.host_of(&web)? == "ash");
+            Ok(())
+        };
+        ensure_refused()?;
+        ensure_uninterrupted(&web)?;
+
+        // A paused VM does no I/O, but its memory still holds the file system's state.
+        site.host("ash").shell("virsh suspend web")?;
+        ensure_refused()?;
+        site.host("ash").shell("virsh resume web")?;
+        ensure_uninterrupted(&web)?;
+
+        // Once it has stopped, it may start anywhere, and its disks follow it.
+        site.host("ash")
+            .shell("virsh destroy web; virsh undefine web")?;
+        birch.shell("virsh start web")?;
+        web.wait_for_boot(2)?;
+        await_home(site, &web, |host| host == "birch").map(drop)
+    })
+}
+
+#[test]
+fn a_vm_fails_over_is_not_booted_by_its_returning_host_and_migrates_back() -> Result<()> {
+    Site::run(|site| {
+        let disks = ["web-root", "web-data"];
+        let web = site.start_vm("web", "ash", &disks)?;
+        for disk in disks {
+            operate(site, &format!("standby add {disk} --to cedar --sync"))?;
+            site.cli().wait_for_standby(disk, StandbyState::Current)?;
+        }
+        web.wait_for_more()?;
+
+        site.containers().cut_power(site.host("ash"))?;
+        operate(site, "failover --host ash --wait")?;
+        operate(site, "vm restart web --host cedar")?;
+        web.wait_for_boot(2)?;
+        ensure!(home_of(site, &web)? == "cedar");
+
+        // The old host still has the domain, and is set to start it.
+        site.containers().restore_power(site.host("ash"))?;
+        site.await_hosts()?;
+        await_home(site, &web, |host| host == "cedar")?;
+        web.wait_for_boot(2)?;
+
+        operate(site, "vm move web --to ash --wait")?;
+        await_home(site, &web, |host| host == "ash")?;
+        web.wait_for_boot(2)?;
+        site.check_after_cold_boot(&web)
+    })
+}
