@@ -37,6 +37,7 @@ its snapshot lacks writes that the backup has, and has no record of them. So a r
 The simulation reverts the owner's device and checks this without any roll call. The mutants `unconfirmed-change-record` and `unsaved-owner-snapshot` show that it can fail.
 
 Records are found by a random id from the registry, and not by the backup's name. An owner that was rolled back would otherwise offer its record of an older backup with the same name.
+For the same reason, a backup that reuses a name is no base until it has been ended: its `backup begin` may have timed out, and the operator would then mean the older one.
 After an operator has overruled a wait, no earlier record is used at all.
 
 ## What is not kept

@@ -31,6 +31,10 @@ pub struct Backup {
     pub since: Option<BackupName>,
     /// The backup that had that name when this one began, if the record listed one.
     pub base: Option<BackupId>,
+    /// Whether an earlier backup had this name. An operator who never learned that this one began would
+    /// mean that one by the name, so this one is no base until it has been ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reuses_name: bool,
     /// The record's epoch when the backup began.
     pub epoch: Epoch,
     /// The export is given up once it would have to keep more overwritten data than this.
@@ -90,6 +94,14 @@ impl Backup {
         }
     }
 
+    fn may_be_base(&self) -> bool {
+        match self.state {
+            BackupState::Beginning => false,
+            BackupState::Open(_) => !self.reuses_name,
+            BackupState::Ended => true,
+        }
+    }
+
     /// Returns whether `copy` should keep an instant that it has taken for this backup.
     pub fn is_wanted_from(&self, copy: CopyId) -> bool {
         self.state == BackupState::Beginning || self.exporter().is_some_and(|at| at.copy == copy)
@@ -123,12 +135,14 @@ impl DiskRecord {
                 pinned_bytes_max,
             } => {
                 let base = since.as_ref().and_then(|since| self.backup_named(since));
-                let base = base.filter(|base| base.state != BackupState::Beginning);
+                let base = base.filter(|base| base.may_be_base());
                 self.begin_backup(Backup {
                     id: *id,
                     name: name.clone(),
                     since: since.clone(),
                     base: base.map(|base| base.id),
+                    reuses_name: (self.backup_named(name))
+                        .is_some_and(|old| old.reuses_name || old.state == BackupState::Ended),
                     epoch: self.epoch,
                     pinned_bytes_max: *pinned_bytes_max,
                     state: BackupState::Beginning,
@@ -250,6 +264,10 @@ mod tests {
         take(&mut record, 4, "a", "b");
         assert_eq!(base_of(&record, 3), None);
         assert_eq!(base_of(&record, 4), Some(BackupId(3)));
+
+        open(&mut record, 5, "a", "").unwrap();
+        take(&mut record, 6, "b", "a");
+        assert_eq!(base_of(&record, 6), None);
     }
 
     #[test]

@@ -13,7 +13,7 @@ use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use tidewater_rig::{CopyRole, Disk, Move, MoveState};
 
-use crate::attachment::AttachmentCommand;
+use crate::{attachment::AttachmentCommand, backups::Backup};
 
 /// Microseconds since the run began, on the one clock that stamps everything.
 pub type Time = u64;
@@ -312,6 +312,9 @@ pub struct DiskHistory {
     /// The commands about attachments, in the order in which they were given.
     #[serde(default)]
     pub attachment_commands: Vec<AttachmentCommand>,
+    /// The backups that were begun, in that order.
+    #[serde(default)]
+    pub backups: Vec<Backup>,
     /// Each output of `disk show`, which the rig calls a view.
     pub views: Vec<Seen<Disk>>,
     /// Each sighting of one of the disk's moves, in the output of any command.
@@ -406,6 +409,8 @@ pub enum Export {
     Frozen,
     /// Another disk, which `disk recover` made from this one.
     Recovered,
+    /// The export of the backup at this position in `backups`.
+    Backup(usize),
 }
 
 impl Export {

@@ -9,6 +9,7 @@
 //! product, not even an NBD client.
 
 pub mod attachment;
+pub mod backups;
 pub mod check;
 mod guest;
 mod harness;

@@ -57,6 +57,9 @@ impl<'a> Session<'a> {
         let name = match export {
             Export::Follow | Export::Recovered => format!("follow/{}", subject.name),
             Export::Copy | Export::Frozen => subject.name.clone(),
+            Export::Backup(index) => harness.record(&subject.name, |history| {
+                history.backups[index].export.clone()
+            }),
             Export::Attached(command) => harness
                 .record(&subject.name, |history| {
                     history.attachment_commands[command].export.clone()

@@ -94,6 +94,11 @@ impl Counts {
             counts.add("disks", 1);
             counts.add("disks:2TiB", (disk.size_bytes >= 2 << 40).into());
             counts.add("disks:written-off", disk.written_off.is_some().into());
+            for backup in disk.backups.iter().filter(|backup| backup.since.is_some()) {
+                let unmarked = backup.unmarked.iter().map(|range| range.len() as u64);
+                counts.add("backups:unmarked-sectors", unmarked.sum());
+                counts.add("backups:changes-lost", (!backup.is_incremental).into());
+            }
             counts.add_commands(disk, &faults);
             counts.add_attachments(disk, &faults, &restores);
             disk.connections
@@ -248,6 +253,7 @@ impl Counts {
         match connection.export {
             Export::Frozen => self.add("standby-images", is_whole.into()),
             Export::Recovered => self.add("recovered-images", is_whole.into()),
+            Export::Backup(_) => self.add("backups", is_whole.into()),
             Export::Follow | Export::Attached(_) | Export::Copy => {}
         }
     }

@@ -6,6 +6,7 @@
 
 mod activity;
 mod attachments;
+mod backups;
 mod counts;
 mod evacuations;
 mod fences;
@@ -60,6 +61,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         evacuations::check_safe_hosts(history, &owners, &restores, &mut findings);
         let points = standby::check(disk, &history.faults, &restores, &ledger, &mut findings);
         reads::check(disk, &ledger, points, &mut findings);
+        backups::check(disk, &mut findings);
         let attachments = Attachments::new(disk, &restores);
         fences::check(disk, &attachments, &restores, &ledger, &mut findings);
         stalls::check(history, disk, &owners, &mut findings);

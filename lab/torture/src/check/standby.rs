@@ -68,6 +68,12 @@ pub(super) fn check<'a>(
                 format!("it has {newest}")
             });
         }
+        if let Export::Backup(index) = connection.export {
+            let began = disk.backups[index].span.start;
+            demand(Breach::BackupTooOld, began, true, &|| {
+                format!("it began at {began}")
+            });
+        }
         if let Some((before, view)) = reported_point(disk, faults, connection)
             && !restores.overlap(view.span)
         {

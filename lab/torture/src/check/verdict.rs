@@ -35,6 +35,10 @@ pub enum Breach {
     LagUnderReported,
     /// Promise 5: lag was past 5 s for 2 s, and no alert fired.
     AlertMissing,
+    /// A backup lacks a write that was flushed before it began.
+    BackupTooOld,
+    /// A sector differs between two backups, and the later one does not mark it as changed.
+    UnmarkedChange,
     /// A current sync standby was not promoted, though only its owner was in trouble.
     PromotionRefused,
     /// `disk verify` found copies that differ.

@@ -22,7 +22,7 @@ use tidewater_rig::{
 };
 
 use crate::{
-    guest,
+    backups, guest,
     harness::{Aim, Harness, Image, Phase, Subject, may_fail, sleep_ms},
     history::{Command, Export, Order, Outcome, RECOVERY, Seen, Time},
     nbd, rivals,
@@ -86,6 +86,11 @@ pub(crate) fn operate(
             if has_rivals {
                 let rival_random = random.fork();
                 scope.spawn(|| rivals::contest(harness, &subject, rival_random));
+            }
+            // A disk with backups is always tracked, so most have none.
+            if random.u8(..3) == 0 {
+                let backup_random = random.fork();
+                scope.spawn(|| backups::keep_backing_up(harness, &subject, backup_random));
             }
             next_image = operator.work(&mut recovered_since);
             subject.retired.store(true, Ordering::Relaxed);

@@ -1,5 +1,6 @@
 //! Each promise is broken by one short history, and kept by its nearest honest neighbour.
 
+mod backups;
 mod destroyed_replicas;
 mod evacuations;
 mod excuses;
