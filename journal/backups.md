@@ -34,11 +34,24 @@ later point, and the owner then reads the old record. What the guest writes in b
 
 A change record is rolled back together with its image, and so stays true of that image. There is one exception. An owner that goes back to between the start of a record and
 its snapshot lacks writes that the backup has, and has no record of them. So a record counts only once it has been *confirmed*, after every write in the snapshot has been logged.
-The simulation reverts the owner's device and checks this without any roll call. The mutants `unconfirmed-change-record` and `unsaved-owner-snapshot` show that it can fail.
+The simulation reverts the owner's device and checks this without any roll call. The mutant `unconfirmed-change-record` shows that this check can fail.
 
 Records are found by a random id from the registry, and not by the backup's name. An owner that was rolled back would otherwise offer its record of an older backup with the same name.
 For the same reason, a backup that reuses a name is no base until it has been ended: its `backup begin` may have timed out, and the operator would then mean the older one.
 After an operator has overruled a wait, no earlier record is used at all.
+
+## Failovers
+
+The owner's records die with the owner, and a failover of a host would then be followed by a full backup of each of its disks. To send the records along with each recovery point would
+put them in the path of every write. Instead a sync standby is given a copy of each record once, and from then on lists every block that it folds. That costs one sync for each fold that
+touches a new block, on a thread that no guest waits for. An async standby has no such list, because it takes a disk only by force, and no earlier record is then used anyway.
+
+The mutants `unsynced-change-log` and `early-change-log` break its two rules.
+
+## A whole VM
+
+A protected VM's standbys already have [points in common](common-points.md), and any such point that follows the new records will do. Otherwise the owner stops staging writes on all
+the disks, applies what is staged, and opens the snapshots. A cut would spare the guest that pause, but a cut can fall inside a batch, and the owner's image never equals it.
 
 ## What is not kept
 

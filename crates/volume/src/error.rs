@@ -137,6 +137,9 @@ pub enum VolumeError {
     /// The data that is kept for a snapshot would use up the free space that its host must keep.
     #[error("its host is running out of space")]
     SnapshotWithoutRoom,
+    /// A standby was offered a change record that it could not go on from.
+    #[error("the standby is not at the owner's position")]
+    StandbyElsewhere,
     /// An earlier process has begun this backup, and may have taken its snapshot.
     #[error("the backup has been begun before")]
     ChangeRecordExists,
@@ -193,6 +196,7 @@ impl VolumeError {
             | Self::StagingDropped
             | Self::SnapshotTooLarge { .. }
             | Self::SnapshotWithoutRoom
+            | Self::StandbyElsewhere
             | Self::ChangeRecordExists
             | Self::ValueTooLarge { .. }
             | Self::Encoding(_)

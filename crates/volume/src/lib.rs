@@ -45,7 +45,9 @@ pub use gate::Gate;
 pub use image::Image;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
-pub use replica::{CommonPoint, EarlyWrites, Replica, SnapshotReader, StandbyGroup, is_unreadable};
+pub use replica::{
+    CommonPoint, EarlyWrites, Replica, SnapshotReader, StandbyChanges, StandbyGroup, is_unreadable,
+};
 pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint};
 pub use storage::{block_on, unblock};
 pub use sync_ack::{StandbyProgress, SyncAckWaiter};

@@ -116,7 +116,7 @@ impl Copy {
         if let Some(snapshot) = volume.replica().open_snapshot(1 << 20)? {
             may_fail(snapshot.read(0..volume.size_bytes().min(4096)));
         }
-        volume.replica().become_owner()?;
+        volume.become_owner()?;
         black_box(volume.notes().get());
         black_box(volume.durable_position());
         if volume.size_bytes() >= SIZE_BYTES {

@@ -147,7 +147,7 @@ pub(crate) fn persist(volume: &Volume, epochs: DurableEpochs) -> io::Result<()> 
 
 /// Carries out [`Action::Open`].
 pub(crate) fn open(volume: &Volume) -> io::Result<()> {
-    volume.replica().become_owner()?;
+    volume.become_owner()?;
     volume.gate().open();
     Ok(())
 }

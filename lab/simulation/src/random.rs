@@ -64,6 +64,7 @@ pub(crate) enum Action {
     ReturnAgain,
     SwitchBackground,
     StepBackup,
+    StepSharing,
 }
 
 /// How likely each action is. These are judgements, checked by the mutants that they must catch.
@@ -163,11 +164,18 @@ pub fn explore_owner_rollback() {
     world.expect_rollback_to_be_noticed(&snapshot);
 }
 
-/// Like [`explore_returns`], with backups from the owner and from the standby. The owner's device is then
-/// reverted to an earlier moment.
+/// Like [`explore_returns`], with backups from the owner and from the standby. It ends with a
+/// failover, or with the owner's device being reverted to an earlier moment.
 pub fn explore_backups() {
     let more = [
-        [Action::StepBackup].repeat(40),
+        [Action::StepBackup].repeat(any(&[8, 40])),
+        [
+            Action::StepSharing,
+            Action::StepSharing,
+            Action::Exchange,
+            Action::Fold,
+        ]
+        .repeat(any(&[0, 30])),
         [Action::CutOver, Action::RunTrackerTask].repeat(6),
         [Action::Grow].repeat(any(&[0, 2])),
         [Action::SendEarly].repeat(any(&[0, 24])),
@@ -179,6 +187,10 @@ pub fn explore_backups() {
     let snapshot = world.borrow().snapshot(None);
     take_steps(&world, &actions, 60);
     let world = &mut *world.borrow_mut();
+    if fastrand::bool() {
+        world.changes_after_failover();
+        return;
+    }
     world.end_faults();
     world.changes_since_backup();
     world.expect_backups_to_survive_rollback(&snapshot);
@@ -415,6 +427,7 @@ impl World {
                 replica.promised = Position::default();
             }
             Action::Damage => self.damage(host),
+            Action::StepSharing => self.step_sharing(),
             Action::StepBackup => self.step_backup(peer == Peer::Standby),
             Action::ReturnStandby => self.return_standby(),
             Action::ReturnAgain => self.return_again(peer),

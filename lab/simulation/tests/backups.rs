@@ -35,3 +35,20 @@ fn a_power_cut_right_after_the_first_backup_leaves_nothing_marked() {
         assert_eq!(world.changes_since_backup(), Some(vec![]));
     });
 }
+
+#[test]
+fn a_standby_that_takes_the_disk_alone_knows_the_changes() {
+    seeds(0..40, || {
+        let mut world = backed_up_world();
+        world.write(8..9);
+        world.converge(Peer::Standby);
+        world.exchange(Peer::Standby);
+        (0..3).for_each(|_| world.step_sharing());
+        world.write(80..88);
+        world.converge(Peer::Standby);
+        world.crash(Some(Peer::Standby), Fault::PowerCut);
+        world.write(17..18);
+        world.converge(Peer::Standby);
+        assert_eq!(world.changes_after_failover(), Some(vec![1, 2, 10]));
+    });
+}

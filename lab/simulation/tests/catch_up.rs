@@ -165,13 +165,13 @@ fn a_promotion_that_is_retried_leaves_no_point_to_be_folded_over_a_guests_write(
         replica.reset_to_last_point().unwrap();
 
         disk.arm(Fault::Error, operations);
-        let first_try = replica.become_owner();
+        let first_try = volume.become_owner();
         disk.heal();
         if volume.image().failure().is_some() {
             // Such a copy serves no guest until it has been opened anew.
             continue;
         }
-        first_try.or_else(|_| replica.become_owner()).unwrap();
+        first_try.or_else(|_| volume.become_owner()).unwrap();
         let volume = Arc::new(volume);
         volume.write_blocking(&write(0, 7)).unwrap();
         volume.flush().unwrap();

@@ -68,10 +68,8 @@ impl CopyTask {
         crash::point("owner-before-open");
         let copy = Arc::clone(&self.copy);
         if !copy.has_opened() {
-            self.retry_until_done("stop being a replica", |volume| {
-                volume.replica().become_owner()
-            })
-            .await;
+            self.retry_until_done("stop being a replica", |volume| volume.become_owner())
+                .await;
         }
         if let Some(tracker) = copy.volume.tracker() {
             self.retry_until_done("start tracking", move |_| tracker.run_in_background())

@@ -44,7 +44,9 @@ mod template;
 mod tests;
 mod verify;
 
-pub(crate) use backups::{BackupError, OpenBackup, begin_backup, export_for_owner};
+pub(crate) use backups::{
+    BackupError, OpenBackup, begin_backup, export_for_owner, take_change_record,
+};
 pub(crate) use handle::{LocalCopy, LocalRole};
 pub(crate) use inbound::{take_lane, take_stream};
 pub(crate) use rebuild::lend_point;

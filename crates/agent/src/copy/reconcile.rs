@@ -31,6 +31,8 @@ impl CopyTask {
             .await;
         self.copy.reconcile_common_point(record);
         self.copy.reconcile_notes(record, has_move_ended).await;
+        self.copy
+            .reconcile_change_records(previous.as_deref(), record);
 
         // A record from before this copy won the disk would have it drop the standbys it inherited.
         let is_owner = record.owner.copy == self.copy.id()

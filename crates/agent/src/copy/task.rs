@@ -26,7 +26,7 @@ use super::limiter::Limiter;
 use super::operation::Operation;
 use super::outbound::Streams;
 use super::seed::SeedSlot;
-use super::{attachments, rebuild, standby};
+use super::{attachments, backups, rebuild, standby};
 use crate::context::{CachedRecord, CasOutcome, Context, RecordCache};
 use crate::drives::Drive;
 use crate::peer::handshake::OwnerHistory;
@@ -175,6 +175,7 @@ impl CopyTask {
         let side_work = copy.stopped.run_until_cancelled(async {
             tokio::join!(
                 attachments::keep_enforced(&copy),
+                backups::keep_shared(&copy),
                 rebuild::rebuild_if_asked(&copy)
             )
         });

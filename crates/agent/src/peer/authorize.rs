@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tidewater_mirror::LaneId;
 use tidewater_ownership::{
-    AttachmentNumber, Backup, BackupState, DiskId, DiskName, DiskRecord, Epoch, Origin, Position,
-    Requester, Role,
+    AttachmentNumber, Backup, BackupId, BackupState, CopyId, DiskId, DiskName, DiskRecord, Epoch,
+    Origin, Position, Requester, Role,
 };
 use tidewater_transport::{ClientCertProof, Connection, Identity};
 use tokio::time::timeout;
@@ -17,7 +17,8 @@ use crate::host::Host;
 use crate::host::disk::Disk;
 use crate::peer::access::{is_owner, may_open, no_part};
 use crate::peer::handshake::{
-    OwnerHistory, PeerHello, PeerRequest, PeerResponse, Session, read_hello, send_response,
+    BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, Session, read_hello,
+    send_response,
 };
 
 /// How long a peer waits for a copy that this host may be about to learn of, or to open. It is
@@ -54,10 +55,16 @@ pub(super) enum Grant {
         copy: Arc<LocalCopy>,
         new: Arc<DiskRecord>,
     },
-    /// Have this standby export a backup, at this position or later.
+    /// Have this standby export a backup.
     Backup {
         copy: Arc<LocalCopy>,
         backup: Backup,
+        instant: BackupInstant,
+    },
+    /// Give this standby a backup's change record.
+    ChangeRecord {
+        copy: Arc<LocalCopy>,
+        id: BackupId,
         position: Position,
     },
 }
@@ -135,21 +142,25 @@ impl PeerAuthorizer {
                     .then_some(Grant::Fetch { copy, epoch })
                     .ok_or(refusal);
             }
-            PeerRequest::Backup { from, id, position } => {
-                let requested = |record: &DiskRecord| {
-                    let is_standby = record.role(copy.id()) == Some(Role::Standby);
-                    let backup = record.backup(id).cloned();
-                    (backup.filter(|backup| backup.state == BackupState::Beginning))
-                        .filter(|_| is_standby && is_owner(peer, from, record))
+            PeerRequest::Backup {
+                from,
+                id,
+                ref instant,
+            } => {
+                let backup = self.find_backup(&disk, &copy, peer, from, id).await?;
+                let instant = instant.clone();
+                return match backup.state {
+                    BackupState::Beginning => Ok(Grant::Backup {
+                        copy,
+                        backup,
+                        instant,
+                    }),
+                    _ => Err(PeerResponse::Forbidden("the backup has an instant".into())),
                 };
-                let record = self.record(&disk, |record| requested(record).is_some());
-                let refusal = PeerResponse::Forbidden("the record asks for no such backup".into());
-                let backup = requested(&*record.await?).ok_or(refusal)?;
-                return Ok(Grant::Backup {
-                    copy,
-                    backup,
-                    position,
-                });
+            }
+            PeerRequest::ChangeRecord { from, id, position } => {
+                self.find_backup(&disk, &copy, peer, from, id).await?;
+                return Ok(Grant::ChangeRecord { copy, id, position });
             }
             PeerRequest::Template(ref name) => {
                 let new = self.check_new_disk(name, hello.disk, peer).await?;
@@ -199,6 +210,25 @@ impl PeerAuthorizer {
             && is_owner(peer, new.owner.copy, &new);
         let refusal = PeerResponse::Forbidden("the registry asks for no such copy".into());
         is_requested.then_some(new).ok_or(refusal)
+    }
+
+    /// Returns the backup `id`, if the record lists it, the caller as the owner and `copy` as a standby.
+    async fn find_backup(
+        &self,
+        disk: &Disk,
+        copy: &LocalCopy,
+        peer: Option<&Identity>,
+        from: CopyId,
+        id: BackupId,
+    ) -> Result<Backup, PeerResponse> {
+        let find = |record: &DiskRecord| {
+            let is_standby = record.role(copy.id()) == Some(Role::Standby);
+            (record.backup(id).cloned()).filter(|_| is_standby && is_owner(peer, from, record))
+        };
+        let record = self.record(disk, |record| find(record).is_some()).await?;
+        find(&record).ok_or(PeerResponse::Forbidden(
+            "the record asks for no such backup".into(),
+        ))
     }
 
     /// Tells a disk's owner whether the guest of an attachment to this host is running.

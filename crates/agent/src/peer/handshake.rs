@@ -15,8 +15,8 @@ use socket2::SockRef;
 use tidewater_mirror::LaneId;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
-    AttachmentNumber, BackupId, CopyId, CopyLocation, DiskId, DiskName, Epoch, Gaps, HostName,
-    Position, Requester,
+    AttachmentNumber, BackupId, CopyId, CopyLocation, CutId, DiskId, DiskName, Epoch, Gaps,
+    HostName, Position, Requester,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_version::Version;
@@ -91,13 +91,34 @@ pub enum PeerRequest {
         from: CopyId,
         /// The backup.
         id: BackupId,
-        /// The standby's snapshot must be at this position or later.
+        /// Which instant the standby is to export.
+        instant: BackupInstant,
+    },
+    /// An owner offers its standby the change record of a backup that the disk's record lists.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    ChangeRecord {
+        /// The owner's copy.
+        from: CopyId,
+        /// The backup.
+        id: BackupId,
+        /// A position in the owner's epoch that covers every write in the backup.
         position: Position,
     },
     /// The host that is making this new disk wants the owner of its template to serve one instant of
     /// that, as NBD.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Template(DiskName),
+}
+
+/// The instant that a standby is to export for a backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BackupInstant {
+    /// A recovery point of its own, at this position or later.
+    Own(Position),
+    /// A common point of its VM, in which each of these disks is at its position or later.
+    Common(Vec<(DiskId, Position)>),
+    /// The common point that another standby of its VM has opened for the backup.
+    Held(CutId),
 }
 
 /// What an owner tells a replica about the disk's history, as it opens a stream.
@@ -160,7 +181,7 @@ pub enum PeerResponse {
     },
     /// Whether the guest is known to be running.
     IsGuestRunning(bool),
-    /// The standby takes part in the backup.
+    /// The standby takes part in the backup, or takes its change record.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Backup,
     /// The owner serves one instant of its disk.

@@ -68,9 +68,12 @@ async fn serve_grant(connection: Connection, grant: Grant, host: &Host) -> io::R
         Grant::Backup {
             copy,
             backup,
-            position,
-        } => copy::export_for_owner(copy, &backup, position, connection).await,
+            instant,
+        } => copy::export_for_owner(copy, &backup, instant, connection).await,
         Grant::Template { copy, new } => copy::lend_template(copy, new, connection).await,
+        Grant::ChangeRecord { copy, id, position } => {
+            copy::take_change_record(copy, id, position, connection).await
+        }
         Grant::Fetch { copy, epoch } => copy::lend_point(copy, epoch, connection).await,
     }
 }

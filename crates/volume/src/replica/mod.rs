@@ -15,6 +15,7 @@
 //! The standbys of a VM that is protected as a unit also keep an older instant that they all have, as
 //! [`pins`]. A [`StandbyGroup`] moves that instant on, and opens it for readers.
 
+mod change_log;
 mod early;
 mod group;
 mod journal;
@@ -23,6 +24,7 @@ mod snapshot;
 mod spill;
 mod standby;
 
+pub use change_log::StandbyChanges;
 pub use early::EarlyWrites;
 pub use group::{CommonPoint, StandbyGroup};
 pub(crate) use snapshot::CopyOnWriteImage;

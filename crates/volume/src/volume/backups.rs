@@ -23,12 +23,15 @@ use tidewater_ownership::{BackupId, Position};
 
 use super::Volume;
 use crate::error::VolumeError;
-use crate::replica::SnapshotReader;
-use crate::tracking::{ResumeState, Tracker};
+use crate::replica::{SnapshotReader, StandbyChanges};
+use crate::tracking::{PeerTracker, ResumeState, Tracker};
 use crate::units::{BlockBitmap, BlockRange, ByteRange, PackedBlocks, block_count, overlap};
 
 /// A change record is confirmed by completing this checkpoint, which covers no blocks.
 const CONFIRMED: u64 = 1;
+/// The largest record that a new owner takes over from its time as a standby. It is enough for any changes
+/// to 1 TiB, and fits in one entry of the intent log. The guest waits while that entry is written.
+const ADOPTED_BYTES_MAX: usize = 33 << 20;
 /// Bounds the size of one reply. The client asks again for the rest of its range.
 const CHANGED_RUNS_MAX: usize = 1024;
 
@@ -68,10 +71,7 @@ impl Volume {
     /// Returns the blocks that have been written since backup `id`, in parts of bounded size, or `None`
     /// if they are not known. Staged writes are left out. It blocks.
     pub fn changes_since(&self, id: BackupId) -> Option<Vec<PackedBlocks>> {
-        let record = self.tracker()?.peer_tracker(id.as_peer())?;
-        if record.backlog().resume_state().durable_checkpoint != CONFIRMED {
-            return None;
-        }
+        let record = self.confirmed_record(id)?;
         // Writes to the blocks by which the disk has grown are not recorded.
         let grown = record.backlog().unscanned();
         let mut parts = Vec::from_iter((!grown.is_empty()).then(|| vec![grown].into()));
@@ -80,6 +80,50 @@ impl Volume {
             parts.push(record.backlog().snapshot_part(&mut rest));
         }
         Some(parts)
+    }
+
+    /// Returns whether [`Volume::changes_since`] knows the changes since backup `id`. It blocks.
+    pub fn has_change_record(&self, id: BackupId) -> bool {
+        self.confirmed_record(id).is_some()
+    }
+
+    fn confirmed_record(&self, id: BackupId) -> Option<Arc<PeerTracker>> {
+        let record = self.tracker()?.peer_tracker(id.as_peer())?;
+        let checkpoint = record.backlog().resume_state().durable_checkpoint;
+        (checkpoint == CONFIRMED).then_some(record)
+    }
+
+    /// Prepares a copy that has won an epoch to be written by a guest. The change records that it kept as a
+    /// standby become an owner's, unless a cutover has brought those. It blocks.
+    pub fn become_owner(&self) -> io::Result<()> {
+        self.replica.become_owner()?;
+        for record in self.replica.change_records() {
+            if !self.has_change_record(record.id)
+                && let Err(error) = self.adopt(&record)
+            {
+                tracing::warn!(%error, "cannot take a backup's change record over");
+            }
+        }
+        // They would miss the guest's writes.
+        self.replica.discard_change_records()
+    }
+
+    fn adopt(&self, record: &StandbyChanges) -> io::Result<()> {
+        let disk = record.blocks.whole_disk();
+        let changed = record.pack(disk);
+        if changed.len_bytes() > ADOPTED_BYTES_MAX {
+            let bytes = changed.len_bytes();
+            return Err(VolumeError::RecordTooLarge { bytes }.into());
+        }
+        let resume_state = ResumeState {
+            durable_checkpoint: CONFIRMED,
+            durable_cursor: disk.end,
+            ..ResumeState::new(record.id.as_peer(), self.directory.salt()?, false)
+        };
+        self.track(|tracker| {
+            tracker.sync_image()?;
+            tracker.reset_peer_tracker(resume_state, changed).map(drop)
+        })
     }
 
     /// Opens a reader of this owner's disk as it is now. Each block that the guest overwrites is first

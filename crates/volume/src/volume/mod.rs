@@ -168,6 +168,9 @@ impl Volume {
         let (image, is_image_rolled_back) =
             image_file::open(&*directory, &identity, &state, doubt.evidence())?;
         let replica = Replica::recover(&directory, &state, &image)?;
+        if doubt.evidence() == FileEvidence::Replaced || is_image_rolled_back {
+            replica.discard_change_records()?;
+        }
         if replica.point().is_none()
             && state.get().epochs.won == Epoch::UNINITIALIZED
             && let Err(error) = open_seed(&*directory, &replica)

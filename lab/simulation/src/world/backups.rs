@@ -5,17 +5,20 @@ use std::sync::Arc;
 
 use tidewater_device::SECTOR_BYTES;
 use tidewater_ownership::{BackupChange, BackupId, Change, Event, Position};
-use tidewater_volume::{BLOCK_BYTES, BlockRange, Volume};
+use tidewater_volume::{BLOCK_BYTES, BlockRange, StandbyChanges, Volume};
 
 use super::{Peer, Snapshot, World};
+use crate::disk::{Fault, index};
 use crate::guest::{Stamps, expect_equal};
 use crate::random::any;
+use crate::tolerate;
 
 /// The backups of a history.
 #[derive(Debug, Default)]
 pub(crate) struct Backups {
     taken: Vec<Taken>,
     under_way: Option<UnderWay>,
+    sharing: Option<Sharing>,
 }
 
 /// A backup that an operator has been given.
@@ -38,6 +41,16 @@ struct UnderWay {
     position: Position,
     /// What its snapshot holds, once that is open.
     content: Option<Stamps>,
+}
+
+/// A change record that the standby has begun, and has not confirmed yet.
+#[derive(Debug)]
+struct Sharing {
+    id: BackupId,
+    /// The processes of the owner and of the standby.
+    agents: [u64; 2],
+    record: Arc<StandbyChanges>,
+    has_owners_blocks: bool,
 }
 
 impl Backups {
@@ -78,10 +91,7 @@ impl Taken {
         let restored = (0..).zip(content).map(|(sector, stamp)| {
             match listed.contains(&(sector * SECTOR_BYTES / BLOCK_BYTES)) {
                 true => *stamp,
-                false => self
-                    .content
-                    .get(crate::disk::index(sector))
-                    .map_or(0, |old| *old),
+                false => self.content.get(index(sector)).map_or(0, |old| *old),
             }
         });
         let restored = Vec::from_iter(restored);
@@ -204,6 +214,66 @@ impl World {
             written: BTreeSet::new(),
             unflushed: BTreeSet::new(),
         });
+    }
+
+    /// Takes the next step in giving the standby a change record for one of the latest backups.
+    pub fn step_sharing(&mut self) {
+        let (owner, standby) = (&self.owner, &self.peers[Peer::Standby as usize]);
+        let agents = [owner.agent.id, standby.agent.id];
+        let replica = standby.volume.replica();
+        let sharing = self.backups.sharing.take();
+        self.backups.sharing = match sharing.filter(|it| it.agents == agents) {
+            _ if owner.has_failed() || standby.has_failed() => None,
+            None => {
+                let latest = self.backups.taken.iter().rev().take(3).map(|it| it.id);
+                let id = fastrand::choice(Vec::from_iter(latest));
+                id.filter(|id| owner.volume.has_change_record(*id))
+                    .and_then(|id| {
+                        let begun = replica.begin_change_record(id, owner.volume.sent_position());
+                        Some(Sharing {
+                            id,
+                            agents,
+                            record: begun.ok()??,
+                            has_owners_blocks: false,
+                        })
+                    })
+            }
+            Some(sharing) if sharing.has_owners_blocks => {
+                return tolerate(replica.confirm_change_record(&sharing.record));
+            }
+            Some(sharing) => {
+                let applied = owner.volume.apply_staged().ok();
+                applied
+                    .and_then(|()| owner.volume.changes_since(sharing.id))
+                    .map(|parts| {
+                        parts.iter().for_each(|part| sharing.record.add(part));
+                        Sharing {
+                            has_owners_blocks: true,
+                            ..sharing
+                        }
+                    })
+            }
+        };
+    }
+
+    /// Has the standby take the disk alone, from whichever point it has, and checks its change records.
+    /// Returns the blocks that it would mark since the latest backup. This ends the history.
+    pub fn changes_after_failover(&mut self) -> Option<Vec<u64>> {
+        self.streams = [None, None];
+        let standby = &mut self.peers[Peer::Standby as usize];
+        standby.disk.crash(any(&[Fault::Kill, Fault::PowerCut]));
+        let mut is_first = true;
+        standby.restart(self.has_faults, |volume| {
+            if is_first {
+                volume.track_only(&[])?;
+                is_first = false;
+            }
+            volume.become_owner()
+        });
+        let content = standby.image();
+        let listed = (self.backups.taken.iter())
+            .map(|backup| backup.expect_differences_listed(&standby.volume, &content));
+        Some(Vec::from_iter(Vec::from_iter(listed).pop()??))
     }
 
     /// Reverts the owner's device to `snapshot`, and checks that any change record which it then offers

@@ -1,14 +1,17 @@
 //! Takes the instants of backups, and keeps them for their exports.
 //!
 //! The disk's owner leads ([`owner`]), because it keeps the change records. It has its standby take the
-//! snapshot if that can be done within a few seconds ([`standby`]), and otherwise takes one itself.
+//! snapshot if that can be done within a few seconds ([`snapshots`]), and otherwise takes one itself.
 //! `tidewater_volume::Volume::begin_change_record` and its module say why the steps are in their order.
+//! A sync standby is also given change records of its own ([`sharing`]).
 //!
 //! A snapshot lives only in this process. If the agent restarts or the copy is closed, the backup has been
 //! given up, and its export is refused. The change records are not affected.
 
+mod exchange;
 mod owner;
-mod standby;
+mod sharing;
+mod snapshots;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,7 +22,9 @@ use tidewater_ownership::{Backup, BackupId, BackupName, DiskName};
 use tidewater_volume::{ChangedBlocks, SnapshotReader, unblock};
 
 pub(crate) use self::owner::begin_backup;
-pub(crate) use self::standby::export_for_owner;
+pub(super) use self::sharing::keep_shared;
+pub(crate) use self::sharing::take_change_record;
+pub(crate) use self::snapshots::export_for_owner;
 use super::handle::LocalCopy;
 use crate::context::CachedRecord;
 

@@ -11,7 +11,7 @@ use tidewater_volume::{BlockRange, ChangedBlocks, PackedBlocks, Volume, block_co
 use tokio::time::timeout;
 
 use super::BackupError;
-use super::standby::StandbySnapshot;
+use super::snapshots::StandbySnapshot;
 use crate::copy::handle::LocalCopy;
 
 /// How long an owner may take to learn of a backup and to be serving. It is a judgement, which allows for
@@ -42,15 +42,24 @@ pub(crate) async fn begin_backup(
     id: BackupId,
 ) -> Result<Vec<BackupExport>, BackupError> {
     let disks = try_join_all(owners.into_iter().map(|copy| Begun::start(copy, id))).await?;
-    if let [disk] = &disks[..]
-        && let Some(standby) = disk.standby()
-    {
-        match StandbySnapshot::open(disk, standby).await {
-            Ok(snapshot) => return Ok(vec![disk.export_from_standby(standby, snapshot).await?]),
+    if can_use_standbys(&disks) {
+        match StandbySnapshot::open_all(&disks).await {
+            Ok(snapshots) => {
+                let exports = disks.iter().zip(snapshots);
+                return try_join_all(exports.map(|(disk, it)| disk.export_from_standby(it))).await;
+            }
             Err(error) => tracing::warn!(%error, "a backup comes from the owner instead"),
         }
     }
     export_from_owners(&disks).await
+}
+
+/// Returns whether the standbys of `disks` can show one instant of them. Several need a common point.
+fn can_use_standbys(disks: &[Begun]) -> bool {
+    let shares_points = |disk: &Begun| {
+        (disks.iter()).all(|other| disk.record.protected_with.contains(&other.record.id))
+    };
+    (disks.iter()).all(|disk| disk.standby().is_some() && (disks.len() == 1 || shares_points(disk)))
 }
 
 async fn export_from_owners(disks: &[Begun]) -> Result<Vec<BackupExport>, BackupError> {
@@ -104,7 +113,7 @@ impl Begun {
     }
 
     /// Returns the disk's standby, unless a verification has found it to differ from the owner.
-    fn standby(&self) -> Option<&CopyLocation> {
+    pub(super) fn standby(&self) -> Option<&CopyLocation> {
         let standby = &self.record.standby.as_ref()?.location;
         let mut differences = self.record.differences.iter();
         (differences.all(|difference| difference.replica != *standby)).then_some(standby)
@@ -112,13 +121,12 @@ impl Begun {
 
     async fn export_from_standby(
         &self,
-        standby: &CopyLocation,
-        snapshot: StandbySnapshot,
+        mut snapshot: StandbySnapshot,
     ) -> Result<BackupExport, BackupError> {
         let changes = self.confirm(snapshot.size_bytes()).await?;
         let changed_bytes = snapshot.export(&changes.parts).await?;
         Ok(BackupExport {
-            exporter: standby.clone(),
+            exporter: snapshot.standby,
             changed_bytes: changes.are_known.then_some(changed_bytes),
         })
     }

@@ -1,5 +1,6 @@
 //! Routes a stream's writes to the image, the journal or the spill.
 
+mod changes;
 mod cuts;
 mod fold;
 mod points;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ownership::{Epoch, Position};
 
+use super::change_log::ChangeLog;
 use super::early::EARLY_FILE;
 use super::journal::{JOURNAL_FILES, Journal, Segment};
 use super::pins::{PinnedCuts, Pins};
@@ -28,7 +30,7 @@ use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
 use crate::storage::Directory;
-use crate::units::{BlockRange, ByteRange};
+use crate::units::{BlockRange, ByteRange, block_count};
 use crate::write_op::WriteOp;
 
 /// A replica stops at least this far short of a full file system, so that it can finish applying a
@@ -65,6 +67,7 @@ pub struct Replica {
     /// Set when damaged staging has been dropped, until the next stream begins. A stream that is
     /// running has had those writes acknowledged, and would never send them again.
     has_dropped_damage: AtomicBool,
+    had_change_records: bool,
     /// Whether there may be a file that lists early writes.
     has_early_file: AtomicBool,
     /// An older image of the disk, from which this copy may read matching blocks. It is never
@@ -87,6 +90,7 @@ struct Points {
 struct Folder {
     image: CopyOnWriteImage,
     pins: Pins,
+    changes: ChangeLog,
     /// The journal's segment that was last being folded. Having it here saves waiting for `inner`,
     /// which a busy stream holds nearly all the time.
     segment: Option<Arc<Segment>>,
@@ -98,9 +102,11 @@ struct Folder {
 }
 
 impl Folder {
-    /// Applies staged `writes` to the image, once the pins have saved what those overwrite.
+    /// Applies staged `writes` to the image, once the pins have saved what those overwrite, and the change
+    /// records list them.
     fn apply_all(&mut self, writes: &[WriteOp]) -> io::Result<()> {
         self.pins.save(writes)?;
+        self.changes.prepare_for(writes)?;
         self.image.apply_all(writes)
     }
 }
@@ -130,13 +136,16 @@ impl Replica {
     ) -> io::Result<Self> {
         let pinned_cuts = PinnedCuts::default();
         let pins = Pins::new(directory, image, &pinned_cuts);
+        let changes = ChangeLog::open(directory, block_count(image.size_bytes()))?;
         let replica = Self {
+            had_change_records: !changes.records().is_empty(),
             directory: Arc::clone(directory),
             state: Arc::clone(state),
             image: Arc::clone(image),
             folder: Mutex::new(Folder {
                 image: CopyOnWriteImage::new(image),
                 pins,
+                changes,
                 segment: None,
                 is_given_up: false,
                 expects_cutover: false,
@@ -237,6 +246,8 @@ impl Replica {
     /// effect. If it then started as the owner from position zero, its replicas would take that for
     /// a rollback.
     pub fn forget_checkpoint(&self) -> io::Result<()> {
+        // A comparison by hash leaves out the blocks that were written with the data that they had.
+        self.discard_change_records()?;
         // The image may come from an earlier copy whose sync failed. Pages that were never written
         // look clean, and would compare equal.
         self.image.file().evict(0..self.image.size_bytes());
@@ -434,7 +445,7 @@ impl Replica {
 
     /// Prepares the image to be written by a guest. This waits for a write that was admitted before
     /// the copy won its epoch, disconnects the snapshot readers, and drops an unfinished catch-up.
-    pub fn become_owner(&self) -> io::Result<()> {
+    pub(crate) fn become_owner(&self) -> io::Result<()> {
         self.disconnect_readers();
         let folder = &mut *self.folder.lock();
         let inner = &mut *self.inner.lock();

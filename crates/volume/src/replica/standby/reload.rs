@@ -37,6 +37,7 @@ impl Replica {
         if point.is_none() {
             // Such a copy's stream writes straight into its image.
             folder.pins.discard_all()?;
+            folder.changes.discard_all()?;
         }
         let applied = match area {
             StagingArea::Journal(journal) => self.empty_journal(folder, journal),
@@ -60,6 +61,7 @@ impl Replica {
                         .image
                         .disconnect_all("the standby's files are damaged");
                     folder.pins.discard_all()?;
+                    folder.changes.discard_all()?;
                 }
                 self.state.update(|state| {
                     state.checkpoint = None;

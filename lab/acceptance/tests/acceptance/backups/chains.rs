@@ -6,7 +6,9 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tidewater_rig::{Cluster, FileSystem, PowerLoss, Run, TIMEOUT, have_root, wait_for};
+use tidewater_rig::{
+    Cluster, FileSystem, PowerLoss, Run, TIMEOUT, have_root, wait_for, wait_until,
+};
 
 use super::{BLOCK_BYTES, BLOCKS, KnownDisk, every_block, index};
 use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts, with_cluster};
@@ -162,6 +164,36 @@ fn changes_are_recorded_exactly_through_restarts_and_an_evacuation(
     assert_eq!(disk.marked_since("idle", "differential")?, changed);
     assert_eq!(disk.marked_since("failed", "last")?, every_block());
     Ok(())
+}
+
+#[test]
+fn changes_are_recorded_through_one_failover_after_another() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "")?;
+        disk.marked_since("never", "0")?;
+        let mut changed = disk.change()?;
+        disk.protect("--to birch --sync")?;
+        for (number, [owner, standby]) in (1..).zip([["ash", "birch"], ["birch", "ash"]]) {
+            let (owner, standby) = (cluster.node(owner), cluster.node(standby));
+            wait_until("the standby to have the records", TIMEOUT, || {
+                Ok(owner.log()?.matches("a change record of its own").count() >= number)
+            })?;
+            changed.extend(disk.change()?);
+            standby.restart()?;
+            changed.extend(disk.change()?);
+            disk.await_standby()?;
+            owner.kill();
+            cluster.operate("standby promote db")?;
+            changed.extend(disk.change()?);
+            let (since, name) = ((number - 1).to_string(), number.to_string());
+            let marked = disk.marked_since(&since, &name)?;
+            // The standby's restart may have had some older blocks sent again.
+            assert!(marked.is_superset(&changed) && marked.len() <= 2 * changed.len());
+            changed = disk.change()?;
+            owner.start()?;
+        }
+        Ok(())
+    })
 }
 
 #[test]

@@ -70,6 +70,40 @@ fn the_disks_of_a_vm_without_standbys_are_backed_up_at_one_instant() -> Result<(
 }
 
 #[test]
+fn a_protected_vm_is_backed_up_from_a_common_point_of_its_standbys() -> Result<()> {
+    for mode in ["", "--sync"] {
+        with_cluster(|cluster| {
+            let disks = create_vm(cluster)?;
+            cluster.operate(&format!("vm protect shop --to cedar {mode}"))?;
+            disks.iter().try_for_each(KnownDisk::await_standby)?;
+            cluster.operate("backup begin --vm shop --name old")?;
+            let changed = disks.iter().map(KnownDisk::change);
+            let changed = changed.collect::<Result<Vec<_>>>()?;
+            let begun = cluster.operate("backup begin --vm shop --name new --since old")?;
+            for (index, disk) in disks.iter().enumerate() {
+                let export = Export::parse(&begun["disks"][index])?;
+                assert_eq!(export.host, "cedar");
+                export.ensure_holds(&disk.content())?;
+                assert_eq!(export.marked("old")?, changed[index]);
+            }
+            ensure_instants_under_load(cluster, &disks, "cedar")
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn standbys_without_a_common_point_leave_a_vm_to_its_owner() -> Result<()> {
+    with_cluster(|cluster| {
+        let disks = create_vm(cluster)?;
+        disks
+            .iter()
+            .try_for_each(|disk| disk.protect("--to cedar"))?;
+        ensure_instants_under_load(cluster, &disks, "ash")
+    })
+}
+
+#[test]
 fn a_vm_has_a_qcow2_chain_for_each_disk_and_must_be_on_one_host() -> Result<()> {
     with_cluster(|cluster| {
         let (disks, chain) = (create_vm(cluster)?, Chain::new(cluster));
