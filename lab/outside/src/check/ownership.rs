@@ -1,0 +1,112 @@
+//! Checks who may write, and what the controllers have said about that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_rig::{Disk, Move, MoveState};
+
+use crate::{
+    Claim, Record, Verdict,
+    record::{Action, Answer, Connection, Request, Span},
+};
+
+/// A host cannot count a guest that has only just connected, so a guest must be this old to make it unsafe.
+const COUNTED_GUEST_SECONDS: f64 = 3.0;
+
+fn views_by_disk(record: &Record) -> BTreeMap<&str, Vec<(Span, &Disk)>> {
+    let mut views = BTreeMap::<_, Vec<_>>::new();
+    for (span, disk) in &record.views {
+        views
+            .entry(disk.name.as_str())
+            .or_default()
+            .push((*span, disk));
+    }
+    views
+}
+
+fn acknowledged_writes(connection: &Connection) -> impl Iterator<Item = &Request> {
+    let requests = connection.requests.iter();
+    requests.filter(|it| matches!(it.action, Action::Write { .. }) && it.answer == Answer::Done)
+}
+
+pub(super) fn check_epochs(record: &Record, verdict: &mut Verdict) {
+    for (name, views) in views_by_disk(record) {
+        for (span, view) in &views {
+            let contradiction = views.iter().find(|(earlier, other)| {
+                other.epoch == view.epoch && other.owner != view.owner
+                    || other.epoch > view.epoch && earlier.end < span.start
+            });
+            verdict.test(Claim::EpochsOnlyRise, contradiction.is_none(), || {
+                let other = contradiction.map(|(span, it)| (span, it.epoch, &it.owner));
+                let (epoch, owner) = (view.epoch, &view.owner);
+                format!("{name} had epoch {epoch} on {owner} at {span:?}, against {other:?}")
+            });
+        }
+        let changes = views.windows(2).filter(|it| it[0].1.owner != it[1].1.owner);
+        let epochs = BTreeSet::from_iter(changes.map(|it| it[0].1.epoch.max(it[1].1.epoch)));
+        verdict.count("changes of owner", epochs.len());
+    }
+}
+
+/// Checks that no copy took a write between two views of one epoch that had another owner.
+pub(super) fn check_writers(record: &Record, verdict: &mut Verdict) {
+    let views = views_by_disk(record);
+    for connection in record.connections.iter().filter(|it| it.is_own_copy) {
+        let views = views[connection.disk.as_str()].iter();
+        for Request { span, .. } in acknowledged_writes(connection) {
+            let before = views.clone().filter(|(seen, _)| seen.end < span.start);
+            let after = views.clone().filter(|(seen, _)| seen.start > span.end);
+            if let Some((_, before)) = before.max_by_key(|(_, view)| view.epoch)
+                && after.map(|(_, view)| view.epoch).min() == Some(before.epoch)
+            {
+                let owner = &before.owner;
+                verdict.test(Claim::OnlyTheOwnerWrites, *owner == connection.host, || {
+                    format!("{} took a write at {span:?}, under {owner}", connection.uri)
+                });
+            }
+        }
+    }
+}
+
+/// Checks that no move has failed, and that none has changed after it had ended.
+pub(super) fn check_moves(record: &Record, verdict: &mut Verdict) {
+    let ending = |job: &Move| (job.state, job.to.clone(), job.bytes_sent, job.passes);
+    let mut endings = BTreeMap::new();
+    for (span, job) in record.moves.iter().filter(|(_, job)| job.state.is_final()) {
+        endings.entry(&job.id).or_insert((span.end, job));
+    }
+    for (id, (ended, job)) in endings {
+        let mut later =
+            (record.moves.iter()).filter(|(span, it)| it.id == *id && span.start > ended);
+        let changed = later.find(|(_, other)| ending(other) != ending(job));
+        let is_honest = changed.is_none() && job.state != MoveState::Failed;
+        verdict.test(Claim::MovesAreHonest, is_honest, || {
+            format!("{job:?} at {ended:.3}, and then {changed:?}")
+        });
+        verdict.count(&format!("moves {:?}", job.state).to_lowercase(), 1);
+    }
+}
+
+pub(super) fn check_fences(record: &Record, verdict: &mut Verdict) {
+    for (fenced, uri) in &record.fences {
+        let connections = record.connections.iter().filter(|it| it.uri == *uri);
+        let late = (connections.flat_map(acknowledged_writes)).find(|it| it.span.start > *fenced);
+        verdict.test(Claim::FencedGuestCannotWrite, late.is_none(), || {
+            format!("{uri} was fenced at {fenced:.3}, and took {late:?}")
+        });
+    }
+}
+
+/// Checks that no guest had been writing through a host when it was called safe, and went on doing so.
+pub(super) fn check_safe_hosts(record: &Record, verdict: &mut Verdict) {
+    for (time, host) in &record.safe_hosts {
+        let mut connections = record.connections.iter().filter(|it| it.host == *host);
+        let guest = connections.find(|connection| {
+            let answered = || acknowledged_writes(connection).map(|write| write.span.end);
+            answered().any(|end| end < time - COUNTED_GUEST_SECONDS)
+                && answered().any(|end| end > *time)
+        });
+        verdict.test(Claim::SafeHostCanBePoweredOff, guest.is_none(), || {
+            format!("{:?} was in use at {time:.3}", guest.map(|it| &it.uri))
+        });
+    }
+}

@@ -1,0 +1,41 @@
+//! Hosts that return with an old or an empty device, one at a time, in the cases that lose no data.
+
+use anyhow::Result;
+
+use crate::{
+    faults::Fault,
+    trial::{Trial, host_besides, pick, sleep_ms},
+};
+
+/// The victim is the owner of the disk with a sync standby, or the host of either standby. It never owns
+/// the other disk, which would then rightly be unavailable.
+pub(super) fn round(trial: &Trial, disks: &[&str]) -> Result<()> {
+    let [sync_owner, sync_standby] = trial.hosts_of("sync")?;
+    let [async_owner, async_standby] = trial.hosts_of("async")?;
+    let victim = pick(&[&sync_owner, &sync_standby, &async_standby]);
+    if *victim == async_owner {
+        let to = host_besides(&[victim, &async_standby]);
+        trial.insist(&format!("move start async --to {to} --wait"))?;
+    }
+    let take_snapshot = || trial.cluster.node(victim).snapshot_device();
+    let snapshot = (fastrand::u8(..3) > 0).then(take_snapshot).transpose()?;
+    sleep_ms(1000..9000);
+    // Taking the snapshot may have held a standby up.
+    trial.await_recovery(disks)?;
+
+    trial.replace_device(victim, snapshot.as_ref())?;
+    let others: [&str; 4] = [&sync_owner, &sync_standby, &async_owner, &async_standby];
+    if fastrand::bool() {
+        trial.inflict(
+            pick(&[Fault::Kill, Fault::Pause, Fault::Isolate]),
+            pick(&others),
+        )?;
+    }
+    if fastrand::u8(..3) == 0 {
+        trial.harm_control_plane()?;
+    }
+    // The victim returns first, and must answer nothing until those who know better are back.
+    trial.cluster.node(victim).start()?;
+    sleep_ms(1000..4000);
+    trial.heal()
+}
