@@ -61,7 +61,8 @@ copy would break the command that its alert recommends, for what may be the only
 whether a copy may have been overtaken. Such a copy is refused unless it is kept, and otherwise the answer has `may_be_overtaken`.
 
 The torture rig does not check such an image, just as it does not check one with `is_unfinished`. The excuse needs that flag, a stale copy
-that was asked for by name, and a promotion or forced start in the disk's history. It is wider than the fault, because the controller cannot
+that was asked for by name, and a promotion or forced start at a time when that copy's host had the disk. At first any promotion in the disk's history
+would do, and nearly every disk has one. The excuse is still a little wider than the fault, because the controller cannot
 tell whether the copy really took a late write. Without the flag, the rig demands a point as before.
 
 ## The `NoRecovery` in the same run was the rig's

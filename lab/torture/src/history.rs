@@ -537,8 +537,23 @@ impl DiskHistory {
         let first_request = connection.requests.first();
         self.commands.iter().any(|command| {
             command.order == Order::ForceStart
+                && !matches!(command.outcome, Outcome::Refused(_))
                 && command.span.start >= written_off
                 && first_request.is_some_and(|first| first.span.start >= command.span.start)
+        })
+    }
+
+    /// Whether a promotion may have taken the disk from `host`, which then owned it or was about to.
+    pub fn was_promoted_over(&self, host: &str) -> bool {
+        self.promotions().any(|promotion| {
+            let views = self.views.iter();
+            let earlier = views.clone().filter(|it| it.span.end < promotion.start);
+            let during = views.filter(|it| it.span.overlaps(promotion));
+            let copies = during
+                .chain(earlier.max_by_key(|view| view.span.start))
+                .flat_map(|view| &view.value.copies);
+            (copies.filter(|copy| copy.host == host))
+                .any(|copy| matches!(copy.role, CopyRole::Owner | CopyRole::Incoming))
         })
     }
 

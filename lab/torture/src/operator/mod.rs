@@ -320,9 +320,9 @@ impl Operator<'_> {
         // Two kinds of kept copy are no point of the disk, and the command must say so: a move's
         // destination, and an owner that a promotion has overtaken. Only a stale copy that was
         // asked for by name has those excuses.
-        let was_promoted = self
-            .harness
-            .record(&view.name, |history| history.promotions().next().is_some());
+        let was_promoted = stale.is_some_and(|copy| {
+            (self.harness).record(&view.name, |history| history.was_promoted_over(&copy.host))
+        });
         let is_excused = stale.is_some()
             && made.other.get("recovered_from").is_some_and(|source| {
                 let is_overtaken = was_promoted && source["may_be_overtaken"] == true;

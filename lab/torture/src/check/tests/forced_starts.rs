@@ -66,3 +66,14 @@ fn a_guest_from_before_the_start_may_not_write_on_top_of_a_loss() {
     assert_eq!(after_a_loss(writer, image), [InconsistentPoint]);
     assert_eq!(after_a_loss(waiter, image), [InconsistentPoint]);
 }
+
+#[test]
+fn a_start_that_was_refused_excuses_no_guest() {
+    let writer = |scenario: &mut Scenario| {
+        scenario.order(Order::ForceStart, Outcome::Refused(String::new()));
+        let guest = scenario.open("birch", Follow);
+        write_late(scenario, guest);
+    };
+    let found = after_a_loss(writer, [Zero, Zero, Stamp(2)]);
+    assert_eq!(found, [InconsistentPoint]);
+}
