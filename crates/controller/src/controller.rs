@@ -10,9 +10,8 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
 use jiff::Timestamp;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_api::Disk;
@@ -31,7 +30,10 @@ use crate::fleet::UP_SECONDS;
 use crate::followers::Followers;
 use crate::inbox::Inbox;
 use crate::relay::Relay;
-use crate::store::{Generation, Incompatible, RegistryUpdate, RequestEntry, Store};
+use crate::state_lock::StateLock;
+use crate::store::{
+    COMMITS_AT_ONCE, Generation, Incompatible, RegistryUpdate, RequestEntry, Store,
+};
 use crate::{assess, decide, render};
 
 /// How long a request waits for the catalog to catch up with the registry before its client is told
@@ -53,9 +55,6 @@ const CROWDED_LOOK_INTERVAL_MAX: Duration = Duration::from_millis(500);
 /// How often a request is decided again after a conflict before its client is told to try again.
 /// The value is only a bound, and was not tuned.
 pub(crate) const CONFLICTS_MAX: usize = 32;
-/// How many transactions one batch of updates, or all claims together, may have in flight. The
-/// value is a judgement, and was not measured.
-const COMMITS_AT_ONCE: usize = 64;
 
 /// One controller process: its configuration, its connection to the registry, and its [`State`].
 ///
@@ -73,7 +72,7 @@ pub(crate) struct Controller {
     pub relay: Relay,
     /// When the latest check of [`Controller::catch_up_together`] began, and its result.
     pub last_catch_up: tokio::sync::Mutex<Option<(Instant, ApiResult<()>)>>,
-    pub state: RwLock<State>,
+    pub state: StateLock,
     /// The revision of the registry that the catalog has reached. It is `None` before the first
     /// load, and from when the store has started cold until the catalog has been loaded again.
     pub cached_revision: watch::Sender<Option<Revision>>,
@@ -151,7 +150,7 @@ impl Controller {
             peers: tidewater_api::wire::http_client(&security),
             relay: Relay::new(&security),
             last_catch_up: tokio::sync::Mutex::default(),
-            state: RwLock::new(State::new(security.is_tls(), config.waive_after)),
+            state: StateLock::new(State::new(security.is_tls(), config.waive_after)),
             config,
             security,
             address,
@@ -243,17 +242,14 @@ impl Controller {
                 !decide::awaits_last_report(cluster, only)
             })
             .await;
-            let seen = self.read(|cluster| {
-                let unstored = decide::finalize_stats(cluster, only);
-                if unstored.is_empty() {
-                    Ok(look(cluster))
-                } else {
-                    Err(unstored)
-                }
-            });
-            match seen {
-                Ok(answer) => return answer,
-                Err(unstored) => self.commit_all(unstored, "controller").await?,
+            // The answer has the very figures that are then stored. In a large evacuation, a later look
+            // would find that further moves have ended.
+            let (answer, unstored) =
+                self.read(|cluster| (look(cluster), decide::finalize_stats(cluster, only)));
+            let stored = self.store.commit_all(unstored, "controller").await?;
+            self.reach(stored.latest).await?;
+            if stored.conflicts == 0 {
+                return answer;
             }
             self.catch_up().await?;
         }
@@ -335,20 +331,11 @@ impl Controller {
         ))
     }
 
-    /// Commits each update separately, and waits until the catalog contains them. An update that
+    /// Commits the updates in any order, and waits until the catalog contains them. An update that
     /// conflicts is dropped, and the caller's next round decides it again. `by` is for the log.
     pub(crate) async fn commit_all(&self, updates: Vec<RegistryUpdate>, by: &str) -> ApiResult<()> {
-        let commits: Vec<_> = updates
-            .into_iter()
-            .map(|update| self.store.commit(update, by))
-            .collect();
-        let outcomes = stream::iter(commits)
-            .buffer_unordered(COMMITS_AT_ONCE)
-            .collect::<Vec<_>>()
-            .await;
-        let revisions = outcomes.into_iter().collect::<ApiResult<Vec<_>>>()?;
-        self.reach(revisions.into_iter().flatten().max().unwrap_or_default())
-            .await
+        let stored = self.store.commit_all(updates, by).await?;
+        self.reach(stored.latest).await
     }
 
     /// Polls the cluster until `look` returns something. The caller must bound the wait.

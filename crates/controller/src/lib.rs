@@ -41,6 +41,7 @@ mod reading;
 mod relay;
 mod render;
 mod roll_call;
+mod state_lock;
 mod store;
 mod tasks;
 

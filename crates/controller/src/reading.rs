@@ -1,8 +1,6 @@
 //! The ways to read a controller's state, which keep a large fleet's scans from delaying one another
 //! and the requests about single disks. `journal/scale.md` has the measurements.
 
-use std::panic::Location;
-
 use tidewater_ownership::{DiskId, DiskName, DiskRecord, HostName};
 use tokio::time::Instant;
 
@@ -14,29 +12,21 @@ use crate::store::{Entry, Generation, HEAD, NameEntry};
 /// How many hosts or standbys are scanned in one hold of the lock, which takes up to a millisecond.
 /// Checking 5,000 standbys in one hold took 20 ms, and delayed every report and reader (`journal/scale.md`).
 const ITEMS_PER_HOLD: usize = 256;
-/// A reader that holds the lock for longer than this is logged.
-const LONG_HOLD_SECONDS: f64 = 0.005;
 
 impl Controller {
     /// Calls `look` with the cluster as this controller knows it now, under the read lock. The
     /// catalog may be slightly behind the registry.
     #[track_caller]
     pub(crate) fn read<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
-        let state = self.state.read();
-        let cluster = state.current();
-        let seen = look(&cluster);
-        let seconds = state.fleet.now() - cluster.now;
-        if seconds > LONG_HOLD_SECONDS {
-            tracing::debug!(seconds, by = %Location::caller(), "the state was locked for long");
-        }
-        seen
+        look(&self.state.read().current())
     }
 
     /// Like [`Controller::read`], for a look at one disk or one host that a guest or an operator is
     /// waiting for. It joins a long reader even if a writer is waiting for that reader. Such looks must
     /// be too short to overlap for long, or the writer would never get its turn.
+    #[track_caller]
     pub(crate) fn read_briefly<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
-        look(&self.state.read_recursive().current())
+        look(&self.state.read_briefly().current())
     }
 
     /// Calls `look` for one slice of `items` after another, and releases the lock between them. Every

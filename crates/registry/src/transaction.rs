@@ -85,16 +85,37 @@ impl Transaction {
         self
     }
 
-    /// Refuses a transaction that etcd could not run. Both stores call this, so that whatever works
-    /// on the embedded store also works on etcd.
-    pub(crate) fn validate(&self) -> Result<(), Error> {
-        let operations = self.conditions.len().max(self.writes.len());
+    /// Whether the two transactions fit into one, and are independent. That means that neither writes a
+    /// key which the other tests, or to which the other gives another value.
+    pub fn can_join(&self, other: &Self) -> bool {
+        let disturbs = |writer: &Self, reader: &Self| {
+            (reader.conditions.iter()).any(|(key, _)| writer.writes.contains_key(key))
+        };
+        let agrees = |(key, value)| self.writes.get(key).is_none_or(|own| own == value);
+        !disturbs(self, other)
+            && !disturbs(other, self)
+            && other.writes.iter().all(agrees)
+            && self.operations() + other.operations() <= Self::OPERATIONS_MAX
+            && self.bytes() + other.bytes() <= Self::BYTES_MAX
+    }
+
+    fn operations(&self) -> usize {
+        self.conditions.len().max(self.writes.len())
+    }
+
+    fn bytes(&self) -> usize {
         let condition_bytes = self.conditions.iter().map(|(key, _)| key.len());
         let write_bytes = self
             .writes
             .iter()
             .map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
-        let bytes: usize = condition_bytes.chain(write_bytes).sum();
+        condition_bytes.chain(write_bytes).sum()
+    }
+
+    /// Refuses a transaction that etcd could not run. Both stores call this, so that whatever works
+    /// on the embedded store also works on etcd.
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        let (operations, bytes) = (self.operations(), self.bytes());
         if operations > Self::OPERATIONS_MAX || bytes > Self::BYTES_MAX {
             return Err(Error::Refused(format!(
                 "a transaction of {operations} operations and {bytes} bytes is over the limit \
@@ -111,6 +132,40 @@ impl Transaction {
         {
             Some((key, _)) => Err(Error::Refused(format!("{key} cannot have version 0"))),
             None => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn creating(key: &str) -> Transaction {
+        let shared = Transaction::new().if_absent("generation").put("head", "");
+        shared.if_absent(key).put(key, "value")
+    }
+
+    #[test]
+    fn only_independent_transactions_can_be_joined() {
+        assert!(creating("a").can_join(&creating("b")));
+        assert!(!creating("a").can_join(&creating("a")));
+        assert!(!creating("a").can_join(&creating("b").if_absent("a")));
+        assert!(!creating("a").if_absent("b").can_join(&creating("b")));
+        assert!(!creating("a").can_join(&creating("b").delete("head")));
+    }
+
+    #[test]
+    fn joined_transactions_stay_within_the_limits() {
+        for value in [Bytes::new(), vec![0; 100_000].into()] {
+            let mut joined = Transaction::new();
+            for number in 0..200 {
+                let key = number.to_string();
+                let next = creating(&key).put(key, value.clone());
+                if joined.can_join(&next) {
+                    joined = joined.and(next);
+                }
+            }
+            assert!(joined.writes.len() > 10 && joined.validate().is_ok());
         }
     }
 }

@@ -19,7 +19,7 @@ use crate::clock;
 /// update with [`super::Store::commit`]. Every update also expects the generation and writes
 /// [`HEAD`].
 #[must_use]
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct RegistryUpdate {
     transaction: Transaction,
     /// The run of the store that the update was decided in, unless the update begins a generation.
@@ -29,7 +29,7 @@ pub(crate) struct RegistryUpdate {
 }
 
 /// A log line that describes one change, with the disk and the move that it concerns.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Note {
     pub text: String,
     pub disk: Option<String>,
@@ -83,6 +83,11 @@ impl RegistryUpdate {
         self.transaction = self.transaction.and(other.transaction);
         self.notes.extend(other.notes);
         self
+    }
+
+    /// Whether the two updates are independent, and fit into one transaction.
+    pub(super) fn can_join(&self, other: &Self) -> bool {
+        self.run == other.run && self.transaction.can_join(&other.transaction)
     }
 
     /// Adds a line to log once the update is committed.

@@ -9,6 +9,7 @@
 //! with each *run* of the store, which is to say whenever the store has started cold.
 
 mod backup;
+mod batches;
 mod catalog;
 mod compatibility;
 mod edit;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 pub(crate) use backup::Backup;
 pub use backup::{RestoreError, restore};
+pub(crate) use batches::COMMITS_AT_ONCE;
 pub(crate) use catalog::{Catalog, CatalogChange};
 use compatibility::DecodeError;
 pub use compatibility::Incompatible;

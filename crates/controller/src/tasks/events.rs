@@ -178,8 +178,13 @@ pub(super) fn announce_moves(controller: &Controller) {
         });
         changed.collect()
     });
+    if changed.is_empty() {
+        return;
+    }
+    let mut hold = controller.state.write();
     for id in changed {
-        let state = &mut *controller.state.write();
+        hold.take_turns();
+        let state = &mut *hold;
         // The move may have ended since, and that event must stay its last.
         let cluster = state.current();
         let under_way = (cluster.catalog.moves.get(&id)).and_then(|entry| cluster.under_way(entry));

@@ -4,16 +4,12 @@
 //! fleet would leave no thread to renew the leader's lease, and the controller would slow down just
 //! when it had fallen behind.
 
-use parking_lot::RwLockWriteGuard;
 use tidewater_api::agent::{Receipt, Report};
 use tidewater_ownership::HostName;
 
 use crate::cluster::State;
 use crate::controller::Controller;
 use crate::inbox::{IngestResult, WaitingReport};
-
-/// Waiting readers get a turn after this many reports, which take about a millisecond.
-const REPORTS_PER_HOLD: usize = 128;
 
 /// In a larger fleet, hosts with idle standbys report once a second and not twice. That halves the
 /// controllers' load, and adds up to half a second to an idle disk's lag (`journal/scale.md`).
@@ -25,15 +21,13 @@ pub(super) async fn run(controller: &Controller) {
         controller.inbox.arrived.notified().await;
         let mut state = controller.state.write();
         let waiting = std::mem::take(&mut *controller.inbox.waiting.lock());
-        for (count, waiting) in (1_usize..).zip(waiting) {
+        for waiting in waiting {
             let WaitingReport {
                 host,
                 report,
                 reply,
             } = waiting;
-            if count.is_multiple_of(REPORTS_PER_HOLD) {
-                RwLockWriteGuard::bump(&mut state);
-            }
+            state.take_turns();
             if reply
                 .send(receive(controller, &mut state, &host, report))
                 .is_err()

@@ -1,0 +1,99 @@
+//! Commits many updates, each of which succeeds or conflicts by itself.
+//!
+//! etcd commits about as many large transactions in a second as small ones, and an evacuation can begin
+//! with thousands of updates. So independent ones share a transaction (`journal/scale.md`).
+
+use futures_util::{StreamExt, stream};
+use tidewater_registry::Revision;
+
+use super::{RegistryUpdate, Store};
+use crate::failure::ApiResult;
+
+/// How many transactions one batch of updates, or all claims together, may have in flight. The
+/// value is a judgement, and was not measured.
+pub(crate) const COMMITS_AT_ONCE: usize = 64;
+
+/// What became of many updates.
+#[derive(Debug, Default)]
+pub(crate) struct Stored {
+    /// The latest revision that any of them made.
+    pub latest: Revision,
+    /// How many were dropped, because an entry that they expected had changed.
+    pub conflicts: usize,
+}
+
+/// Updates that share a transaction.
+struct Group {
+    joined: RegistryUpdate,
+    members: Vec<RegistryUpdate>,
+}
+
+impl Store {
+    /// Commits the updates in any order, and drops those that conflict.
+    pub(crate) async fn commit_all(
+        &self,
+        mut updates: Vec<RegistryUpdate>,
+        by: &str,
+    ) -> ApiResult<Stored> {
+        let mut stored = Stored::default();
+        if updates.len() > COMMITS_AT_ONCE {
+            let groups = group(std::mem::take(&mut updates)).into_iter();
+            let (joined, members): (Vec<_>, Vec<_>) =
+                groups.map(|group| (group.joined, group.members)).unzip();
+            for (revision, members) in self.commit_each(joined, by).await?.into_iter().zip(members)
+            {
+                match revision {
+                    Some(revision) => stored.latest = stored.latest.max(revision),
+                    // One member's conflict must not hold up the others.
+                    None => updates.extend(members),
+                }
+            }
+        }
+        for revision in self.commit_each(updates, by).await? {
+            match revision {
+                Some(revision) => stored.latest = stored.latest.max(revision),
+                None => stored.conflicts += 1,
+            }
+        }
+        Ok(stored)
+    }
+
+    /// Commits each update in a transaction of its own, and returns their results in order.
+    async fn commit_each(
+        &self,
+        updates: Vec<RegistryUpdate>,
+        by: &str,
+    ) -> ApiResult<Vec<Option<Revision>>> {
+        let commits = Vec::from_iter(updates.into_iter().map(|update| self.commit(update, by)));
+        let outcomes: Vec<_> = stream::iter(commits)
+            .buffered(COMMITS_AT_ONCE)
+            .collect()
+            .await;
+        outcomes.into_iter().collect()
+    }
+}
+
+/// Joins each update with those just before it, as far as that is possible.
+fn group(updates: Vec<RegistryUpdate>) -> Vec<Group> {
+    let mut groups = Vec::<Group>::new();
+    for update in updates {
+        let group = match groups.pop_if(|last| last.joined.can_join(&update)) {
+            Some(Group {
+                joined,
+                mut members,
+            }) => {
+                members.push(update.clone());
+                Group {
+                    joined: joined.and(update),
+                    members,
+                }
+            }
+            None => Group {
+                joined: update.clone(),
+                members: vec![update],
+            },
+        };
+        groups.push(group);
+    }
+    groups
+}
