@@ -58,8 +58,8 @@ pub(crate) const CONFLICTS_MAX: usize = 32;
 
 /// One controller process: its configuration, its connection to the registry, and its [`State`].
 ///
-/// The state's lock is never held across an `.await`. Holders must be brief, because a report that
-/// waits for the write lock makes most later readers wait too.
+/// The state's lock is never held across an `.await`. Holders must be brief, because every report
+/// waits for them.
 #[derive(Debug)]
 pub(crate) struct Controller {
     pub config: Config,

@@ -22,9 +22,7 @@ impl Controller {
     }
 
     /// Like [`Controller::read`], for a look at one disk or one host that a guest or an operator is
-    /// waiting for. It joins a long reader even if a writer is waiting for that reader. Such looks must
-    /// be too short to overlap for long, or the writer would never get its turn.
-    #[track_caller]
+    /// waiting for. It never waits for a scan, and must be too short to delay a writer.
     pub(crate) fn read_briefly<T>(&self, look: impl FnOnce(&Cluster) -> T) -> T {
         look(&self.state.read_briefly().current())
     }

@@ -58,7 +58,7 @@ pub fn init(directory: &Path) -> Result<(), Error> {
     describe(&mut request, name, AUTHORITY_VALIDITY);
     request.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     request.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-    let key = KeyPair::generate().map_err(failed)?;
+    let key = generate_key().map_err(failed)?;
     let certificate = request.self_signed(&key).map_err(failed)?;
     write_atomically(
         directory,
@@ -85,7 +85,7 @@ pub fn issue(
 ) -> Result<(), Error> {
     let request = request(role, name, addresses, validity)?;
     let (trusted, issuer) = load(authority)?;
-    let key = KeyPair::generate().map_err(|error| unissuable(name, error))?;
+    let key = generate_key().map_err(|error| unissuable(name, error))?;
     let certificate = request
         .signed_by(&key, &issuer)
         .map_err(|error| unissuable(name, error))?;
@@ -172,6 +172,12 @@ pub fn revocation_list(authority: &Path, revocations: &[Revocation]) -> Result<V
     let signed = list.signed_by(&load(authority)?.1);
     let signed = signed.map_err(|error| Error::unusable(authority, error))?;
     Ok(signed.der().to_vec())
+}
+
+/// Makes a key on the curve P-256. The library's default is P-384, whose handshakes cost several times
+/// as much, and every host reconnects when a controller dies (`journal/scale.md`).
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 /// Reads the authority's certificate, as PEM, and the key that signs for it.

@@ -1,8 +1,8 @@
 //! Passes the hosts' reports from a follower to the leader, many in one request.
 //!
 //! A request costs the leader far more than the report in it does, and 10,000 hosts send 20,000 reports
-//! a second. A follower therefore sends all the reports that are waiting together. It waits for nothing
-//! but its previous batch, so a small fleet's reports are not delayed.
+//! a second. A follower therefore sends all the reports that are waiting together. A report waits only if
+//! a batch has just left, so a small fleet's reports are hardly delayed.
 //!
 //! Only the usual case is handled here. A report that gets no receipt, for whatever reason, is then
 //! forwarded by itself like any other request, which registers its host or explains its refusal.
@@ -14,6 +14,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidewater_api::agent::Receipt;
@@ -36,10 +37,11 @@ pub(super) const PATH: &str = "/v1/relayed/report";
 /// the limit on a report's size.
 const BATCH_REPORTS_MAX: usize = 120;
 const REPORT_BYTES_MAX: usize = 64 << 10;
-/// How many batches may be on their way at once. With more, each would be smaller. It is a judgement.
-const BATCHES_AT_ONCE: usize = 2;
-/// The pause after a batch that had several reports and room for more, so that a large fleet's
-/// batches fill up. It is a judgement.
+/// How many batches may be on their way at once. With two, a follower fell behind whenever the leader
+/// answered slowly, and its hosts left it for the leader (`journal/scale.md`).
+const BATCHES_AT_ONCE: usize = 32;
+/// The pause after a batch that had room for more, so that a large fleet's batches fill up. It is a
+/// judgement.
 const GATHER_TIME: Duration = Duration::from_millis(5);
 
 /// One host's report, which the follower has authorized.
@@ -88,26 +90,27 @@ impl Outbox {
 
     /// Sends batches for as long as the controller runs.
     pub(super) async fn keep_sending(&self, controller: &Controller) {
-        join_all((0..BATCHES_AT_ONCE).map(|_| self.send_batches(controller))).await;
-    }
-
-    async fn send_batches(&self, controller: &Controller) {
-        loop {
-            let mut batch = Vec::new();
-            let mut receiver = self.receiver.lock().await;
-            receiver.recv_many(&mut batch, BATCH_REPORTS_MAX).await;
-            drop(receiver);
-            batch.retain(|(_, reply)| !reply.is_closed());
-            let (reports, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-            let receipts = send(controller, &reports).await.unwrap_or_default();
-            for (reply, receipt) in replies.into_iter().zip(receipts) {
-                // A host that has given up no longer wants its receipt.
-                receipt.map(|receipt| reply.send(receipt));
-            }
-            if (2..BATCH_REPORTS_MAX).contains(&reports.len()) {
+        let mut receiver = self.receiver.lock().await;
+        let batches = stream::unfold((&mut *receiver, false), |(receiver, had_room)| async move {
+            if had_room {
                 sleep(GATHER_TIME).await;
             }
-        }
+            let mut batch = Vec::new();
+            let count = receiver.recv_many(&mut batch, BATCH_REPORTS_MAX).await;
+            Some((batch, (receiver, count < BATCH_REPORTS_MAX)))
+        });
+        (batches.for_each_concurrent(BATCHES_AT_ONCE, |batch| deliver(controller, batch))).await;
+    }
+}
+
+/// Sends one batch, and passes each receipt to the request that waits for it.
+async fn deliver(controller: &Controller, mut batch: Vec<Waiting>) {
+    batch.retain(|(_, reply)| !reply.is_closed());
+    let (reports, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+    let receipts = send(controller, &reports).await.unwrap_or_default();
+    for (reply, receipt) in replies.into_iter().zip(receipts) {
+        // A host that has given up no longer wants its receipt.
+        receipt.map(|receipt| reply.send(receipt));
     }
 }
 

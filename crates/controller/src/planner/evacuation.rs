@@ -20,6 +20,9 @@ const FIRST_RANK: u64 = 1 << 62;
 /// No move is redirected until its destination has been silent for this long. The value is a
 /// judgement, meant to outlast an agent's restart.
 const REDIRECT_SECONDS_MIN: f64 = 10.0;
+/// The same, for a move that may only be crowded out. At a full queue, TCP was seen to leave one of
+/// several connections silent for 20 s (`journal/scale.md`).
+const CROWDED_REDIRECT_SECONDS_MIN: f64 = 60.0;
 /// How many disks' changes fit in one registry transaction. A VM with more disks moves in parts.
 const GROUP_MAX: usize = 24;
 
@@ -188,7 +191,9 @@ impl Round {
                 None if job.background => bytes_done / ASSUMED_UPLINK as f64,
                 None => job.seconds_admitted - job.silent_seconds,
             };
-            job.silent_seconds >= redo_seconds.max(REDIRECT_SECONDS_MIN)
+            let is_overdue = |seconds_min| job.silent_seconds >= redo_seconds.max(seconds_min);
+            is_overdue(CROWDED_REDIRECT_SECONDS_MIN)
+                || (is_overdue(REDIRECT_SECONDS_MIN) && !self.may_be_crowded_out(disk, job))
                 || self.sites.hosts.get(&job.to).is_none_or(|site| {
                     site.evacuating || (site.memory.is_some() && !site.can_run(&[disk]))
                 })
@@ -198,6 +203,18 @@ impl Round {
         {
             self.redirect(group, &to);
         }
+    }
+
+    /// Whether a silent move's destination is up, and the source's other moves use most of its link. They
+    /// may be the cause of the silence, and waiting then costs the evacuation nothing.
+    fn may_be_crowded_out(&self, disk: &Disk, job: &Job) -> bool {
+        let others = (self.disks.iter())
+            .filter(|other| other.owner == disk.owner && other.id != disk.id)
+            .filter_map(|other| Some(other.job.as_ref()?.bytes_per_second));
+        let used = others.fold(0, u64::saturating_add);
+        let uplink = (self.sites.hosts.get(&disk.owner)).and_then(|source| source.uplink);
+        self.sites.hosts.get(&job.to).is_some_and(|site| site.up)
+            && uplink.is_some_and(|uplink| used > uplink / 2)
     }
 
     /// Lets a group hand over once all its moves are ready and its machine has migrated, unless the

@@ -104,10 +104,11 @@ async fn load(controller: &Controller) -> Result<Watch, Interruption> {
     Ok(controller.store.registry.watch("", listing.revision))
 }
 
-/// Applies whole transactions in one hold of the lock, so that no reader sees part of one.
+/// Applies each transaction in one hold of the lock, so that no reader sees part of one.
 fn apply(controller: &Controller, changes: Changes) -> Result<(), Incompatible> {
     let mut state = controller.state.write();
     for transaction in changes.chunk_by(|change, next| change.revision == next.revision) {
+        state.take_turns();
         let applied = transaction.iter().filter_map(|change| {
             state
                 .catalog

@@ -148,6 +148,24 @@ fn a_destination_is_given_up_once_waiting_has_cost_as_much_as_starting_over() {
 }
 
 #[test]
+fn a_silent_move_waits_longer_for_a_destination_that_is_up_while_other_moves_fill_the_link() {
+    let is_redirected = |is_up: bool, others_rate: u64, silent_seconds: f64| {
+        let mut sites = sites(["s", "a", "b", "c"]);
+        let mut all = plan(sites.clone(), disks("s", 0..2)).disks;
+        all[1].job.as_mut().unwrap().bytes_per_second = others_rate;
+        let job = all[0].job.as_mut().unwrap();
+        job.silent_seconds = silent_seconds;
+        let before = job.to.clone();
+        sites.hosts.get_mut(&before).unwrap().up = is_up;
+        plan(sites, all).disks.remove(0).job.unwrap().to != before
+    };
+    assert!(!is_redirected(true, LINK, 59.0));
+    assert!(is_redirected(true, LINK, 60.0));
+    assert!(is_redirected(true, LINK / 10, 10.0));
+    assert!(is_redirected(false, LINK, 10.0));
+}
+
+#[test]
 fn no_host_is_promised_more_than_it_has_room_for() {
     let mut sites = sites(["s", "a"]);
     sites.hosts.get_mut(&host("a")).unwrap().free_bytes = 3 * TERABYTE;
