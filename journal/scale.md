@@ -120,3 +120,52 @@ every rack is capped, the grants still take their 12 ms.
 With 2,000 hosts and 16 MiB a disk it took 6.4 times the wire limit, where the model says 6.6, and
 the worst handoff took 49 ms. The 16.5 above had 4 MiB a disk, an overloaded machine and an older
 data path. Which of them mattered was not separated.
+
+## At 10,000 hosts
+
+**Problem.** The targets were a p99 of 50 ms for `disk show`, and planning within 10 s of the leader's death, with 200,000 disks and 3,000 moves.
+Before the first run that was recorded, hosts had been spread over the controllers, followers passed reports on in batches, scans were cut into
+slices, and idle hosts of a large fleet reported once a second. The figures behind those steps were not kept. The runs below were on separate
+machines with TLS, and each is one run. `docs/scale.md` has where it ended.
+
+| what was seen | the cause | the change |
+| --- | --- | --- |
+| `evacuate` took 10 to 11 s. | Each of 3,000 moves was a transaction, and about 1,400 were committed in a second. | Independent updates share a transaction (`store/batches.rs`). |
+| `disk show` had a p99 of 185 ms, and stalled for up to 0.75 s while `/healthz` did not. etcd's syncs stayed under 32 ms. | Probably its place in the lock's queue, behind writers that each waited for a scan of 25 ms. | Scans and writers wait for each other at a gate, which brief readers do not use (`state_lock.rs`). |
+| After the leader's death, the rig saw no new admission for 23 s, although the log showed one after 8 s. | `evacuation show` answered only at an instant when no ended move had figures left to store, and 36 moves ended each second. | It answers with the very figures that it then stores. |
+| After the leader's death, 767 standbys raised a lag alert, 180 hosts were taken for down, and 18 moves were sent elsewhere. | Each surviving controller accepted about 15,000 connections in 8 s. The profile's top was P-384, which was only the library's default. | New keys use P-256. |
+| After an election, nearly every host went to the leader, which came within 400 of its limit of 20,000 descriptors. | A follower had two batches of 120 reports in flight, which is probably too few once the leader answers slowly. | It may have 32. |
+
+**What failed.** My first cure for the lock had the task that hears reports give way every millisecond, and not every 128 reports. Each time it
+gave way to a scan of 10 to 38 ms, so it heard a few dozen reports for each scan. A listing of all standbys was enough to tip it over. Reports
+timed out, hosts reconnected, and stale hosts made the scan for high-water marks longer. The fleet did not recover in the five minutes for
+which that load lasted. The missing rule was that **reports must get a fixed share of the lock's time, whatever else asks for it.** That task now gives way to brief readers every
+millisecond, and to scans only every 40 ms.
+
+**A wrong guess.** I first blamed the stalls of `disk show` on planning, for holding one of the runtime's threads. Planning runs on the main thread, which serves no request.
+
+Resuming TLS sessions would make reconnecting cheaper still, but a resumed session shows no certificate, and so would outlive a revocation.
+
+## Large packets
+
+**Problem.** With packets of 60,000 bytes on links of 32 Mbit/s and 20 ms, a stream once heard nothing for 10 s, and two moves were sent elsewhere for no fault.
+
+The cause is TCP, and it shows without Tidewater. Plain connections sent 4 MiB each, again and again for 45 s, through the same links. The table has the
+longest silence that a receiver saw, in seconds, on each of two machines.
+
+| connections at once | BBR, 60,000 B | CUBIC, 60,000 B | BBR, 9,000 B | CUBIC, 9,000 B |
+| --- | --- | --- | --- | --- |
+| 3 | 9.2, 8.8 | 1.0, **15.5** | 6.3, 0.5 | 3.5, 1.9 |
+| 6 | **19.6**, **14.8** | 8.5, 5.8 | 8.1, 2.4 | 1.6, 2.3 |
+
+With large packets a sender counted 33 to 189 retransmission timeouts, and with small ones 3 to 44. The whole path holds only a few large packets, so a connection that loses
+one seldom has later ones to show the loss. It waits for its timer, which doubles each time that the other connections have filled the queue again.
+The link stays full meanwhile, so the silence costs the evacuation nothing.
+
+| option | |
+| --- | --- |
+| limit BBR's pacing, and the bytes in flight on a slow link | built (d8bfef9e), gained no time, and removed |
+| cap TCP's timer | needs Linux 6.15; not tried |
+| wait 60 s and not 10, if the destination is up and the source's other moves use over half of its link | kept |
+
+A destination that is down, or that a source with an idle link cannot reach, is still given up after 10 s.

@@ -97,3 +97,38 @@ fn group(updates: Vec<RegistryUpdate>) -> Vec<Group> {
     }
     groups
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_ownership::{DiskId, DiskName};
+
+    use super::*;
+    use crate::store::NameEntry;
+
+    #[tokio::test]
+    async fn an_update_that_conflicts_does_not_take_its_group_with_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let registry = tidewater_registry::open(directory.path().to_str().unwrap(), None);
+        let registry = registry.await.unwrap();
+        let store = Store { registry };
+        let name = |number| format!("disk-{number}").parse::<DiskName>().unwrap();
+        let create = |number| {
+            RegistryUpdate::new(None).replace(
+                &name(number),
+                None,
+                &NameEntry(DiskId::from_u128(number)),
+            )
+        };
+        let first = store.commit_all(vec![create(7)], "test").await.unwrap();
+
+        let all = (0..500).chain([499]).map(create).collect();
+        let stored = store.commit_all(all, "test").await.unwrap();
+        assert_eq!(stored.conflicts, 2);
+        // Only the group that conflicted was committed one by one.
+        assert!(stored.latest.0 - first.latest.0 < 150);
+        let entries = store
+            .get_each::<NameEntry>(&Vec::from_iter((0..500).map(name)))
+            .await;
+        assert!(entries.unwrap().iter().all(Option::is_some));
+    }
+}
