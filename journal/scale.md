@@ -142,6 +142,10 @@ timed out, hosts reconnected, and stale hosts made the scan for high-water marks
 which that load lasted. The missing rule was that **reports must get a fixed share of the lock's time, whatever else asks for it.** That task now gives way to brief readers every
 millisecond, and to scans only every 40 ms.
 
+**What it gave.** The changes were measured only together. The leader's death now raises no alert and sends no move elsewhere, and `evacuate` takes 5.8 s.
+The p99 of `disk show` went only from 185 to 156 ms, so the lock was not the main cause of its stalls, and that target is still missed. Shared transactions
+may add to those stalls, because etcd answers no read while it applies one. Smaller groups were not tried.
+
 **A wrong guess.** I first blamed the stalls of `disk show` on planning, for holding one of the runtime's threads. Planning runs on the main thread, which serves no request.
 
 Resuming TLS sessions would make reconnecting cheaper still, but a resumed session shows no certificate, and so would outlive a revocation.
