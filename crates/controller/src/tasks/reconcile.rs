@@ -112,19 +112,18 @@ fn why_abort(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<Strin
         return why_promotion_fails(cluster, record, job);
     }
     let id = job.evacuation.as_ref()?;
-    if cluster
-        .catalog
-        .evacuations
-        .get(id)
-        .is_none_or(|evacuation| evacuation.state.is_final())
-    {
-        return Some("its evacuation was cancelled".to_owned());
-    }
+    let has_ended = (cluster.catalog.evacuations.get(id)).is_none_or(|it| it.state.is_final());
     let to = &job.to.host;
     let is_unwanted =
         cluster.catalog.emptying(to).is_some() || !cluster.catalog.hosts.contains_key(to);
-    if job.is_return && is_unwanted && cluster.catalog.emptying(&record.owner.host).is_none() {
+    // A return may end by itself once its host is unwanted, and has then not been cancelled.
+    if job.is_return
+        && is_unwanted
+        && (has_ended || cluster.catalog.emptying(&record.owner.host).is_none())
+    {
         return Some(format!("{to} is no longer to be filled"));
+    } else if has_ended {
+        return Some("its evacuation was cancelled".to_owned());
     }
     let mut siblings = cluster.catalog.of_vm(record.vm.as_ref()?);
     let spared = siblings
