@@ -64,6 +64,15 @@ impl Vm {
         Ok(())
     }
 
+    /// Continues the log in a new file, so that only a QEMU which starts later is judged. Returns the old
+    /// file, to which the present one goes on writing.
+    pub fn disown_present_guest(&self) -> Result<PathBuf> {
+        let old = self.log.with_extension("fenced.log");
+        fs::rename(&self.log, &old)?;
+        fs::copy(&old, &self.log)?;
+        Ok(old)
+    }
+
     fn history(&self) -> Result<History> {
         let bytes = fs::read(&self.log)?;
         let text = String::from_utf8_lossy(&bytes);

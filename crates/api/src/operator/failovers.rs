@@ -26,6 +26,8 @@ pub struct Failover {
     /// The disks whose guests on the host have been fenced, whichever host owns them.
     #[schema(value_type = Vec<String>)]
     pub fenced: Vec<DiskName>,
+    /// The VMs whose machines libvirt had on the host, and whose disks have been failed over.
+    pub vms: Vec<RestartedVm>,
     /// Set if the failover cannot end until a host returns or an operator acts, and says why.
     pub blocked: Option<String>,
 }
@@ -36,6 +38,8 @@ pub struct Failover {
 pub enum FailoverState {
     /// Some disks are being promoted, or some fences are not yet enforced.
     Promoting,
+    /// The disks are done, and some VMs are being started on their new hosts.
+    Restarting,
     /// Nothing is left to do.
     Ended,
 }
@@ -48,4 +52,18 @@ pub struct RefusedDisk {
     pub disk: DiskName,
     /// Why the disk was not promoted, and what to do next.
     pub reason: String,
+}
+
+/// A VM whose machine a failover has taken from its host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RestartedVm {
+    /// The VM's name.
+    pub vm: String,
+    /// The machine's new host, if one was found.
+    #[schema(value_type = Option<String>)]
+    pub host: Option<HostName>,
+    /// Whether the machine is defined there, and has been started if it was running.
+    pub is_done: bool,
+    /// Why it is not, and what to do next. It is not set while the first attempt is under way.
+    pub error: Option<String>,
 }

@@ -92,7 +92,8 @@ impl Memory {
         bytes <= self.room_for(vm)
     }
 
-    fn room_for(&self, vm: &str) -> u64 {
+    /// The memory that `vm` can be given, beside what is promised to other VMs.
+    pub fn room_for(&self, vm: &str) -> u64 {
         let others = self.promised.iter().filter(|(other, _)| *other != vm);
         others.fold(self.free_bytes, |room, (_, bytes)| {
             room.saturating_sub(*bytes)

@@ -1,15 +1,17 @@
 //! The failover of a host as operators see it, with the next step for each disk that was refused.
 
-use tidewater_api::{Failover, FailoverState, RefusedDisk};
+use tidewater_api::{Failover, FailoverState, RefusedDisk, RestartedVm};
 use tidewater_ownership::{DiskRecord, HostName, Refusal};
 
+use super::vms::machine_error;
 use super::waiting::explain_wait;
+use crate::assess;
 use crate::cluster::Cluster;
 use crate::decide::PromotionObstacle;
 use crate::decide::failover::{self, DISKS_PER_STEP_MAX, Group, Obstacle};
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::Silence;
-use crate::store::{FailoverEntry, FailoverStage};
+use crate::store::{FailoverEntry, FailoverGroup, FailoverStage};
 
 /// The latest failover of `host`.
 pub(crate) fn failover(cluster: &Cluster, host: &HostName) -> ApiResult<Failover> {
@@ -20,12 +22,21 @@ pub(crate) fn failover(cluster: &Cluster, host: &HostName) -> ApiResult<Failover
     let promoted = (catalog.records(promotions)).filter(|record| record.owner.host != *host);
     let attached = entry.groups.iter().flat_map(|group| &group.attached);
     let fenced = (catalog.records(attached)).filter(|it| it.attachments.on(host).is_none());
+    let vms = Vec::from_iter(
+        entry
+            .groups
+            .iter()
+            .filter_map(|it| restarted_vm(cluster, host, it)),
+    );
     let (state, refused) = if entry.is_active() {
         (FailoverState::Promoting, Vec::new())
     } else {
         let groups = failover::groups(cluster, host);
         let refused = groups.iter().flat_map(|it| refusals(cluster, entry, it));
-        (FailoverState::Ended, refused.collect())
+        match vms.iter().any(|vm| !vm.is_done && vm.error.is_none()) {
+            true => (FailoverState::Restarting, refused.collect()),
+            false => (FailoverState::Ended, refused.collect()),
+        }
     };
     Ok(Failover {
         host: host.clone(),
@@ -35,7 +46,38 @@ pub(crate) fn failover(cluster: &Cluster, host: &HostName) -> ApiResult<Failover
         promoted: promoted.map(|record| record.name.clone()).collect(),
         refused,
         fenced: fenced.map(|record| record.name.clone()).collect(),
+        vms,
         blocked: blockage(cluster, host, entry),
+    })
+}
+
+/// What has become of the group's machine, if it had one on the `failed` host.
+fn restarted_vm(
+    cluster: &Cluster,
+    failed: &HostName,
+    group: &FailoverGroup,
+) -> Option<RestartedVm> {
+    let (vm, restart) = group.vm.as_ref().zip(group.restart.as_ref())?;
+    let machine = cluster.catalog.machines.get(vm)?;
+    let host = Some(&machine.host).filter(|host| *host != failed || restart.is_ok());
+    let is_done = host.is_some() && machine.restart.is_none();
+    let problem = match (restart, host) {
+        _ if is_done => None,
+        (Err(why), None) => Some(why.clone()),
+        _ if cluster.is_libvirt_down(&machine.host) => {
+            Some(assess::libvirt_problem(cluster, &machine.host))
+        }
+        _ => machine_error(cluster, machine),
+    };
+    let next_step = match host {
+        Some(_) => format!("It is tried again, and `tidewater vm show {vm}` says how it stands"),
+        None => format!("Make room, and run `tidewater failover --host {failed}` again"),
+    };
+    Some(RestartedVm {
+        vm: vm.clone(),
+        host: host.cloned(),
+        is_done,
+        error: problem.map(|problem| format!("{problem}. {next_step}")),
     })
 }
 
@@ -61,8 +103,7 @@ fn blockage(cluster: &Cluster, host: &HostName, entry: &FailoverEntry) -> Option
     };
     let active = entry.groups.iter().filter(|group| group.is_active());
     let reasons = active.map(|group| {
-        let disks = group.disks();
-        (cluster.catalog.records(&disks)).find_map(|record| why_blocked(record))
+        (cluster.catalog.records(&group.disks)).find_map(|record| why_blocked(record))
     });
     let reasons: Vec<_> = reasons.collect::<Option<_>>()?;
     (reasons.into_iter().next()).filter(|_| entry.choosing_in.is_none())
@@ -145,9 +186,15 @@ fn explain_obstacle(
             "Bring {host} back, restore a backup, or make an older disk from a stale copy with \
              {recover} --from HOST`"
         ),
-        _ => format!(
-            "Bring {host} back, or make a new disk from the standby's point with {recover}`"
-        ),
+        _ => match record.vm.as_ref().filter(|_| record.needs_common_point()) {
+            Some(vm) => format!(
+                "Bring {host} back, or make new disks from the standbys' common point with `tidewater \
+                 vm recover {vm} --as NEW`"
+            ),
+            None => format!(
+                "Bring {host} back, or make a new disk from the standby's point with {recover}`"
+            ),
+        },
     };
     match obstacle {
         PromotionObstacle::Refused(Refusal::NoStandby) => format!("it has no standby. {next_step}"),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{DiskId, MoveId};
+use tidewater_ownership::{DiskId, HostName, MoveId};
 
 /// The latest order to fail a host over, and what has been done about it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,11 +23,15 @@ pub(crate) struct FailoverEntry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FailoverGroup {
     pub vm: Option<String>,
+    pub disks: BTreeSet<DiskId>,
     /// The disks that the failed host owned, each with its promotion.
     pub promotions: BTreeMap<DiskId, MoveId>,
     /// The disks that were attached to the failed host.
     pub attached: BTreeSet<DiskId>,
     pub stage: FailoverStage,
+    /// The host on which the VM's machine was told to restart, or why there was none. It is not set if
+    /// libvirt had no such machine on the failed host.
+    pub restart: Option<Result<HostName, String>>,
 }
 
 /// How far one group has got.
@@ -37,7 +41,7 @@ pub(crate) enum FailoverStage {
     Preparing,
     /// The guest is fenced, and the standbys may take the disks.
     Promoting,
-    /// Every disk is served elsewhere, and its owner enforces the fence.
+    /// Every disk is served elsewhere, its owner enforces the fence, and any machine has a new host.
     Done,
     /// Some promotion did not complete, for this reason.
     Failed(String),
@@ -51,21 +55,12 @@ impl FailoverEntry {
 
     /// The group that includes `disk`, if the order has accepted that disk.
     pub(crate) fn group_of(&self, disk: DiskId) -> Option<&FailoverGroup> {
-        let has_disk = |group: &&FailoverGroup| {
-            group.promotions.contains_key(&disk) || group.attached.contains(&disk)
-        };
-        self.groups.iter().find(has_disk)
+        self.groups.iter().find(|group| group.disks.contains(&disk))
     }
 }
 
 impl FailoverGroup {
     pub(crate) fn is_active(&self) -> bool {
         !matches!(self.stage, FailoverStage::Done | FailoverStage::Failed(_))
-    }
-
-    /// Every disk of the group, once.
-    pub(crate) fn disks(&self) -> BTreeSet<DiskId> {
-        let all = self.promotions.keys().chain(&self.attached);
-        all.copied().collect()
     }
 }

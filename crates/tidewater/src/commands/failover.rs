@@ -33,6 +33,11 @@ impl FailOver {
         output.show(&failover)?;
         let (host, count) = (&self.host, failover.refused.len());
         ensure!(count == 0, "{count} of the disks of {host} were refused");
+        let count = failover.vms.iter().filter(|vm| vm.error.is_some()).count();
+        ensure!(
+            count == 0 || !self.wait,
+            "{count} of the VMs of {host} have not started"
+        );
         Ok(())
     }
 
@@ -43,7 +48,12 @@ impl FailOver {
         mut failover: Failover,
     ) -> Result<Failover, ClientError> {
         let mut answered_at = Instant::now();
-        while failover.state == FailoverState::Promoting {
+        let is_awaited = |state| match state {
+            FailoverState::Promoting => true,
+            FailoverState::Restarting => self.wait,
+            FailoverState::Ended => false,
+        };
+        while is_awaited(failover.state) {
             if let Some(why) = &failover.blocked {
                 let why = format!("the failover goes on as soon as it can, but {why}");
                 return Err(ClientError::Unknown(why));

@@ -60,7 +60,7 @@ pub(crate) enum OperatorCommand {
     /// Export one instant of a disk or a VM, with the blocks changed since an earlier one
     #[command(subcommand)]
     Backup(backups::BackupCommand),
-    /// Promote the standbys of a failed host's disks, and fence its guests. Exit 1 if any disk stays
+    /// Promote the standbys of a failed host's disks, fence its guests, and restart its VMs elsewhere
     Failover(failover::FailOver),
     /// Follow and finish an upgrade of the controllers and agents
     #[command(subcommand)]

@@ -135,6 +135,37 @@ fn a_paused_host_wakes_to_find_its_guests_fenced_wherever_their_disks_are() -> R
 }
 
 #[test]
+fn a_vm_that_is_protected_as_a_unit_fails_over_and_back() -> Result<()> {
+    with_cluster(|cluster| {
+        let disks = ["root", "data"];
+        let mut guests = Vec::new();
+        for disk in disks {
+            cluster.operate(&format!("disk create {disk} --size 1G --host ash --vm web"))?;
+            let uri = cluster.node("birch").follow_uri(disk);
+            let guest = Guest::install(Layout::scattered(GIB, 2 * MIB), &uri)?;
+            guests.push((guest.start(&uri, Pattern::FlushHeavy)?, guest));
+        }
+        cluster.operate("vm protect web --to cedar --sync")?;
+        for (failing, other) in [("ash", "cedar"), ("cedar", "ash")] {
+            for disk in disks {
+                (cluster.cli()).wait_for_standby(disk, StandbyState::Current)?;
+            }
+            cluster.node(failing).kill();
+            cluster.operate(&format!("failover --host {failing}"))?;
+            assert_eq!(owners(cluster, &disks)?, [other, other]);
+            cluster.node(failing).start()?;
+        }
+        disks
+            .iter()
+            .zip(guests)
+            .try_for_each(|(disk, (writing, guest))| {
+                writing.stop()?;
+                cluster.ensure_owner(disk, "ash", &guest)
+            })
+    })
+}
+
+#[test]
 fn a_guest_on_another_host_carries_on_through_the_failover() -> Result<()> {
     with_cluster(|cluster| {
         let db = attached_disk(cluster, "db", "web", "--to birch --sync")?;

@@ -9,7 +9,7 @@ use tidewater_rig::{
     Builder, Cluster, Role, StandbyState, TIMEOUT, built_binary, have_root, wait_for,
 };
 
-use crate::harness::{ClusterExt, GIB, MIB, run_scenario, three_hosts};
+use crate::harness::{ClusterExt, GIB, MIB, finish, run_scenario, three_hosts};
 use crate::kept_copies::{await_alert, read_mark, write_mark};
 
 fn mending_after(hosts: Builder, delay: &str) -> Builder {
@@ -79,6 +79,35 @@ fn the_standbys_of_a_vm_are_replaced_together_and_can_be_failed_over_to() -> Res
         cluster.operate("failover --host ash")?;
         (disks.iter().zip(guests))
             .try_for_each(|(disk, guest)| cluster.ensure_owner(disk, host, &guest))
+    })
+}
+
+#[test]
+fn a_vm_that_is_protected_as_a_unit_gets_a_common_point_on_a_new_host() -> Result<()> {
+    run_scenario(mending_after(three_hosts()?, "1s"), |cluster| {
+        let disks = ["root", "data"];
+        for disk in disks {
+            cluster.operate(&format!("disk create {disk} --size 1G --host ash --vm web"))?;
+            write_mark(cluster, disk, "ash", 1)?;
+        }
+        cluster.operate("vm protect web --to birch")?;
+        for disk in disks {
+            await_standby(cluster, disk, |it| is_current_on(it, "birch"))?;
+        }
+        cluster.node("birch").kill();
+        for disk in disks {
+            await_standby(cluster, disk, |it| is_current_on(it, "cedar"))?;
+        }
+
+        cluster.node("ash").kill();
+        let (_, result) = finish(cluster.begin("failover --host ash")?)?;
+        ensure!(
+            result["refused"].to_string().contains("vm recover web"),
+            "{result}"
+        );
+        cluster.operate("vm recover web --as new")?;
+        assert_eq!(read_mark(cluster, "new-data", "cedar")?, 1);
+        Ok(())
     })
 }
 

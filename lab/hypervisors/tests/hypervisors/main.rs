@@ -1,6 +1,7 @@
 //! What an operator does with VMs under libvirt, on three hosts that run the real package.
 
 mod adoption;
+mod automatic_failover;
 mod checks;
 mod evacuations;
 mod restarts;

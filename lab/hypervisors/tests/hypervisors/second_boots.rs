@@ -54,7 +54,6 @@ fn a_vm_fails_over_is_not_booted_by_its_returning_host_and_migrates_back() -> Re
 
         site.containers().cut_power(site.host("ash"))?;
         operate(site, "failover --host ash --wait")?;
-        operate(site, "vm restart web --host cedar")?;
         web.wait_for_boot(2)?;
         ensure!(home_of(site, &web)? == "cedar");
 

@@ -1,6 +1,7 @@
 //! The cgroup that a container's systemd needs, and its removal.
 
 use std::{
+    collections::BTreeSet,
     fs,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
@@ -8,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 
 /// Waits for its stdin to close, which the kernel does even if the rig is killed, and then removes
 /// the cgroups. A cgroup can be removed only once its processes have ended, so it tries for a minute.
@@ -77,6 +79,22 @@ impl Cgroup {
         Ok(cgroup)
     }
 
+    /// Sends `signal` to every process in this cgroup and below it, and again if more have appeared meanwhile.
+    pub(super) fn signal_all(&self, signal: Signal) {
+        let mut signalled = BTreeSet::new();
+        loop {
+            let found = processes_under(&self.paths[0]).into_iter();
+            let new = Vec::from_iter(found.filter(|id| signalled.insert(*id)));
+            if new.is_empty() {
+                return;
+            }
+            for process in new.into_iter().filter_map(Pid::from_raw) {
+                // A process may have ended since it was listed.
+                kill_process(process, signal).ok();
+            }
+        }
+    }
+
     /// Finds the container's systemd, which moves itself to `init.scope` early in its start. Each
     /// boot has a child of this cgroup to itself.
     pub(super) fn init_process(&self) -> Result<u32> {
@@ -94,6 +112,17 @@ impl Cgroup {
         let init = members.lines().find(is_first_in_its_namespace);
         Ok(init.context("systemd has not started")?.parse()?)
     }
+}
+
+fn processes_under(cgroup: &Path) -> Vec<i32> {
+    let members = fs::read_to_string(cgroup.join("cgroup.procs")).unwrap_or_default();
+    let entries = fs::read_dir(cgroup).into_iter().flatten().flatten();
+    let children = entries
+        .map(|entry| entry.path())
+        .filter(|path| path.is_dir());
+    let own = members.lines().filter_map(|id| id.parse().ok());
+    own.chain(children.flat_map(|child| processes_under(&child)))
+        .collect()
 }
 
 impl Drop for Cgroup {

@@ -15,6 +15,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use rustix::process::Signal;
 
 use self::cgroup::Cgroup;
 use crate::{
@@ -185,6 +186,23 @@ impl Container {
     /// Whether the container's power is on.
     pub fn has_power(&self) -> bool {
         self.running.lock().is_some()
+    }
+
+    /// Stops every process in the container, as if its machine had been paused. Its connections stay open.
+    pub fn pause(&self) -> Result<()> {
+        self.signal_all(Signal::STOP)
+    }
+
+    /// Lets a paused container go on.
+    pub fn resume(&self) -> Result<()> {
+        self.signal_all(Signal::CONT)
+    }
+
+    fn signal_all(&self, signal: Signal) -> Result<()> {
+        let running = self.running.lock();
+        let running = running.as_ref().context("the container has no power")?;
+        running.cgroup.signal_all(signal);
+        Ok(())
     }
 
     /// A command that runs in the container as root, with none of this process's environment.

@@ -15,7 +15,8 @@ use crate::store::Versioned;
 /// said what it waits for.
 const UNDECIDED_SECONDS_MAX: Seconds = 2.0 * UP_SECONDS;
 
-/// The disks of one VM that a host owns or is attached to, or one such disk that belongs to no VM.
+/// The disks of one VM that a host owns or is attached to, or one such disk that belongs to no VM. If
+/// the VM's machine is on that host, the group has all of its disks.
 #[derive(Debug)]
 pub(crate) struct Group<'a> {
     pub host: &'a HostName,
@@ -62,6 +63,18 @@ pub(crate) fn groups<'a>(cluster: &'a Cluster, host: &'a HostName) -> Vec<Group<
         if !record.deleted && (record.owner.host == *host || is_attached) {
             let key = record.vm.as_ref().ok_or(&record.name);
             groups.entry(key).or_default().push(record);
+        }
+    }
+    for (vm, machine) in cluster.catalog.machines.concerning(host) {
+        let disks = Vec::from_iter(cluster.catalog.of_vm(vm));
+        // A VM whose disks are all in use elsewhere has left, and its entry is about to say so.
+        let has_left = !groups.contains_key(&Ok(vm))
+            && machine.migration.is_none()
+            && disks
+                .iter()
+                .all(|record| !record.attachments.live().is_empty());
+        if machine.host == *host && !disks.is_empty() && !has_left {
+            groups.insert(Ok(vm), disks);
         }
     }
     let group = |(key, disks): (Result<_, _>, _)| Group {

@@ -5,7 +5,7 @@
 //! stopped. The promotions themselves are those of `standby promote`, and their safety rests on the
 //! disks' records alone.
 //!
-//! A *group* is the disks of one VM that the host owns or is attached to. Each group passes these stages:
+//! A *group* is the disks of one VM that depend on the host. Each group passes these stages:
 //!
 //! 1. It is accepted only if every disk that the host owns can be promoted without loss.
 //! 2. **Preparing.** The promotions start, but are held. Each standby fences its owner and asks for the
@@ -13,13 +13,17 @@
 //!    changed hands and the guest keeps its attachments. A group with one promotion skips this stage.
 //! 3. **Promoting.** Once all standbys have reported their fences, one transaction releases every hold
 //!    and fences the guest. Each standby wins its disk when it next asks, about 100 ms later.
-//! 4. **Done.** Every disk is served, and its owner enforces the guest's fence.
+//! 4. **Done.** Every disk is served, and its owner enforces the guest's fence. If libvirt had the VM's
+//!    machine on the failed host, the same transaction has it restarted on another (`restart`).
 //!
 //! A standby's host that dies during those 100 ms can still leave a group half promoted. No write is lost
 //! by that, and the rest of the group is listed as refused. `journal/host-failover.md` has the reasons.
 
 mod choice;
+mod restart;
 mod stages;
+
+use std::collections::BTreeSet;
 
 pub(crate) use choice::{Group, Obstacle, groups, obstacle};
 use jiff::Timestamp;
@@ -37,7 +41,7 @@ use crate::store::{FailoverEntry, FailoverStage, RegistryUpdate};
 pub(crate) const DISKS_PER_STEP_MAX: usize = 40;
 
 /// The update that orders the failover of `host`. If an earlier order is still active, its groups carry
-/// on under the new one, except that those which have failed are tried again.
+/// on under the new one, except that those which have ended and still depend on the host are tried again.
 pub(crate) fn order(
     cluster: &Cluster,
     host: &HostName,
@@ -46,8 +50,12 @@ pub(crate) fn order(
     expect_version(cluster, Version::HOST_FAILOVERS, "the failover of a host")?;
     let earlier = cluster.catalog.failovers.get(host);
     let active = earlier.filter(|earlier| earlier.is_active());
+    let remaining = groups(cluster, host)
+        .into_iter()
+        .flat_map(|group| group.disks);
+    let remaining = BTreeSet::from_iter(remaining.map(|record| record.id));
     let groups = active.iter().flat_map(|earlier| &earlier.groups);
-    let groups = groups.filter(|group| !matches!(group.stage, FailoverStage::Failed(_)));
+    let groups = groups.filter(|group| group.is_active() || group.disks.is_disjoint(&remaining));
     let entry = FailoverEntry {
         id: uuid::Uuid::new_v4(),
         is_automatic,
@@ -93,15 +101,28 @@ pub(crate) fn step(cluster: &Cluster, host: &HostName) -> Option<RegistryUpdate>
     let is_needless = entry.is_automatic && cluster.is_up(host);
     let mut updates = Vec::new();
     let mut room = DISKS_PER_STEP_MAX;
+    let mut has_restarted = false;
     for group in entry.groups.iter_mut().filter(|group| group.is_active()) {
-        let Some(room_left) = room.checked_sub(group.disks().len()) else {
+        let Some(room_left) = room.checked_sub(group.disks.len()) else {
             continue;
         };
-        if let Some((stage, changes)) = stages::advance(cluster, host, group, is_needless) {
-            group.stage = stage;
-            updates.extend(changes);
-            room = room_left;
+        let Some((stage, changes)) = stages::advance(cluster, host, group, is_needless) else {
+            continue;
+        };
+        if stage == FailoverStage::Done && restart::is_due(cluster, host, group) {
+            // Each choice of a host must see the memory that was promised by the one before.
+            let Some(restart) = restart::decide(cluster, group).filter(|_| !has_restarted) else {
+                continue;
+            };
+            group.restart = Some(restart.map(|(to, update)| {
+                updates.push(update);
+                to
+            }));
+            has_restarted = true;
         }
+        group.stage = stage;
+        updates.extend(changes);
+        room = room_left;
     }
 
     let is_held_back = entry.is_automatic && soft.held_back.is_some();

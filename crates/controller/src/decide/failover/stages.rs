@@ -18,7 +18,9 @@ pub(super) fn begin(cluster: &Cluster, group: &Group) -> (FailoverGroup, Option<
         (group.disks.iter()).filter(|record| record.attachments.on(group.host).is_some());
     let mut begun = FailoverGroup {
         vm: group.vm.cloned(),
+        disks: group.disks.iter().map(|record| record.id).collect(),
         promotions: Default::default(),
+        restart: None,
         attached: attached.map(|record| record.id).collect(),
         stage: if held {
             FailoverStage::Preparing
@@ -54,8 +56,12 @@ pub(super) fn advance(
     group: &FailoverGroup,
     is_needless: bool,
 ) -> Option<(FailoverStage, Option<RegistryUpdate>)> {
-    let disks = group.disks();
-    let records = Vec::from_iter(cluster.catalog.records(&disks).filter(|it| !it.deleted));
+    let records = Vec::from_iter(
+        cluster
+            .catalog
+            .records(&group.disks)
+            .filter(|it| !it.deleted),
+    );
     if !records
         .iter()
         .all(|record| cluster.catalog.is_settled(record))
@@ -151,8 +157,10 @@ fn change_each(
     changes: impl Fn(&DiskRecord) -> Vec<Change>,
     reason: Option<&str>,
 ) -> ApiResult<RegistryUpdate> {
-    let disks = group.disks();
-    let mut records = cluster.catalog.records(&disks).filter(|it| !it.deleted);
+    let mut records = cluster
+        .catalog
+        .records(&group.disks)
+        .filter(|it| !it.deleted);
     records.try_fold(cluster.new_update(), |update, record| {
         revise_within(cluster, update, record, &changes(record), reason)
     })

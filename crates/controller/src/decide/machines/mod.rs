@@ -27,6 +27,7 @@ pub(super) use input::{add_machines, memory};
 pub(crate) use migration::start_migration;
 pub(crate) use observation::{forget_machine, observe};
 pub(crate) use restart::order_restart;
+pub(super) use restart::restart_machine;
 use tidewater_ownership::{Change, HostName};
 pub(crate) use vm_move::{choose_host, order_vm_move};
 

@@ -2,6 +2,7 @@
 //! `fake-virsh` stands in for libvirt. The domains use NBD, so that a test can act as their guests.
 
 mod evacuations;
+mod failovers;
 mod faults;
 mod starts;
 
