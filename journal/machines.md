@@ -21,7 +21,8 @@ No speeds were compared for this decision. The options differ in what happens wh
 The service runs `virsh`. Linking libvirt's library would make every host and workstation need it, and speaking its RPC protocol would be a project of its own. The price is three
 short processes a second on each host.
 
-It uses the host's certificate, so that joining a host needs no second one. [docs/security.md](../docs/security.md) says what that costs.
+At first it used the host's certificate, so that joining a host needed no second one. That was a mistake. The agent can read that certificate, so an agent that had been
+taken over could have attached every VM's disks, and stored XML for root on another host to define. The service now has a role of its own.
 
 ## The order of disks and machine
 

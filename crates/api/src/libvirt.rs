@@ -47,6 +47,8 @@ pub struct Domain {
     pub memory_bytes: u64,
     /// Whether libvirt starts the domain when the host boots.
     pub autostart: bool,
+    /// Whether the domain is shut off, and resumes from saved memory when it is started.
+    pub is_saved: bool,
     /// The disks that the domain's definition uses through an attachment.
     pub disks: Vec<DiskName>,
 }

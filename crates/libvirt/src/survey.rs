@@ -1,6 +1,6 @@
 //! Lists the host's domains for a report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use tidewater_api::libvirt::Domain;
@@ -30,6 +30,10 @@ impl Survey {
     ) -> Outcome<BTreeMap<String, Domain>> {
         let listing = virsh.list().await?;
         let autostarted = virsh.names("--autostart").await?;
+        let saved = match listing.values().all(|listed| listed.state.is_active()) {
+            true => BTreeSet::new(),
+            false => virsh.names("--with-managed-save").await?,
+        };
         self.0.retain(|vm, _| listing.contains_key(vm));
         let oldest = self.0.iter().min_by_key(|(_, known)| known.read_at);
         let oldest = oldest.map(|(vm, _)| vm.clone());
@@ -61,6 +65,7 @@ impl Survey {
                 state: known.listed.state,
                 memory_bytes: known.xml.memory_bytes,
                 autostart: autostarted.contains(vm),
+                is_saved: saved.contains(vm),
                 disks: known.xml.disk_names(),
             };
             (vm.clone(), domain)

@@ -27,11 +27,13 @@ pub enum Role {
     Viewer,
     /// A client of one disk. The name is the disk's name.
     Guest,
+    /// A host's libvirt service and hook, which run as root. The name is the host's name.
+    Libvirt,
 }
 
 /// The text that was given is not the name of a [`Role`].
 #[derive(Debug, thiserror::Error)]
-#[error("{0:?} is not a role: use controller, host, operator, viewer or guest")]
+#[error("{0:?} is not a role: use controller, host, libvirt, operator, viewer or guest")]
 pub struct UnknownRole(String);
 
 /// The holder of a certificate, and the fields that distinguish that certificate from the holder's
@@ -104,12 +106,13 @@ impl fmt::Display for Serial {
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Controller,
         Self::Host,
         Self::Operator,
         Self::Viewer,
         Self::Guest,
+        Self::Libvirt,
     ];
 
     /// Returns the role as it is spelled in a certificate and on the command line.
@@ -120,6 +123,7 @@ impl Role {
             Self::Operator => "operator",
             Self::Viewer => "viewer",
             Self::Guest => "guest",
+            Self::Libvirt => "libvirt",
         }
     }
 }

@@ -21,9 +21,11 @@ pub struct Revocation {
 }
 
 impl Revocation {
-    /// Whether this revocation includes the certificate that proved `identity`.
+    /// Whether this revocation includes the certificate that proved `identity`. Revoking a host
+    /// revokes its libvirt service too.
     pub fn covers(&self, identity: &Identity) -> bool {
-        identity.is(self.role, &self.name)
+        let is_hosts_service = self.role == Role::Host && identity.is(Role::Libvirt, &self.name);
+        (identity.is(self.role, &self.name) || is_hosts_service)
             && (self
                 .issued_until
                 .is_some_and(|until| identity.issued_at <= until)

@@ -13,6 +13,7 @@ chown tidewater: /var/lib/tidewater
 tidewater tls issue "$shared/ca" --role host --name "$name" --address "$address" --out /etc/tidewater/host
 tidewater tls issue "$shared/ca" --role controller --name "$name" --address "$address" \
   --address controllers.tidewater.internal --out /etc/tidewater/controller
+tidewater tls issue "$shared/ca" --role libvirt --name "$name" --out /etc/tidewater/libvirt
 chown -R tidewater /etc/tidewater/host
 chown -R tidewater-controller /etc/tidewater/controller
 

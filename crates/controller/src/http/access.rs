@@ -77,13 +77,14 @@ pub(super) fn is_idempotent(method: &Method, path: &str) -> bool {
 pub(super) fn allows(role: Role, name: &str, method: &Method, path: &str) -> bool {
     match (role, &segments(path)[..]) {
         (Role::Guest, _) => false,
+        (_, ["v1", "agents", host, "libvirt", ..]) => role == Role::Libvirt && *host == name,
         (_, ["v1", "agents", host, ..]) => role == Role::Host && *host == name,
         (_, ["v1", "relayed", ..]) => role == Role::Controller,
         (Role::Operator | Role::Controller, _) => true,
         (_, ["v1", "registry", ..]) => false,
-        (Role::Viewer, _) | (Role::Host, ["healthz"] | ["v1", "disks", _, "location"]) => {
-            method == Method::GET
-        }
-        (Role::Host, _) => false,
+        (Role::Viewer, _)
+        | (Role::Host | Role::Libvirt, ["healthz"])
+        | (Role::Host, ["v1", "disks", _, "location"]) => method == Method::GET,
+        (Role::Host | Role::Libvirt, _) => false,
     }
 }

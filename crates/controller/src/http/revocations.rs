@@ -7,6 +7,7 @@ use axum::{Extension, Json};
 use tidewater_api::{Page, Paging, Revocation, Revoke};
 use tidewater_ownership::{DiskName, HostName};
 use tidewater_transport::{Identity, Role};
+use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared, after, page};
@@ -123,6 +124,9 @@ fn decide(
     leader: Option<&Identity>,
 ) -> ApiResult<(RegistryUpdate, Revocation)> {
     let Revoke { role, name, .. } = request;
+    if *role == Role::Libvirt {
+        crate::decide::expect_version(cluster, Version::VMS, "the role libvirt")?;
+    }
     let id = entry_id(*role, name);
     let earlier = cluster.catalog.revocations.get(&id);
     let needs_no_known_name = request.allow_unknown_name || !request.serials.is_empty();
@@ -206,7 +210,7 @@ fn covers(revocation: &Revocation, identity: &Identity) -> bool {
 /// Whether the registry has, or has had, something that a certificate of this name would be for.
 fn knows(catalog: &Catalog, role: Role, name: &str) -> bool {
     match role {
-        Role::Host => name.parse::<HostName>().is_ok_and(|host| {
+        Role::Host | Role::Libvirt => name.parse::<HostName>().is_ok_and(|host| {
             // A host that was removed still has a waiver.
             catalog.hosts.contains_key(&host) || catalog.waivers.contains_key(&host)
         }),

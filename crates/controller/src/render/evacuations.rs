@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState, UnsafeHost};
+use tidewater_api::{Blocked, Evacuation, EvacuationState, Move, MoveState, UnsafeHost, Vm};
 use tidewater_ownership::{DiskRecord, HostName};
 
 use super::hosts::unsafe_reasons;
@@ -68,7 +68,7 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         vm: entry.vm.as_ref().map(|(vm, _)| vm.clone()),
         vms_left: machines
             .iter()
-            .map(|(vm, _)| super::vm(cluster, vm))
+            .map(|(vm, _)| vm_left(cluster, &entry.id, vm))
             .collect(),
         hosts: match &entry.vm {
             Some((_, to)) => vec![to.clone()],
@@ -96,6 +96,22 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         ended_at: entry.ended_at,
         error: entry.error.clone(),
     }
+}
+
+/// A VM that `evacuation` has yet to migrate. An error from before that evacuation is left out.
+fn vm_left(cluster: &Cluster, evacuation: &str, vm: &str) -> Vm {
+    let mut shown = super::vm(cluster, vm);
+    let failure = cluster
+        .catalog
+        .machines
+        .get(vm)
+        .and_then(|it| it.failure.as_ref());
+    if let Some(machine) = &mut shown.machine
+        && failure.is_some_and(|failure| failure.evacuation.as_deref() != Some(evacuation))
+    {
+        machine.error = None;
+    }
+    shown
 }
 
 /// The hosts that a completed evacuation has emptied, and that must stay on. A host that has been

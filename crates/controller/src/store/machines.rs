@@ -150,6 +150,8 @@ impl Migration {
 pub(crate) struct Machines {
     entries: BTreeMap<String, Versioned<VmEntry>>,
     by_host: HashMap<HostName, BTreeSet<String>>,
+    /// The same for the few machines that are in transit, which each round looks up for every host.
+    in_transit: HashMap<HostName, BTreeSet<String>>,
     /// The machines for which the leader has a next step to take.
     busy: BTreeSet<String>,
 }
@@ -162,9 +164,10 @@ impl Machines {
     pub(super) fn set(&mut self, vm: &str, after: Option<Versioned<VmEntry>>) -> Option<VmEntry> {
         let before = self.entries.remove(vm).map(|entry| entry.value);
         for host in before.iter().flat_map(VmEntry::hosts) {
-            let names = self.by_host.get_mut(host);
-            if names.is_some_and(|names| names.remove(vm) && names.is_empty()) {
-                self.by_host.remove(host);
+            for index in [&mut self.by_host, &mut self.in_transit] {
+                if (index.get_mut(host)).is_some_and(|names| names.remove(vm) && names.is_empty()) {
+                    index.remove(host);
+                }
             }
         }
         self.busy.remove(vm);
@@ -172,6 +175,10 @@ impl Machines {
             for host in after.hosts() {
                 let names = self.by_host.entry(host.clone()).or_default();
                 names.insert(vm.to_owned());
+                if after.is_in_transit() {
+                    let names = self.in_transit.entry(host.clone()).or_default();
+                    names.insert(vm.to_owned());
+                }
             }
             if after.is_in_transit() || after.wants_disks || after.adopting().is_some() {
                 self.busy.insert(vm.to_owned());
@@ -202,6 +209,15 @@ impl Machines {
         names.filter_map(|vm| self.entries.get_key_value(vm))
     }
 
+    /// Those of [`Machines::concerning`] that are in transit.
+    pub(crate) fn in_transit(
+        &self,
+        host: &HostName,
+    ) -> impl Iterator<Item = NamedMachine<'_>> + use<'_> {
+        let names = self.in_transit.get(host).into_iter().flatten();
+        names.filter_map(|vm| self.entries.get_key_value(vm))
+    }
+
     /// The machines that are in transit or being adopted, or whose disks have yet to be told to follow them.
     pub(crate) fn busy(&self) -> impl Iterator<Item = NamedMachine<'_>> {
         (self.busy.iter()).filter_map(|vm| self.entries.get_key_value(vm))
@@ -214,7 +230,7 @@ impl Machines {
 
     /// The bytes per second that are set aside for the migrations from `host`.
     pub(crate) fn share_of(&self, host: &HostName) -> u64 {
-        let leaving = self.concerning(host).filter(|(_, it)| it.host == *host);
+        let leaving = self.in_transit(host).filter(|(_, it)| it.host == *host);
         (leaving.filter_map(|(_, it)| it.migration.as_ref()?.bytes_per_second)).sum()
     }
 }

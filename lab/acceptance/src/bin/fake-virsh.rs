@@ -84,16 +84,14 @@ fn run(args: &[String]) -> Result<()> {
             log?.write_all(format!("{}\n", args.join(" ")).as_bytes())?;
             let there = Path::new(&after("--desturi").context("give --desturi")?[0]);
             let copy = Domain::on(there, &domain.name);
-            if !has("--offline") {
-                migrate_live(&domain, &copy)?;
+            let stored = has("--persistent")
+                .then(|| domain.get("stored"))
+                .transpose()?;
+            let define = || stored.iter().try_for_each(|xml| copy.put("stored", xml));
+            match has("--offline") {
+                true => define()?,
+                false => migrate_live(&domain, &copy, define)?,
             }
-            if has("--persistent") {
-                copy.put("stored", &domain.get("stored")?)?;
-            }
-            ensure!(
-                !host.join("lose-reply").exists(),
-                "End of file while reading data"
-            );
             domain.remove("live");
             if has("--undefinesource") {
                 domain.undefine();
@@ -122,13 +120,15 @@ fn list(host: &Path, filter: Option<&str>) -> Result<()> {
     Ok(())
 }
 
-/// Makes `copy` run, and leaves `domain` running too.
-fn migrate_live(domain: &Domain, copy: &Domain) -> Result<()> {
+/// Makes `copy` run, and calls `define` before that shows. The caller ends `domain` and its job.
+fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>) -> Result<()> {
     ensure!(
         !copy.has("live"),
         "domain is already active at the destination"
     );
-    domain.put("outgoing", "")?;
+    // libvirt lets a domain have one job at a time.
+    let job = fs::File::create_new(domain.path("outgoing"));
+    job.context("cannot acquire state change lock")?;
     let send = || {
         let xml = domain.get("live")?;
         let edited = copy.run_hook("migrate", &xml)?;
@@ -142,14 +142,19 @@ fn migrate_live(domain: &Domain, copy: &Domain) -> Result<()> {
             "operation aborted: canceled by client"
         );
         ensure!(!domain.host.join("fail").exists(), "the link has broken");
-        Ok(())
+        define()
     };
-    let sent = send().inspect_err(|_| copy.remove("live"));
+    let sent = send().inspect_err(|_| {
+        if copy.has("incoming") {
+            copy.remove("live");
+        }
+    });
     copy.remove("incoming");
-    if sent.is_err() || domain.host.join("lose-reply").exists() {
-        domain.remove("outgoing");
-    }
-    sent
+    let outcome = sent.and_then(|()| match domain.host.join("lose-reply").exists() {
+        true => bail!("End of file while reading data"),
+        false => Ok(()),
+    });
+    outcome.inspect_err(|_| domain.remove("outgoing"))
 }
 
 struct Domain {

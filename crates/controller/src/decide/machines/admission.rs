@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_api::libvirt::Admission;
-use tidewater_ownership::{AttachMode, Change, DiskRecord, HostName};
+use tidewater_ownership::{AttachMode, Change, DiskName, DiskRecord, HostName};
 
 use super::migration::new_migration;
 use super::store;
@@ -61,14 +61,8 @@ pub(crate) fn admit(
     let others = hosts_to_ask(cluster, host, request)?;
     let records = records(cluster, host, request)?;
     let entry = cluster.catalog.machines.get(vm);
-    if let Some(other) = others
-        .iter()
-        .find(|it| is_in_use(cluster, it, vm, &records))
-    {
-        return Err(ApiError::conflict(format!(
-            "{vm} is already running on {other}. Stop it there first, or bring it here with \
-             `tidewater vm move {vm} --to {host}`"
-        )));
+    for other in &others {
+        expect_unused(cluster, other, host, vm, &records)?;
     }
     let source = other_hosts(&records, host).pop_first();
     let source = entry.map(|it| it.host.clone()).or(source);
@@ -140,7 +134,7 @@ fn boot(cluster: &Cluster, entry: &mut VmEntry, vm: &str, host: &HostName) {
         .take_if(|it| matches!(it.result, Some(Ok(_))));
 }
 
-/// The records of the domain's disks, provided that `host` may use them for it and they can be served.
+/// The records of the domain's disks, provided that they belong to no other VM and that `host` can offer them.
 fn records<'a>(
     cluster: &'a Cluster,
     host: &HostName,
@@ -159,20 +153,10 @@ fn records<'a>(
             }
             found => found?,
         };
-        let owner = &record.owner.host;
         if let Some(other) = record.vm.as_ref().filter(|label| *label != vm) {
             return Err(ApiError::conflict(format!(
                 "{disk} belongs to the VM {other}. If it is now part of {vm}, run `tidewater disk set \
                  {disk} --vm {vm}`"
-            )));
-        }
-        // A host may help itself only to the disks that are within libvirt's reach already.
-        let is_under_libvirt = cluster.catalog.machines.get(vm).is_some() && record.vm.is_some()
-            || cluster.fleet.libvirt.contains_key(owner);
-        if !is_under_libvirt && !record.trusts(host.as_str()) {
-            return Err(ApiError::unavailable(format!(
-                "{disk} is on {owner}, which does not run tidewater-libvirt. Start that, or run \
-                 `tidewater disk attach {disk} --host {host}`"
             )));
         }
         Ok(record)
@@ -224,10 +208,30 @@ fn other_hosts(records: &Records, host: &HostName) -> BTreeSet<HostName> {
     .collect()
 }
 
-/// Whether libvirt on `host` has the domain active, or any guest there is connected to one of the disks.
-fn is_in_use(cluster: &Cluster, host: &HostName, vm: &str, records: &Records) -> bool {
-    let status = cluster.host_status(host);
-    let has_guest = |disk| status.is_some_and(|status| status.guests.contains_key(disk));
-    cluster.libvirt(host).is_some_and(|it| it.is_active(vm))
-        || records.iter().any(|record| has_guest(&record.name))
+/// Refuses a boot on `host` if `other` runs the VM, or has anything of it that the boot would make outdated.
+fn expect_unused(
+    cluster: &Cluster,
+    other: &HostName,
+    host: &HostName,
+    vm: &str,
+    records: &Records,
+) -> ApiResult<()> {
+    let status = cluster.host_status(other);
+    let has_guest = |disk: &&DiskName| status.is_some_and(|it| it.guests.contains_key(disk));
+    let used = records.iter().map(|record| &record.name).find(has_guest);
+    let domain = cluster.libvirt(other).and_then(|status| status.domain(vm));
+    Err(ApiError::conflict(match (domain, used) {
+        (Some(domain), _) if domain.state.is_active() => format!(
+            "{vm} is already running on {other}. Stop it there first, or bring it here with \
+             `tidewater vm move {vm} --to {host}`"
+        ),
+        (Some(domain), _) if domain.is_saved => format!(
+            "{vm} has saved its memory on {other}. Start it there, or first discard that memory with \
+             `virsh managedsave-remove {vm}`"
+        ),
+        (_, Some(disk)) => format!(
+            "a guest on {other} is using {disk}, or may be reconnecting to it. Stop that guest first"
+        ),
+        _ => return Ok(()),
+    }))
 }

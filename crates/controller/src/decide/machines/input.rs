@@ -31,10 +31,10 @@ pub(in crate::decide) fn memory(cluster: &Cluster, host: &HostName) -> Option<Me
     let coming = cluster
         .catalog
         .machines
-        .concerning(host)
+        .in_transit(host)
         .filter(|(vm, entry)| {
             let destination = entry.migration.as_ref().map_or(&entry.host, |it| &it.to);
-            entry.is_in_transit() && destination == host && !status.is_active(vm)
+            destination == host && !status.is_active(vm)
         });
     Some(Memory {
         free_bytes: status.free_memory_bytes(),

@@ -2,11 +2,12 @@
 
 use tidewater_api::agent::RegistryMark;
 use tidewater_api::libvirt::{Definition, Domain};
-use tidewater_ownership::HostName;
+use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
 
 use super::{detach, store};
 use crate::assess;
 use crate::cluster::Cluster;
+use crate::decide::revise;
 use crate::fleet::LibvirtStatus;
 use crate::store::{RegistryUpdate, Versioned, VmEntry};
 
@@ -20,9 +21,32 @@ pub(crate) fn observe(cluster: &Cluster, host: &HostName) -> Vec<RegistryUpdate>
         true => refresh(cluster, status, vm, entry),
         false => clear_leftover(cluster, host, status, vm, entry),
     });
-    let domains = status.report.domains.iter();
-    let found = domains.filter_map(|(vm, domain)| discover(cluster, host, vm, domain));
-    changed.chain(found).collect()
+    let domains = || status.report.domains.iter();
+    let found = domains().filter_map(|(vm, domain)| discover(cluster, host, vm, domain));
+    let labelled = domains().flat_map(|(vm, domain)| label(cluster, host, vm, domain));
+    changed.chain(found).chain(labelled).collect()
+}
+
+/// Makes the disks that a running domain uses part of its VM, if they belong to none. The hook does that
+/// too, but the domain may have been started before the hook was installed.
+fn label<'a>(
+    cluster: &'a Cluster,
+    host: &'a HostName,
+    vm: &'a str,
+    domain: &'a Domain,
+) -> impl Iterator<Item = RegistryUpdate> {
+    let records = domain
+        .disks
+        .iter()
+        .filter_map(|disk| cluster.catalog.named(disk));
+    let unlabelled = records.filter(move |record| {
+        record.vm.is_none()
+            && record.attachments.on(host).is_some()
+            && domain.state.is_active()
+            && vm.parse::<DiskName>().is_ok()
+    });
+    unlabelled
+        .flat_map(move |record| revise(cluster, record, &[Change::SetVm(Some(vm.to_owned()))]))
 }
 
 /// The update that deletes the entry of a machine, and its definition.
@@ -100,16 +124,9 @@ fn discover(
         return None;
     }
     let disks = || (cluster.catalog.of_vm(vm)).filter(|it| domain.disks.contains(&it.name));
-    let is_on_this_host = |record: &Versioned<tidewater_ownership::DiskRecord>| match record
-        .attachments
-        .live()
-        .first()
-    {
-        Some(writer) => writer.host == *host,
-        None => {
-            let is_in_reach = cluster.fleet.libvirt.contains_key(&record.owner.host);
-            entry.is_none() && is_in_reach
-        }
+    let is_on_this_host = |record: &Versioned<DiskRecord>| {
+        let writer = record.attachments.live().first();
+        writer.map_or(entry.is_none(), |writer| writer.host == *host)
     };
     let is_here = disks().next().is_some()
         && disks().all(is_on_this_host)

@@ -4,6 +4,7 @@
 mod evacuations;
 mod failovers;
 mod faults;
+mod random;
 mod starts;
 
 use std::collections::BTreeMap;
@@ -56,7 +57,7 @@ impl Libvirt<'_> {
         self.kill_service(host);
         let controllers = self.cluster.with_role(Role::Controller);
         let controllers = Vec::from_iter(controllers.map(|it| it.listen_address().to_string()));
-        let security = match self.cluster.issue("host", host) {
+        let security = match self.cluster.issue("libvirt", host) {
             Ok(directory) => format!("--tls {}", directory.display()),
             Err(_) => "--insecure".to_owned(),
         };

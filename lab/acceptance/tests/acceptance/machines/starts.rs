@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_rig::{Role, StandbyState, TIMEOUT, wait_until};
 
-use super::{Libvirt, with_libvirt};
-use crate::harness::ClusterExt;
+use super::{Libvirt, run_with_libvirt, with_libvirt};
+use crate::harness::{ClusterExt, three_hosts};
 
 impl Libvirt<'_> {
     /// Defines a domain whose only disk has its name, and is on vhost-user.
@@ -42,7 +42,11 @@ fn a_plain_start_attaches_the_disks_and_is_refused_while_the_vm_runs_elsewhere()
         ensure!(cluster.operate("disk show web")?["attached"] == json!(["ash"]));
         libvirt.await_shown("web", |shown| shown["disk_hosts"] == json!(["ash"]))?;
 
+        libvirt.set("ash", "web/saved", true)?;
         libvirt.virsh("ash", "destroy --domain web")?;
+        let refusal = libvirt.refused_start("web", "birch")?;
+        ensure!(refusal.contains("has saved its memory on ash"), refusal);
+        libvirt.virsh("ash", "managedsave-remove --domain web")?;
         libvirt.virsh("birch", "start --domain web")?;
         let disk = cluster.operate("disk show web")?;
         ensure!(disk["attached"] == json!(["birch"]) && disk["fenced"] == json!([]));
@@ -156,5 +160,49 @@ fn a_vm_restarts_elsewhere_and_its_old_host_may_not_boot_it_until_it_migrates_ba
         cluster.operate("vm move web --to ash --wait")?;
         libvirt.await_only_on("web", "ash", "running")?;
         libvirt.write("web", "ash", 3)
+    })
+}
+
+#[test]
+fn a_domain_that_was_started_without_the_hook_becomes_a_vm() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        cluster.operate("disk create web --size 64M --host cedar")?;
+        cluster.operate("disk attach web --host ash")?;
+        libvirt.define_on_vhost("web", "ash")?;
+        fs::copy(
+            libvirt.path("ash", "web/stored"),
+            libvirt.path("ash", "web/live"),
+        )?;
+        libvirt.await_vm("web", "ash", "running").map(drop)
+    })
+}
+
+#[test]
+fn only_the_certificate_of_a_hosts_libvirt_service_attaches_disks_there() -> Result<()> {
+    run_with_libvirt(three_hosts()?.tls(true), |cluster, libvirt| {
+        cluster.operate("disk create web --size 64M --host cedar")?;
+        libvirt.define_on_vhost("web", "ash")?;
+        let hook = fs::read_to_string(libvirt.path("ash", "hook"))?;
+        let own = cluster.issue("libvirt", "ash")?.display().to_string();
+        for (role, name) in [("host", "ash"), ("libvirt", "birch"), ("operator", "ash")] {
+            let other = cluster.issue(role, name)?.display().to_string();
+            fs::write(libvirt.path("ash", "hook"), hook.replace(&own, &other))?;
+            ensure!(
+                libvirt
+                    .refused_start("web", "ash")?
+                    .contains("may not POST")
+            );
+        }
+        let service = cluster.cli().with_identity(own.as_ref());
+        ensure!(service.disks().is_err_and(|error| error.is_refusal()));
+
+        fs::write(libvirt.path("ash", "hook"), hook)?;
+        cluster.operate("host revoke ash")?;
+        libvirt.refused_start("web", "ash")?;
+        ensure!(cluster.operate("disk show web")?["attached"] == json!([]));
+        let log = cluster.sandbox().log_path("libvirt-ash");
+        wait_until("the service to be cut off", TIMEOUT, || {
+            Ok(fs::read_to_string(&log)?.contains("cannot report"))
+        })
     })
 }
