@@ -58,10 +58,29 @@ the disks, applies what is staged, and opens the snapshots. A cut would spare th
 A snapshot ends with its agent's process. To keep it, each block would have to be saved durably before it was overwritten, which is a sync in the path of every batch. A backup
 that is given up costs only its own time, because the change records are still there.
 
+## What it costs
+
+These figures are from a debug build on a busy machine, so they show only the size of each effect.
+
+| measurement | without | with |
+| --- | --- | --- |
+| a handoff's pause, for a disk of 2 TiB whose one change record has 100,000 scattered blocks | 6 to 36 ms | 124 to 154 ms |
+| the same, with a million blocks | | 173 to 411 ms |
+| random writes of 4 KiB a second, while the owner exports a backup and each block must first be saved | 21,000 to 36,000 | 10,000 to 14,000 |
+
+`backup begin` took 0.2 s for the million blocks. The longer pause is the main weakness of this design: the records are packed, sent and unpacked while the gate is closed. They could be sent
+ahead, with only the latest changes in the cutover. That would also lift the limit of 8 MiB, but needs another exchange inside the handoff, and has not been built.
+
 ## Results
 
 In the acceptance test, each of three incremental backups covers about 400 scattered blocks, across a move, a promotion and a power cut of both hosts. Each reads exactly the
 blocks that were written.
+
+The simulation passed the seeds from 28,000 to 100,000 after the fix below. Four runs of the torture rig made 660 faults, read 1,473 backups, and found no breach. Of those backups, 36 had
+to mark every block. Which faults caused that was not looked into.
+
+One history in about 30,000 found a real flaw. A standby kept its file of changes as it was after a power cut, without the mark which says that its last entry is durable. Later damage to
+that entry passed for a torn write, and its blocks were forgotten. The file is now written anew whenever it is opened.
 
 The simulation's first check was too strict. It demanded a mark for every acknowledged write, and failed at once. A write that a power cut takes from the staging log has never
 reached the image, and leaves no mark.

@@ -110,6 +110,9 @@ impl ChangeLog {
                 }
                 Err(error) => return Err(error),
             }
+            // A power cut may have taken the mark which says that the file's last entry is durable. Later
+            // damage to that entry would then pass for a harmless tear.
+            log.prepare_for(&[])?;
         }
         Ok(log)
     }

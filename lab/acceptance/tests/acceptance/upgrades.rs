@@ -177,6 +177,9 @@ fn ensure_preparing_is_refused(cluster: &Cluster) -> Result<()> {
         refusal.is_refusal() && refusal.message.contains("finish"),
         refusal
     );
+    // An old leader does not know the call at all.
+    let backup = cli.run(&words("backup begin sync --name early"));
+    ensure!(backup.is_err_and(|error| error.is_refusal()));
     Ok(())
 }
 
@@ -275,6 +278,8 @@ fn a_cluster_is_upgraded_daemon_by_daemon_during_an_evacuation() -> Result<()> {
             .with_binary(&built_binary()?)
             .evacuate(&words("--host birch --prepare"))?;
         cluster.operate(&format!("evacuation cancel {}", prepared.id))?;
+        let backup = words("backup begin sync --name first");
+        cli.with_binary(&built_binary()?).run(&backup)?;
         guests.ensure_all_is_well()?;
         guests.stop_and_verify()?;
         for node in cluster.nodes() {

@@ -182,11 +182,10 @@ impl World {
         }
         self.owner.readers.retain(|_| fastrand::bool());
         let pinned_bytes_max = any(&[16 << 10, u64::MAX]);
-        let reader = self
-            .owner
-            .volume
-            .open_owner_snapshot(pinned_bytes_max)
-            .ok()?;
+        let opened = self.owner.volume.open_owner_snapshot(pinned_bytes_max);
+        // This may have started tracking, at a position that untracked writes have not raised.
+        self.note_position();
+        let reader = opened.ok()?;
         let content = self.owner.read(&reader)?;
         self.guest
             .expect_acknowledged(content.clone(), "a backup has every acknowledged write");
