@@ -13,7 +13,7 @@ use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use tidewater_rig::{CopyRole, Disk, Move, MoveState};
 
-use crate::{attachment::AttachmentCommand, backups::Backup};
+use crate::{attachment::AttachmentCommand, backups::Backup, vms::history::VmHistory};
 
 /// Microseconds since the run began, on the one clock that stamps everything.
 pub type Time = u64;
@@ -87,6 +87,9 @@ pub struct History {
     pub controllers_work: BTreeMap<String, u64>,
     /// What happened to each disk, by its name. Names are never reused.
     pub disks: BTreeMap<String, DiskHistory>,
+    /// What happened to each VM that is protected as a unit, by its name.
+    #[serde(default)]
+    pub vms: BTreeMap<String, VmHistory>,
 }
 
 impl History {

@@ -23,5 +23,6 @@ mod rivals;
 pub mod run;
 mod sector;
 mod session;
+pub mod vms;
 mod waits;
 mod watcher;

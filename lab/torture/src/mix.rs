@@ -13,6 +13,8 @@ pub enum Mix {
     Rollbacks,
     /// Whole hosts are failed over, and the controllers replace standbys and scrub by themselves.
     Failovers,
+    /// VMs of several disks take the place of single disks. No storage is destroyed or rolled back.
+    Vms,
 }
 
 /// A scrub would rightly find differences after the first three. The others keep hosts silent for long
@@ -48,6 +50,12 @@ impl Mix {
             Self::Usual => &ONLY_ROLLBACKS,
             Self::Rollbacks => &ONLY_USUAL,
             Self::Failovers => &[&ONLY_ROLLBACKS[..], &NOT_WITH_FAILOVERS].concat(),
+            Self::Vms => &[
+                &ONLY_ROLLBACKS[..],
+                &ONLY_USUAL,
+                &[RegistryRestored, RegistryLost],
+            ]
+            .concat(),
         };
         let mut kinds = FaultKind::all();
         kinds.retain(|kind| !left_out.contains(kind));

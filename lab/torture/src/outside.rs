@@ -10,6 +10,7 @@ use crate::{
     check::Counts,
     harness::{Aftermath, Harness},
     history::{Fault, FaultKind, NEVER, Span},
+    mix::Mix,
     run::{Report, await_recovery, with_operators},
 };
 
@@ -89,17 +90,24 @@ impl Outside {
             .faults
             .extend(assumed.map(|(kind, node)| assume(kind, node)));
 
-        with_operators(&harness, &prefix, disks, Rng::with_seed(seed), || {
-            thread::sleep(duration);
-            let aftermath = Aftermath {
-                ended: harness.now(),
-                destroyed: self.destroyed.clone(),
-                may_need_operator: !self.destroyed.is_empty(),
-                ..Aftermath::default()
-            };
-            await_recovery(&harness, disks, aftermath, || Ok(()));
-            Ok(())
-        })?;
+        with_operators(
+            &harness,
+            Mix::Usual,
+            &prefix,
+            disks,
+            Rng::with_seed(seed),
+            || {
+                thread::sleep(duration);
+                let aftermath = Aftermath {
+                    ended: harness.now(),
+                    destroyed: self.destroyed.clone(),
+                    may_need_operator: !self.destroyed.is_empty(),
+                    ..Aftermath::default()
+                };
+                await_recovery(&harness, disks, aftermath, || Ok(()));
+                Ok(())
+            },
+        )?;
         let report = Report::of(&harness, &self.out.join(format!("{prefix}history.json")))?;
         let shortfalls = report
             .counts

@@ -23,6 +23,7 @@ use crate::{
     mix::Mix,
     nemesis::{Nemesis, failover},
     operator::operate,
+    vms,
 };
 
 /// The rates above which hosts open a stream's extra connections. Guests here never reach the default,
@@ -172,7 +173,10 @@ pub fn run(plan: &Plan) -> Result<Report> {
             .collect::<Result<Vec<Report>>>()
     })?;
     let counts: Counts = reports.iter().map(|report| &report.counts).sum();
-    let mut least = Counts::least();
+    let mut least = match plan.mix {
+        Mix::Vms => Counts::least_for_vms(),
+        _ => Counts::least(),
+    };
     if !plan.faults.contains(&FaultKind::PowerCut) {
         least = least.without("power-cuts");
     }
@@ -215,32 +219,40 @@ fn torture(
     );
 
     let mut upgrades = upgrade_schedule(plan, &cluster, &mut random);
-    let performed = with_operators(&harness, "disk", plan.disks, random.fork(), || {
-        loop {
-            if let Some(node) = upgrades.next().flatten() {
-                node.install(&plan.binary);
+    let prefix = if plan.mix == Mix::Vms { "vm" } else { "disk" };
+    let performed = with_operators(
+        &harness,
+        plan.mix,
+        prefix,
+        plan.disks,
+        random.fork(),
+        || {
+            loop {
+                if let Some(node) = upgrades.next().flatten() {
+                    node.install(&plan.binary);
+                }
+                let start = harness.now();
+                sleep_ms(random.u64(1000..3000));
+                harness.history.lock().calms.push(harness.since(start));
+                harness.history.lock().lanes_seen += open_lanes(&cluster);
+                let aftermath = nemesis.round(&mut random)?;
+                let revive = || {
+                    cluster
+                        .nodes()
+                        .iter()
+                        .try_for_each(|node| nemesis.revive(node))
+                };
+                let has_recovered = await_recovery(&harness, plan.disks, aftermath, revive);
+                if plan.mix == Mix::Failovers {
+                    failover::count_controllers_work(&cluster, &harness)?;
+                }
+                let counts = Counts::of(&harness.history.lock());
+                if is_enough(counts) || !has_recovered {
+                    return revive();
+                }
             }
-            let start = harness.now();
-            sleep_ms(random.u64(1000..3000));
-            harness.history.lock().calms.push(harness.since(start));
-            harness.history.lock().lanes_seen += open_lanes(&cluster);
-            let aftermath = nemesis.round(&mut random)?;
-            let revive = || {
-                cluster
-                    .nodes()
-                    .iter()
-                    .try_for_each(|node| nemesis.revive(node))
-            };
-            let has_recovered = await_recovery(&harness, plan.disks, aftermath, revive);
-            if plan.mix == Mix::Failovers {
-                failover::count_controllers_work(&cluster, &harness)?;
-            }
-            let counts = Counts::of(&harness.history.lock());
-            if is_enough(counts) || !has_recovered {
-                return revive();
-            }
-        }
-    });
+        },
+    );
     // The run fails, but what was recorded until then, here and in other clusters, is still judged.
     if let Err(error) = performed {
         harness.surprise(format!("the rig could not go on: {error:#}"));
@@ -338,9 +350,10 @@ fn registry_hosts(cluster: &Cluster) -> BTreeSet<String> {
 }
 
 /// Keeps `disks` disks under load for as long as `make_faults` runs. The first of every three disks
-/// is also attached to rival hosts.
+/// is also attached to rival hosts. In the mix of VMs, each is a whole VM instead.
 pub(crate) fn with_operators(
     harness: &Harness,
+    mix: Mix,
     prefix: &str,
     disks: usize,
     mut random: Rng,
@@ -352,7 +365,10 @@ pub(crate) fn with_operators(
                 let prefix = format!("{prefix}{slot}");
                 let has_rivals = slot % 3 == 0;
                 let random = random.fork();
-                scope.spawn(move || operate(harness, &prefix, has_rivals, random))
+                scope.spawn(move || match mix {
+                    Mix::Vms => vms::operate(harness, &prefix, random),
+                    _ => operate(harness, &prefix, has_rivals, random),
+                })
             })
             .collect();
         let faults_made = make_faults();

@@ -16,6 +16,9 @@ const TARGETS: &str = "handoffs=150,faults=40,power-cuts=10,standby-images=100,p
 const ROLLBACK_TARGETS: &str =
     "handoffs=50,faults=25,rollbacks=3,faults:MachineRolledBack=1,writes=10000";
 
+const VM_TARGETS: &str =
+    "vm-images=200,vm-images:from-exports=20,vm-moves=10,faults=20,power-cuts=4";
+
 const FAILOVER_TARGETS: &str = "failovers=5,mendings=1,scrubs=10,faults=15,writes=10000";
 
 fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> {
@@ -28,6 +31,7 @@ fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> 
         Mix::Usual => TARGETS,
         Mix::Rollbacks => ROLLBACK_TARGETS,
         Mix::Failovers => FAILOVER_TARGETS,
+        Mix::Vms => VM_TARGETS,
     };
     let report = run(&Plan {
         binary: built_binary()?,
@@ -72,4 +76,9 @@ fn promises_hold_under_rollbacks_with_etcd_and_tls() -> anyhow::Result<()> {
 #[test]
 fn promises_hold_while_hosts_are_failed_over_and_standbys_replaced() -> anyhow::Result<()> {
     promises_hold(Mix::Failovers, Registry::Etcd, false)
+}
+
+#[test]
+fn the_standbys_of_whole_vms_keep_a_point_in_common_under_faults() -> anyhow::Result<()> {
+    promises_hold(Mix::Vms, Registry::Embedded, false)
 }

@@ -19,6 +19,7 @@ use crate::history::{
     Action, Answer, Connection, DiskHistory, Export, Fault, FaultKind, History, NEVER, Order,
     Outcome, SECTORS, Span,
 };
+use crate::vms::history::VmHistory;
 
 /// The number of events of each kind, by name. It can be parsed from `NAME=COUNT,...`.
 #[derive(Clone, Debug, Default)]
@@ -29,6 +30,12 @@ impl Counts {
     pub fn least() -> Self {
         let least = "writes=1000,flushes=100,reads=100,writes-refused=10,handoffs=5,\
                      standby-images=5,promotions=1,fences=1,faults=3,power-cuts=1";
+        least.parse().expect("it is well formed")
+    }
+
+    /// Like [`Counts::least`], for a run that has VMs instead of single disks.
+    pub fn least_for_vms() -> Self {
+        let least = "vm-writes=1000,vm-images=20,vm-moves=2,faults=3,power-cuts=1";
         least.parse().expect("it is well formed")
     }
 
@@ -89,6 +96,9 @@ impl Counts {
         }
         counts.add("lanes", history.lanes_seen);
         (history.controllers_work.iter()).for_each(|(name, count)| counts.add(name, *count));
+        for vm in history.vms.values() {
+            counts.add_vm(vm, &faults);
+        }
         let restores = Restores::new(history);
         for disk in history.disks.values() {
             counts.add("disks", 1);
@@ -106,6 +116,33 @@ impl Counts {
                 .for_each(|connection| counts.add_requests(connection));
         }
         counts
+    }
+
+    /// Counts the images of a VM that differ from the one before, since the others prove nothing new.
+    fn add_vm(&mut self, vm: &VmHistory, faults: &[&Fault]) {
+        self.add("vms", 1);
+        self.add("vm-writes", vm.writes.len() as u64);
+        self.add("vm-moves", vm.moves);
+        for same in (vm.images).chunk_by(|one, next| one.value.disks == next.value.disks) {
+            let is_struck = |span| {
+                faults
+                    .iter()
+                    .any(|it| it.kind != FaultKind::ClockJump && it.span.overlaps(span))
+            };
+            self.add("vm-images", 1);
+            self.add(
+                "vm-images:recovered",
+                same.iter().any(|it| it.value.is_recovered).into(),
+            );
+            self.add(
+                "vm-images:from-exports",
+                same.iter().any(|it| !it.value.is_recovered).into(),
+            );
+            self.add(
+                "vm-images:during-faults",
+                same.iter().any(|it| is_struck(it.span)).into(),
+            );
+        }
     }
 
     fn add_commands(&mut self, disk: &DiskHistory, faults: &[&Fault]) {

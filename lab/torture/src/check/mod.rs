@@ -21,6 +21,7 @@ mod standby;
 #[cfg(test)]
 mod tests;
 mod verdict;
+mod vms;
 
 pub use counts::Counts;
 pub use verdict::{Breach, Violation};
@@ -66,6 +67,10 @@ pub fn check(history: &History) -> Vec<Violation> {
         fences::check(disk, &attachments, &restores, &ledger, &mut findings);
         stalls::check(history, disk, &owners, &mut findings);
         check_calms(history, disk, &attachments, &handoffs, &mut findings);
+    }
+    for (name, vm) in &history.vms {
+        findings.disk = Some(name.clone());
+        vms::check(vm, &history.faults, &mut findings);
     }
     findings.into_violations()
 }

@@ -29,6 +29,10 @@ pub enum Breach {
     MoveFaked,
     /// Promise 5: an image has a write, but lacks one that was flushed before that was sent.
     InconsistentPoint,
+    /// An image of a protected VM has a write, but lacks one to any of its disks that was flushed before.
+    InconsistentVm,
+    /// A protected VM's common point went back in time, or was gone although its host had space.
+    CommonPointLost,
     /// Promise 5: one connection to a standby saw two points.
     PointNotFrozen,
     /// Promise 5: a standby lacks a write that is older than its reported lag.

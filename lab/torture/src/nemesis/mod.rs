@@ -255,6 +255,9 @@ impl<'a> Nemesis<'a> {
         let weights = wanted.map(|(round, _, usual, rollbacks)| match self.mix {
             Mix::Usual | Mix::Failovers => (round, usual),
             Mix::Rollbacks => (round, rollbacks),
+            Mix::Vms if matches!(round, Round::Storm) => (round, usual),
+            Mix::Vms if matches!(round, Round::CutAllPower) => (round, rollbacks),
+            Mix::Vms => (round, 0),
         });
         weighted(weights, random).unwrap_or(Round::Storm)
     }
