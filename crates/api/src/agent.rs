@@ -444,10 +444,10 @@ pub enum HostTask {
     /// For the owner: compare a part of the standby at a low rate, and change nothing.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Scrub(DiskId, ScrubSlice),
-    /// Opens the common point of the VM that this standby belongs to, and holds it for as long as the
-    /// orders list the task.
+    /// Opens the common point of these standbys, which are all that one VM has, and holds it for as long
+    /// as the orders list the task.
     #[cfg_attr(feature = "previous-version", serde(skip))]
-    HoldCommonPoint(CopyId),
+    HoldCommonPoint(Vec<CopyId>),
 }
 
 /// The part of a disk's scrub that one task covers.

@@ -13,7 +13,7 @@ use tidewater_volume::{CommonPoint, unblock};
 use crate::copy::{self, BackupError, LocalCopy, VerifyError};
 use crate::host::Host;
 use crate::host::copy_store::{CopyStore, StoreError};
-use crate::host::cuts::await_standby_group;
+use crate::host::cuts::group_of;
 
 /// Why a host task failed. The operator sees these messages.
 #[derive(Debug, thiserror::Error)]
@@ -24,7 +24,7 @@ enum HostTaskError {
     CopyNotOpen,
     #[error("its standbys have no point in common")]
     NoCommonPoint,
-    #[error("its standbys are not all open on one host")]
+    #[error("some of its standbys cannot be opened")]
     GroupIncomplete,
     #[error("cannot read its standbys: {0}")]
     Unreadable(std::io::Error),
@@ -40,8 +40,8 @@ enum HostTaskError {
 pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
     let mut held = None;
     let result = match host_task {
-        HostTask::HoldCommonPoint(standby) => {
-            hold_common_point(&host, standby)
+        HostTask::HoldCommonPoint(standbys) => {
+            hold_common_point(&host, &standbys)
                 .await
                 .map(|point| Verified {
                     held: Some(held.insert(point).cut.clone()),
@@ -68,16 +68,14 @@ pub(super) async fn run(host: Arc<Host>, id: u64, host_task: HostTask) {
     }
 }
 
-/// Opens the common point of the unit that `standby` belongs to, for the disks that will be made from it.
+/// Opens the common point of `standbys`, for the disks that will be made from it.
 async fn hold_common_point(
     host: &Host,
-    standby: CopyId,
+    standbys: &[CopyId],
 ) -> Result<Arc<CommonPoint>, HostTaskError> {
-    let copy = host.copy(standby).ok_or(HostTaskError::CopyNotOpen)?;
-    if let Some(record) = copy.record_cache.record() {
-        await_standby_group(host, &record).await;
-    }
-    let group = copy.standby_group().ok_or(HostTaskError::GroupIncomplete)?;
+    let group = group_of(host, standbys)
+        .await
+        .ok_or(HostTaskError::GroupIncomplete)?;
     let opened = unblock(move || group.open(|_| true, u64::MAX)).await;
     let point = opened.map_err(HostTaskError::Unreadable)?;
     let point = Arc::new(point.ok_or(HostTaskError::NoCommonPoint)?);

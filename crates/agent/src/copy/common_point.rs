@@ -33,8 +33,14 @@ impl LocalCopy {
     }
 
     /// Returns when the VM's common point was taken, if there is one and this standby has a part in it.
+    ///
+    /// After a restart the other standbys may not be open yet, and there may be no record. The oldest pin
+    /// then stands in, and the controller judges whether the others are missing for good.
     pub(super) fn common_point_taken_at(&self) -> Option<u64> {
-        let cut = self.standby_group()?.common_point()?;
+        let oldest = self.volume.replica().pinned_cuts().into_iter().next()?;
+        let cut = self
+            .standby_group()
+            .map_or(Some(oldest), |group| group.common_point())?;
         (cut.disks.contains(&self.volume.identity().disk)).then_some(cut.taken_at)
     }
 

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_mirror::{CUT_INTERVAL, Mirror};
-use tidewater_ownership::{DiskId, DiskRecord, HostName};
+use tidewater_ownership::{CopyId, DiskId, DiskRecord, HostName};
+use tidewater_volume::StandbyGroup;
 
 use super::Host;
 
 /// How long a reader waits for the standbys of a VM to be opened. It is a judgement.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(10);
+const OPENING_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Takes cuts for as long as the agent runs. A host with no part in any protected VM only waits for orders.
 pub(crate) async fn keep_cutting(host: Arc<Host>) {
@@ -23,7 +25,10 @@ pub(crate) async fn keep_cutting(host: Arc<Host>) {
             .iter()
             .filter(|record| record.protected_with[0] == record.id);
         let units = firsts.flat_map(|first| {
-            let hosts = first.standby_locations();
+            // A replacement that is only prepared may be hours behind, and would keep its pins meanwhile.
+            let hosts = first
+                .standby_locations()
+                .filter(|at| !first.is_background(at));
             hosts.filter_map(|standby| mirrors_of_unit(&host, first, &standby.host))
         });
         host.context
@@ -67,6 +72,20 @@ pub(crate) async fn await_standby_group(host: &Host, record: &DiskRecord) {
         && record.protected_with.iter().all(is_expected)
         && Instant::now() < deadline
     {
-        tokio::time::sleep(Duration::from_millis(20)).await;
+        tokio::time::sleep(OPENING_CHECK_INTERVAL).await;
+    }
+}
+
+/// Returns the group of these `standbys`, after waiting for a while until they are all open. It needs no
+/// records, because a roll call withholds those for as long as it waits for an owner that is gone.
+pub(crate) async fn group_of(host: &Host, standbys: &[CopyId]) -> Option<StandbyGroup> {
+    let deadline = Instant::now() + OPENING_TIMEOUT;
+    loop {
+        let volume = |id: &CopyId| Some(Arc::clone(&host.copy(*id)?.volume));
+        let group: Option<_> = standbys.iter().map(volume).collect();
+        if group.is_some() || Instant::now() >= deadline {
+            return group;
+        }
+        tokio::time::sleep(OPENING_CHECK_INTERVAL).await;
     }
 }

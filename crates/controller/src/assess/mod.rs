@@ -22,7 +22,7 @@ pub(crate) use moves::{
 };
 pub(crate) use power_off::{Obstacle, power_off_obstacles};
 pub(crate) use protection::{
-    is_unit_seeding, lacks_common_point, may_replace_standby, standbys_host, unit,
+    is_unit_seeding, lacks_common_point, may_replace_standby, standbys_host, standbys_on, unit,
 };
 pub(crate) use returns::{destinations, has_retiring_copies, homes, homes_to_restore};
 pub(crate) use space::{is_short_of_space, shortage};

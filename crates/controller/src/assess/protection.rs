@@ -2,7 +2,7 @@
 //!
 //! A *unit* is the disks that list each other in [`DiskRecord::protected_with`].
 
-use tidewater_ownership::{CopyLocation, DiskRecord, HostName};
+use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName};
 
 use super::standbys::{is_caught_up, is_seeding, standby_report};
 use crate::cluster::Cluster;
@@ -33,14 +33,29 @@ pub(crate) fn standbys_host<'a>(
     hosts.iter().copied().max_by_key(count)
 }
 
-/// Whether the standby needs a point in common with others, and its host has reported that it has none.
+/// The copies on `host` that are standbys of the record's unit, if every disk of the unit has one there.
+pub(crate) fn standbys_on(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    host: &HostName,
+) -> Option<Vec<CopyId>> {
+    let standby = |member: &Versioned<DiskRecord>| {
+        let location = member.standby_locations().find(|at| at.host == *host)?;
+        (!cluster.is_missing(location)).then_some(location.copy)
+    };
+    unit(cluster, record).map(standby).collect()
+}
+
+/// Whether the standby needs a point in common with others, and is known to have none.
 pub(crate) fn lacks_common_point(
     cluster: &Cluster,
     record: &DiskRecord,
     standby: &CopyLocation,
 ) -> bool {
-    let report = cluster.copy_report(standby);
-    record.needs_common_point() && report.is_some_and(|copy| copy.common_point_taken_at.is_none())
+    let report = || cluster.copy_report(standby);
+    record.needs_common_point()
+        && (report().is_some_and(|copy| copy.common_point_taken_at.is_none())
+            || standbys_on(cluster, record, &standby.host).is_none())
 }
 
 /// Whether some standby of the unit is still being seeded, so that no common point can be expected yet.

@@ -197,6 +197,25 @@ fn the_exports_show_one_instant_after_link_cuts_and_power_cuts() -> Result<()> {
 }
 
 #[test]
+fn a_vm_is_recovered_after_a_power_failure_from_which_its_host_does_not_return() -> Result<()> {
+    with_cluster(|cluster| {
+        protected_vm(cluster, "--to cedar")?;
+        Counter::beside(cluster, "ash", |counter| {
+            let least = counter.await_progress(cluster, "cedar")?;
+            cluster.nodes().iter().for_each(|node| node.kill());
+            cluster.node("controller-0").start()?;
+            cluster.node("cedar").start()?;
+            wait_until("the disks to wait for their owner", TIMEOUT, || {
+                Ok(!cluster.operate("disk show root")?["waiting"].is_null())
+            })?;
+            await_state(cluster, "behind")?;
+            ensure!(recover(cluster, "rescued")? >= least);
+            Ok(())
+        })
+    })
+}
+
+#[test]
 fn a_crash_while_the_common_point_changes_leaves_one() -> Result<()> {
     with_cluster(|cluster| {
         protected_vm(cluster, "--to cedar")?;

@@ -11,7 +11,7 @@ use axum::{Extension, Json};
 use tidewater_api::agent::HostTask;
 use tidewater_api::{CopyRole, RecoverVm, RecoveredFrom, Vm};
 use tidewater_ownership::{
-    Change, CopyLocation, Cut, DiskId, DiskName, DiskRecord, HostName, Origin,
+    Change, CopyId, CopyLocation, Cut, DiskId, DiskName, DiskRecord, HostName, Origin,
 };
 
 use crate::changes::new_copy_on;
@@ -47,21 +47,19 @@ pub(super) async fn recover_vm(
     let source = controller.read_current(|cluster| {
         let (record, standby) = choose_standby(cluster, &vm)?;
         let age_seconds = assess::measured_lag(cluster, record, standby);
-        Ok((
-            standby.clone(),
-            record.needs_common_point(),
-            age_seconds,
-            assess::point_taken_at(cluster, standby),
-        ))
+        let taken_at = assess::point_taken_at(cluster, standby);
+        let copies = assess::standbys_on(cluster, record, &standby.host);
+        let copies = copies.ok_or_else(|| refusal(&vm, "its standbys are not all on one host"))?;
+        Ok((standby.host.clone(), copies, age_seconds, taken_at))
     });
-    let (standby, is_group, age_seconds, own_point_taken_at) = source.await?;
-    let held = match is_group {
-        true => Some(hold_common_point(&controller, &vm, &standby).await?),
+    let (host, standbys, age_seconds, own_point_taken_at) = source.await?;
+    let held = match standbys.len() > 1 {
+        true => Some(hold_common_point(&controller, &vm, &host, standbys).await?),
         false => None,
     };
     let cut = held.as_ref().map(|(_, cut)| cut);
     let decision = controller.decide(&caller, |cluster| {
-        new_disks(cluster, &vm, &request, &standby.host, cut)
+        new_disks(cluster, &vm, &request, &host, cut)
     });
     let disks = decision.await?;
     for (id, name) in &disks {
@@ -71,7 +69,7 @@ pub(super) async fn recover_vm(
         }
     }
     let recovered_from = Some(RecoveredFrom {
-        host: standby.host.clone(),
+        host,
         role: CopyRole::Standby,
         point_taken_at: cut
             .map(|cut| clock::from_unix_millis(cut.taken_at))
@@ -94,7 +92,7 @@ fn refusal(vm: &str, why: impl std::fmt::Display) -> ApiError {
     ))
 }
 
-/// Chooses one of the unit's standbys, through which its host finds the others.
+/// Chooses one of the unit's standbys, whose host and lag stand for those of all.
 fn choose_standby<'a>(
     cluster: &'a Cluster,
     vm: &str,
@@ -116,14 +114,14 @@ fn choose_standby<'a>(
     Ok((record, standby))
 }
 
-/// Has the host of `standby` hold the common point open, until the returned handle is dropped.
+/// Has `host` hold the common point of its `standbys` open, until the returned handle is dropped.
 async fn hold_common_point<'a>(
     controller: &'a Controller,
     vm: &str,
-    standby: &CopyLocation,
+    host: &HostName,
+    standbys: Vec<CopyId>,
 ) -> ApiResult<(HostTaskHandle<'a>, Cut)> {
-    let host = &standby.host;
-    let task = HostTaskHandle::new(controller, host, HostTask::HoldCommonPoint(standby.copy));
+    let task = HostTaskHandle::new(controller, host, HostTask::HoldCommonPoint(standbys));
     let task = task.ok_or_else(|| {
         ApiError::conflict(format!(
             "{host} is busy with too many tasks. Try again later"
@@ -159,9 +157,8 @@ fn new_disks(
     let mut update = cluster.new_update();
     let mut disks = Vec::new();
     for old in cluster.catalog.of_vm(vm) {
-        let is_in_point = cut.map_or(old.protected_with == [old.id] && disks.is_empty(), |cut| {
-            cut.disks.contains(&old.id)
-        });
+        let is_in_point = !old.protected_with.is_empty()
+            && cut.map_or(disks.is_empty(), |cut| cut.disks.contains(&old.id));
         let standby = old.standby.as_ref().map(|standby| &standby.location);
         let Some(standby) = standby.filter(|at| at.host == *host && is_in_point) else {
             if *partial {
