@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use rustls::ClientConfig;
 use serde_json::Value;
-use tidewater_rig::{StandbyState, wait_for};
+use tidewater_rig::{Disk, StandbyState, wait_for};
 
 use self::history::VmHistory;
 use crate::{
@@ -117,11 +117,7 @@ impl Vm<'_> {
 
     /// Gives one random command. No disk goes to the standbys' host, since that would be a promotion.
     fn give_command(&self, random: &mut Rng) -> Result<()> {
-        let views = self
-            .disks
-            .iter()
-            .map(|(disk, _)| self.harness.ask(|cli| cli.disk(disk)).value);
-        let views = views.collect::<Result<Vec<_>, _>>()?;
+        let views = self.views()?;
         let to = self.harness.any_host(random);
         let standbys = || views.iter().filter_map(|view| view.standby.as_ref());
         let is_rehoming =
@@ -157,32 +153,37 @@ impl Vm<'_> {
     /// Records whether the common point gets a write from after the faults in time.
     fn prove_recovery(&self, ended: Time) {
         let elapsed = Duration::from_micros(self.harness.now() - ended);
-        let proof = wait_for(
-            "a new common point",
-            RECOVERY.saturating_sub(elapsed),
-            || {
-                let first = self.harness.ask(|cli| cli.disk(&self.disks[0].0)).value?;
-                for (disk, _) in &self.disks {
-                    let view = self.harness.ask(|cli| cli.disk(disk)).value?;
-                    if view.owner != first.owner {
-                        self.run(&format!("move start {disk} --to {} --wait", first.owner))?;
-                    }
-                    let is_current =
-                        (view.standby.as_ref()).is_some_and(|it| it.state == StandbyState::Current);
-                    ensure!(is_current, "the standby is stuck: {view:?}");
-                }
-                ensure!(
-                    self.record(|history| history.has_image_of_write_after(ended)),
-                    "no image is new"
-                );
-                Ok(())
-            },
-        );
+        let left = RECOVERY.saturating_sub(elapsed);
+        let proof = wait_for("a new common point", left, || self.ensure_recovered(ended));
         let span = self.harness.since(ended);
         self.harness.history.lock().recoveries.push(Recovery {
             span,
             disk: Some(self.name.clone()),
             still_wrong: proof.err().map(|error| format!("{error:#}")),
         });
+    }
+
+    /// Brings the disks together, if a fault has interrupted their moves, and then checks the standbys.
+    fn ensure_recovered(&self, ended: Time) -> Result<()> {
+        let views = self.views()?;
+        let to = &views[0].owner;
+        for view in views.iter().filter(|view| view.owner != *to) {
+            self.run(&format!("move start {} --to {to} --wait", view.name))?;
+        }
+        for view in &views {
+            let state = view.standby.as_ref().map(|standby| standby.state);
+            ensure!(
+                state == Some(StandbyState::Current),
+                "the standby is stuck: {view:?}"
+            );
+        }
+        let has_new_image = self.record(|history| history.has_image_of_write_after(ended));
+        ensure!(has_new_image, "no image is new");
+        Ok(())
+    }
+
+    fn views(&self) -> Result<Vec<Disk>> {
+        let view = |(disk, _): &(String, _)| Ok(self.harness.ask(|cli| cli.disk(disk)).value?);
+        self.disks.iter().map(view).collect()
     }
 }
