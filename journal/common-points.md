@@ -30,6 +30,16 @@ The options were compared by reasoning, and only the last in each table was buil
 There is no record of which cut is committed. Each standby lists its pins, and the common point is the newest cut in all the lists. A record would have been one more file that can be
 rolled back alone. Reading is safe whatever has happened to the lists: a reader gets the same random id from every standby, or nothing.
 
+## Measured
+
+These are single runs of 15 s with a debug build, on a machine that was overloaded with builds. One disk of 512 MiB took 5,000 random writes of 4 KiB a second over NBD, and a second disk 100.
+The standbys were asynchronous. Nothing was measured at 75,000 writes a second. The guest kept its rate in each run.
+
+| standbys | lag shown, median (most) | written by the standbys' host, over the guest's bytes | read by it |
+| --- | --- | --- | --- |
+| added one by one | 0.25 s (0.50 s) | 2.03 | 0 |
+| protected as a unit | 0.28 s (0.55 s) | 2.10 | 0 |
+
 ## What was left out
 
 - **A common point across promotions.** The former owners' images become the standbys, each at its own handoff. Keeping a pin on an owner would put the saving of old blocks into the

@@ -7,7 +7,9 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tidewater_acceptance::Connection;
 use tidewater_device::Request;
-use tidewater_rig::{Cluster, FileSystem, PowerLoss, TIMEOUT, have_root, wait_for, wait_until};
+use tidewater_rig::{
+    Cluster, FileSystem, PowerLoss, Role, TIMEOUT, have_root, wait_for, wait_until,
+};
 
 use crate::harness::{ClusterExt, GIB, run_scenario, three_hosts, with_cluster};
 
@@ -304,6 +306,34 @@ fn an_operator_moves_the_standbys_of_a_vm_that_are_sound() -> Result<()> {
                 Ok(standby_hosts(cluster)? == ["birch"; 2])
             })?;
             ensure!(recover(cluster, "moved")? >= least);
+            Ok(())
+        })
+    })
+}
+
+#[test]
+fn lost_standbys_are_replaced_on_one_host_and_a_dead_owner_is_failed_over_without_loss()
+-> Result<()> {
+    let builder = four_hosts()?.args(Role::Controller, &["--replace-standby-after", "1s"]);
+    run_scenario(builder, |cluster| {
+        protected_vm(cluster, "--to cedar --sync")?;
+        Counter::beside(cluster, "birch", |counter| {
+            counter.await_progress(cluster, "cedar")?;
+            cluster.node("cedar").kill();
+            wait_until("new standbys", TIMEOUT, || {
+                Ok(standby_hosts(cluster)? == ["dogwood"; 2])
+            })?;
+            let least = counter.await_progress(cluster, "dogwood")?;
+            ensure!(recover(cluster, "mended")? >= least);
+
+            await_state(cluster, "current")?;
+            cluster.node("ash").kill();
+            let acknowledged = counter.written.load(SeqCst);
+            cluster.operate("failover --host ash --wait")?;
+            for disk in DISKS {
+                assert_eq!(cluster.cli().disk(disk)?.owner, "dogwood");
+                ensure!(number_on(cluster, "dogwood", disk)? >= acknowledged);
+            }
             Ok(())
         })
     })
