@@ -51,5 +51,8 @@ The standbys were asynchronous. Nothing was measured at 75,000 writes a second. 
 - **A pin named a journal segment that was still empty.** A restart does not find such a segment, and so dropped the pin. Seed 37 of the simulation showed it.
 - **The first fix served wrong bytes.** It noted such a mark in the previous segment, which had been folded already, so folding went past the mark without seeing it. Seed 782 showed it.
   The rule is that whoever folds a write must first see every mark before it, and all segments now share one list of marks.
+- **One standby moved to a new host alone.** Torture showed it after 2,500 images. While the standbys were being moved, three of four disks were rebuilt, which discards a replacement.
+  A full file system then cost the old host its common point, so the fourth replacement seemed to have nothing to lose. The rule was missing that standbys which are together are never parted
+  while their host is up. A disk that has lost its replacement now gets another.
 - **The model's first property was too strong.** It said that the newest cut in all the lists never goes back. A standby can pin a cut just as another releases it, so that it is in all the
   lists for a moment. Readers and the owner learn of a common point only under the group's lock, and the property now speaks of those.

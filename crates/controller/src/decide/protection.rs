@@ -94,6 +94,12 @@ pub(crate) fn replace_standbys(
     record: &Versioned<DiskRecord>,
 ) -> Option<RegistryUpdate> {
     let host = &active_replacement(record)?.host;
+    // Standbys that are together are never parted, unless their host is down and they protect nothing.
+    let old_host = &record.standby.as_ref()?.location.host;
+    let are_all_on = |host| assess::standbys_on(cluster, record, host).is_some();
+    if are_all_on(old_host) && !are_all_on(host) && !cluster.is_known_down(old_host) {
+        return None;
+    }
     let members = assess::unit(cluster, record).filter(|member| member.id != record.id);
     let together =
         members.filter(|member| active_replacement(member).is_some_and(|at| at.host == *host));
@@ -105,6 +111,28 @@ pub(crate) fn replace_standbys(
         update = revise_within(cluster, update, member, &[change], None).ok()?;
     }
     Some(update)
+}
+
+/// The update that gives the disk a replacement again, if an operator is moving its unit's standbys. A
+/// rebuild or a failover of the disk discards the one that it had.
+pub(crate) fn follow_unit(
+    cluster: &Cluster,
+    record: &Versioned<DiskRecord>,
+) -> Option<RegistryUpdate> {
+    let standby = record
+        .standby
+        .as_ref()
+        .filter(|it| it.replacement.is_none())?;
+    let others = assess::unit(cluster, record).filter_map(|member| member.standby.as_ref());
+    let mut ordered = others.filter(|other| other.ordered_replacement);
+    let host = &ordered.find_map(|other| other.replacement.as_ref())?.host;
+    (standby.location.host != *host).then_some(())?;
+    revise(
+        cluster,
+        record,
+        &standby_changes(record, host, standby.mode).ok()?,
+    )
+    .ok()
 }
 
 fn active_replacement(record: &DiskRecord) -> Option<&CopyLocation> {

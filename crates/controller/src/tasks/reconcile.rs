@@ -82,7 +82,9 @@ pub(super) fn reconcile(
         updates.extend(decide::replace_standbys(cluster, record));
     }
     for record in catalog.records(&catalog.index.in_units) {
-        updates.extend(decide::prune_unit(cluster, record));
+        updates.extend(
+            decide::prune_unit(cluster, record).or_else(|| decide::follow_unit(cluster, record)),
+        );
     }
     for record in catalog.records(&catalog.index.deleted) {
         if let Some(keep) = decide::keep_unreached_copy(cluster, record) {

@@ -312,6 +312,33 @@ fn an_operator_moves_the_standbys_of_a_vm_that_are_sound() -> Result<()> {
 }
 
 #[test]
+fn the_standbys_still_move_together_after_one_disk_has_been_rebuilt() -> Result<()> {
+    with_cluster(|cluster| {
+        protected_vm(cluster, "--to cedar --sync")?;
+        let image = cluster.image("root", "ash")?;
+        cluster.node("birch").pause()?;
+        cluster.operate("vm protect web --to birch")?;
+        // The rebuild of this disk from its standby discards its replacement.
+        cluster.node("ash").kill();
+        std::fs::remove_dir_all(image.parent().context("no directory")?)?;
+        cluster.node("birch").resume()?;
+        cluster.node("ash").start()?;
+        wait_until("the standbys to move", TIMEOUT, || {
+            Ok(standby_hosts(cluster)? == ["birch"; 2])
+        })?;
+        ensure!(
+            cluster
+                .node("controller-0")
+                .log()?
+                .contains("PromoteRebuilt")
+        );
+        Counter::beside(cluster, "ash", |counter| {
+            counter.await_progress(cluster, "birch").map(drop)
+        })
+    })
+}
+
+#[test]
 fn lost_standbys_are_replaced_on_one_host_and_a_dead_owner_is_failed_over_without_loss()
 -> Result<()> {
     let builder = four_hosts()?.args(Role::Controller, &["--replace-standby-after", "1s"]);
