@@ -18,7 +18,7 @@ No speeds were compared for this decision. The options differ in what happens wh
 | The controller, over ssh | Three machines would be root on all 2,000, and each would hold 2,000 connections. |
 | **A small service on each host** | Chosen. It is given tasks that are safe to repeat, and keeps no state. |
 
-The service runs `virsh`. Linking libvirt's library would make every host and workstation need it, and speaking its RPC protocol would be a project of its own. The price is three
+The service runs `virsh`. Linking libvirt's library would make every host and workstation need it, and speaking its RPC protocol would be a project of its own. The price is three or four
 short processes a second on each host.
 
 At first it used the host's certificate, so that joining a host needed no second one. That was a mistake. The agent can read that certificate, so an agent that had been
@@ -66,6 +66,25 @@ unchanged. Every admitted start writes that entry, so of two simultaneous starts
 - **Disks follow when a machine arrives**, and not whenever they are apart from it. Otherwise an operator's `move start` would be undone at once.
 - **A migration gets a fixed 40% of the link**, and two run at a time. Sharing by demand would need a control loop across two programs. Without `--uplink` there is no limit.
 - **Definitions have registry keys of their own**, which the catalog does not cache. For 25,000 VMs at 4 KiB each they would take 100 MB in every controller.
+
+## What was checked
+
+The tests in `lab/acceptance/tests/acceptance/machines` run the real cluster, service and hook against a stand-in for `virsh`. One of them gives random orders and faults, and passed with 40 seeds.
+Its guests write only between the rounds. `lab/hypervisors` has the scenarios with real libvirt. These cases were also run there by hand, once each, with emulated guests that check their files.
+No guest saw an error.
+
+| case | result |
+| --- | --- |
+| a start on a second host | refused in 0.3 s |
+| ssh between the hosts does not work | the reason is shown, the alert fires, and the evacuation ends by itself once ssh works |
+| a plain `virsh migrate`, and one whose `virsh` is killed | the disks follow the first, and the VM stays after the second |
+| the source's service, or either host's agent, is killed during a migration | the move completes |
+| libvirtd is killed at the source, or at the destination | the migration fails, and a later try completes the move |
+| the move is cancelled during the migration | the VM stays, and the destination is detached |
+| the domain is paused, transient or shut off | it moves, and keeps its state |
+| the domain has saved its memory | the move waits and says why, and completes once the domain is started |
+
+The limit on a migration's bandwidth was checked only as an argument to `virsh`. No test measures the link.
 
 ## What remains
 

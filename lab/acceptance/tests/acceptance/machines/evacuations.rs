@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
+use tidewater_rig::StandbyState;
 
 use super::{run_with_libvirt, text, with_libvirt};
 use crate::harness::{ClusterExt, three_hosts};
@@ -105,5 +106,23 @@ fn an_evacuation_that_holds_its_moves_leaves_the_machines_to_its_operator() -> R
         let asked = fs::read_to_string(libvirt.path("ash", "migrations"))?;
         ensure!(asked.lines().count() == 1, asked);
         libvirt.write("web", &there, 2)
+    })
+}
+
+#[test]
+fn a_protected_vm_can_be_moved_to_the_host_of_its_standbys() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web-root", "web-data"], "ash")?;
+        cluster.operate("vm protect web --to cedar")?;
+        cluster.operate("vm move web --to cedar --wait")?;
+        libvirt.await_only_on("web", "cedar", "running")?;
+        for disk in ["web-root", "web-data"] {
+            let standby = cluster
+                .cli()
+                .wait_for_standby(disk, StandbyState::Current)?
+                .standby;
+            ensure!(standby.is_some_and(|standby| standby.host == "ash"));
+        }
+        libvirt.write("web", "cedar", 2)
     })
 }

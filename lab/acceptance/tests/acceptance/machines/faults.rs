@@ -134,3 +134,57 @@ fn an_evacuation_waits_for_a_silent_service_and_says_so() -> Result<()> {
         libvirt.write("web", &libvirt.host_of("web")?, 2)
     })
 }
+
+#[test]
+fn a_vm_goes_to_another_host_if_its_destination_dies_during_the_migration() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web-root", "web-data"], "ash")?;
+        libvirt.set("ash", "stall", true)?;
+        let ordered = cluster.operate("evacuate --host ash")?;
+        let dead = libvirt.await_incoming("web")?;
+        libvirt.kill_service(dead);
+        cluster.node(dead).kill();
+        libvirt.virsh("ash", "domjobabort --domain web")?;
+        wait_until("the abort", TIMEOUT, || {
+            Ok(!libvirt.has("web", dead, "incoming"))
+        })?;
+        libvirt.set("ash", "stall", false)?;
+        libvirt.write("web", "ash", 2)?;
+
+        cluster.operate(&format!("evacuation show {} --wait", text(&ordered["id"])))?;
+        let there = libvirt.host_of("web")?;
+        ensure!(there != dead);
+        libvirt.await_only_on("web", &there, "running")?;
+        libvirt.write("web", &there, 3)
+    })
+}
+
+#[test]
+fn a_registry_that_is_restored_or_lost_learns_where_the_machine_is_and_stops_nothing() -> Result<()>
+{
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.set("ash", "stall", true)?;
+        let waiting = cluster.begin("vm move web --to birch --wait")?;
+        libvirt.await_incoming("web")?;
+        let backup = cluster.sandbox().path("backup.json");
+        cluster.back_up_registry(&backup)?;
+        libvirt.set("ash", "stall", false)?;
+        ensure!(finish(waiting)?.0 == Some(0));
+        libvirt.write("web", "birch", 2)?;
+        cluster.operate("vm move web --to cedar --wait")?;
+        libvirt.write("web", "cedar", 3)?;
+
+        // The backup still has the order to move to birch, which may be carried out once more.
+        cluster.replace_registry(Some(&backup))?;
+        let shown = libvirt.await_shown("web", |shown| {
+            shown["machine"]["state"] == "running" && shown["moving"].is_null()
+        })?;
+        let host = text(&shown["host"]);
+        libvirt.write("web", host, 4)?;
+
+        cluster.replace_registry(None)?;
+        libvirt.await_vm("web", host, "running")?;
+        libvirt.write("web", host, 5)
+    })
+}
