@@ -31,9 +31,19 @@ such notes when it starts, without waiting for a controller. If the definition c
 - **The controller creates the disks.** A host's certificate gains no new right, and the entry lists the disks by id. So an adoption never overwrites a disk that merely has the right name.
 - **Refuse what the next boot would change.** libvirt allows no `<serial>` on vhost-user, and a guest may mount by it. Dropping it silently would show only at a boot months later.
 
+## A copy that could not be stopped
+
+The export's name is refused once its disk may have lost writes, which we expected to end the copy. A test cut the power of the disk's owner during a copy, and the guest hung instead, although it still ran on its original.
+QEMU treats a refusal like any failed connection, and keeps trying for the whole reconnect delay of ten minutes. The guest's mirrored writes wait meanwhile, and so do `virsh suspend` and `virsh blockjob --abort`.
+So having the service abort the copy, our first fix, did nothing. A shorter delay would have given an adopted guest errors during a slow restart of the agent.
+
+Now `DISK.nbd` accepts such a name and fails every request, so QEMU ends the copy at once. The service also flushes the copy on a connection of its own before it pauses the guest.
+
 ## What was run
 
 `lab/hypervisors` stands a script in for `virsh`, which hangs after a chosen command. The tests use it to kill the service, and to cut the host's power, after each of the five commands of a switch. The guest
 then boots and must find every file that it had synced. With `discard='unmap'` on the destination, an 8 GiB qcow2 that held under 2 MiB was copied in 0.1 s and stayed sparse.
 
-Not run: KVM, AppArmor, a large disk, and a guest that writes faster than the copy. The copy's speed is QEMU's over NBD, and was not measured.
+By hand, a qcow2 of 2 TiB with 2 GiB of data in its backing file was adopted in 10 s, with a debug build and a load average of 240. libvirt's events showed a pause of 224 ms.
+
+Not run: KVM, AppArmor, a disk with much data, a guest that writes faster than the copy, and a host that fills up.

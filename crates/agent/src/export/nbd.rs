@@ -136,7 +136,7 @@ impl tidewater_nbd::Exports for Exports {
 }
 
 impl Exports {
-    fn find(&self, name: &DiskName) -> Option<(Arc<Disk>, Arc<DiskRecord>)> {
+    pub(super) fn find(&self, name: &DiskName) -> Option<(Arc<Disk>, Arc<DiskRecord>)> {
         self.0.records().find(|(_, record)| record.name == *name)
     }
 

@@ -3,11 +3,15 @@
 use std::io;
 use std::os::fd::BorrowedFd;
 
+use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Peer, Refusal};
 use tidewater_ownership::DiskName;
 
+use super::connections::Ordered;
 use super::names::ExportName;
-use super::nbd::Exports;
+use super::nbd::{Export, Exports};
+use crate::context::{GuestActivity, GuestEntry};
+use crate::host::GuestConnection;
 
 /// The host's exports of one disk. Its clients show no certificate, so they must reach no more than
 /// a client of that disk's vhost-user socket does.
@@ -17,8 +21,39 @@ pub(super) struct OneDisk {
     pub exports: Exports,
 }
 
+/// The device behind one connection to that socket.
+#[derive(Debug)]
+pub(super) enum Device {
+    Serving(Box<Ordered<Export>>),
+    /// Writes of the session that the export's name gives may have been lost, so every request fails.
+    /// Other sockets refuse such a name. But QEMU would keep trying it for all of its reconnect delay,
+    /// and meanwhile would hold up the guest, even one that still runs on its original disk.
+    Failing {
+        size_bytes: u64,
+        _guest: GuestEntry,
+        _counted: GuestConnection,
+    },
+}
+
+impl OneDisk {
+    /// The device for `name`, if its write session is known to have ended.
+    fn failing(&self, name: &ExportName) -> Option<Device> {
+        let (_, record) = self.exports.find(&self.disk)?;
+        record.has_session_ended(name.write_session?).then(|| {
+            let host = &self.exports.0;
+            let guest = host.context.guests.add(&self.disk);
+            *guest.lock() = GuestActivity::Failing;
+            Device::Failing {
+                size_bytes: record.size_bytes,
+                _guest: guest,
+                _counted: host.count_guest(&self.disk),
+            }
+        })
+    }
+}
+
 impl tidewater_nbd::Exports for OneDisk {
-    type Device = <Exports as tidewater_nbd::Exports>::Device;
+    type Device = Device;
 
     fn list(&self, _: &Peer) -> Vec<String> {
         Vec::new()
@@ -32,14 +67,56 @@ impl tidewater_nbd::Exports for OneDisk {
                 self.disk
             )));
         }
-        self.exports.open(export, peer).await
+        if let Some(failing) = self.failing(&name) {
+            return Ok(failing);
+        }
+        let export = self.exports.open(export, peer).await?;
+        Ok(Device::Serving(Box::new(export)))
     }
 
     fn connected(&self, device: &Self::Device, socket: BorrowedFd<'_>) -> io::Result<()> {
-        self.exports.connected(device, socket)
+        match device {
+            Device::Serving(export) => self.exports.connected(export, socket),
+            Device::Failing { .. } => Ok(()),
+        }
     }
 
     fn thread_group(&self, device: &Self::Device) -> u64 {
-        self.exports.thread_group(device)
+        match device {
+            Device::Serving(export) => self.exports.thread_group(export),
+            Device::Failing { .. } => 0,
+        }
+    }
+}
+
+impl BlockDevice for Device {
+    fn size_bytes(&self) -> u64 {
+        match self {
+            Self::Serving(export) => export.size_bytes(),
+            Self::Failing { size_bytes, .. } => *size_bytes,
+        }
+    }
+
+    fn is_read_only(&self) -> bool {
+        matches!(self, Self::Serving(export) if export.is_read_only())
+    }
+
+    async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        match self {
+            Self::Serving(export) => export.execute(request).await,
+            Self::Failing { .. } => Err(Error::Io("unflushed writes may have been lost".into())),
+        }
+    }
+
+    fn hang_up(&self) {
+        if let Self::Serving(export) = self {
+            export.hang_up();
+        }
+    }
+
+    fn probe_client(&self, send: impl FnOnce()) {
+        if let Self::Serving(export) = self {
+            export.probe_client(send);
+        }
     }
 }

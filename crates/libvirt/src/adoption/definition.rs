@@ -10,7 +10,7 @@ use roxmltree::{Document, Node};
 use crate::virsh::Outcome;
 
 /// The agent puts a disk's NBD socket beside its vhost-user socket, and these extensions differ.
-const NBD_EXTENSION: &str = "nbd";
+pub(super) const NBD_EXTENSION: &str = "nbd";
 const VHOST_EXTENSION: &str = "sock";
 
 /// For how long QEMU holds the guest's requests while the agent is away. A pause is better than an
@@ -117,10 +117,11 @@ impl<'a> Definition<'a> {
         vhost_socket_of(self.disk(target)?)
     }
 
-    /// Whether QEMU is copying `target` to a Tidewater disk, or mirroring it there.
-    pub(super) fn is_copying(&self, target: &str) -> bool {
-        let mirror = self.disk(target).and_then(|disk| child(disk, "mirror"));
-        mirror.and_then(vhost_socket_of).is_some()
+    /// The export of the Tidewater disk that QEMU is copying or mirroring `target` to, if it is.
+    pub(super) fn copy_export(&self, target: &str) -> Option<&str> {
+        let mirror = child(self.disk(target)?, "mirror")?;
+        vhost_socket_of(mirror)?;
+        child(mirror, "source")?.attribute("name")
     }
 
     /// Whether libvirt has told QEMU to switch `target` to its copy, and has yet to hear the result.

@@ -98,7 +98,16 @@ async fn adopt_disk(run: &Run, vm: &str, target: &str) -> Outcome<()> {
             .vhost_dir
             .join(format!("{}.sock", disk.name));
         let xml = running_xml(virsh, vm).await?;
-        let stage = Definition::parse(&xml)?.stage(target, &socket)?;
+        let running = Definition::parse(&xml)?;
+        let stage = running.stage(target, &socket)?;
+        // QEMU notices that by itself only when it next writes to the copy.
+        if running
+            .copy_export(target)
+            .is_some_and(|it| it != disk.export)
+        {
+            abandon_copy(run, vm, target).await;
+            return Err(format!("{} may have lost some of the copy", disk.name));
+        }
         match stage {
             Stage::Switched => return switch::finish(service, vm, target).await,
             Stage::Original if has_begun => {
@@ -162,7 +171,7 @@ async fn abandon_copy(run: &Run, vm: &str, target: &str) {
     let virsh = &run.service.virsh;
     let _editing = run.service.editing.lock().await;
     let xml = running_xml(virsh, vm).await.unwrap_or_default();
-    if Definition::parse(&xml).is_ok_and(|running| running.is_copying(target))
+    if Definition::parse(&xml).is_ok_and(|running| running.copy_export(target).is_some())
         && let Err(error) = virsh.on(vm, "blockjob", &[target, "--abort"]).await
     {
         tracing::warn!(vm, target, error, "cannot end a copy");

@@ -14,15 +14,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::libvirt::DomainState;
-use tokio::time::sleep;
+use tidewater_device::Request;
+use tidewater_nbd::Client;
+use tidewater_transport::Security;
+use tokio::time::{sleep, timeout};
 
-use super::definition::{self, Definition, NAMESPACE, Stage};
+use super::definition::{self, Definition, NAMESPACE, NBD_EXTENSION, Stage};
 use super::running_xml;
 use crate::service::Service;
 use crate::virsh::{Outcome, Virsh};
 
 /// libvirt syncs a definition's new file, but not the directory in which it has renamed that file.
 const DEFINITIONS_DIRECTORY: &str = "/etc/libvirt/qemu";
+/// How long a copy may take to flush before its switch is put off. It is a judgement.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Fails unless the stored definition of `vm` could have `target` on the vhost-user `socket`.
@@ -49,10 +54,14 @@ pub(super) async fn switch(
     let virsh = &service.virsh;
     let _editing = service.editing.lock().await;
     let xml = running_xml(virsh, vm).await?;
-    if Definition::parse(&xml)?.stage(target, socket)? != Stage::Mirroring {
+    let running = Definition::parse(&xml)?;
+    let (Stage::Mirroring, Some(export)) =
+        (running.stage(target, socket)?, running.copy_export(target))
+    else {
         return Ok(());
-    }
+    };
     check(virsh, vm, target, socket).await?;
+    flush(socket, export).await?;
     let pivot = async {
         if virsh.state(vm).await? == Some(DomainState::Running) {
             let note = definition::pause_note(target);
@@ -66,6 +75,21 @@ pub(super) async fn switch(
     let pivoted = pivot.await;
     store_and_resume(virsh, vm, target).await;
     pivoted.map(drop)
+}
+
+/// Flushes the copy on a connection of its own. That shortens the pause, and shows that the disk is being
+/// served. If it were not, QEMU would wait for it while pausing the guest, and would take no other command.
+async fn flush(socket: &Path, export: &str) -> Outcome<()> {
+    let socket = socket.with_extension(NBD_EXTENSION);
+    let uri = format!("nbd+unix:///{export}?socket={}", socket.display());
+    let flush = async {
+        let client = Client::connect(&uri, &Security::insecure()).await;
+        let client = client.map_err(|why| why.to_string())?;
+        (client.execute(Request::Flush).await).map_err(|why| why.to_string())
+    };
+    let flushed = timeout(FLUSH_TIMEOUT, flush).await;
+    let flushed = flushed.unwrap_or_else(|_| Err("it does not answer".into()));
+    (flushed.map(drop)).map_err(|why| format!("the copy cannot be flushed: {why}"))
 }
 
 /// Completes the switch of a disk that QEMU already has on Tidewater.

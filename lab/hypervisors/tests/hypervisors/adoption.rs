@@ -35,7 +35,12 @@ fn a_running_vm_is_adopted_from_qcow2_raw_and_a_device_and_then_migrates() -> Re
         ensure!(operate(site, &format!("{ADOPT} --wait"))?["disks"] == adopted["disks"]);
 
         // Until its next boot the VM uses NBD, on which older versions of libvirt cannot reconnect.
-        if ash.shell("virsh dumpxml web")?.contains("<reconnect") {
+        let reconnects = ash.shell("virsh dumpxml web")?.contains("<reconnect");
+        ensure!(
+            adopted["adoption"]["note"].is_null() == reconnects,
+            "{adopted}"
+        );
+        if reconnects {
             ash.shell("systemctl kill --signal=KILL tidewater-agent")?;
             ensure_uninterrupted(&web)?;
         }
@@ -149,6 +154,27 @@ fn a_copy_that_is_broken_and_cancelled_is_made_again_and_keeps_nothing_of_the_fi
              virsh resume web"
         ))?;
         ensure_uninterrupted(&web)
+    })
+}
+
+#[test]
+fn a_copy_whose_disk_may_have_lost_writes_is_made_again_at_once() -> Result<()> {
+    Site::run(|site| {
+        let (ash, birch) = (site.host("ash"), site.host("birch"));
+        let web = start_on_qcow2(site, 1)?;
+        set_trap(ash, "blockcopy")?;
+        operate(site, ADOPT)?;
+        await_trap(ash)?;
+        operate(site, "move start web-vda --to birch --wait")?;
+        site.containers().cut_power(birch)?;
+        site.containers().restore_power(birch)?;
+        site.await_hosts()?;
+
+        ash.shell("kill $(cat /run/trapped-process)")?;
+        ensure_uninterrupted(&web)?;
+        operate(site, &format!("{ADOPT} --wait"))?;
+        ensure_uninterrupted(&web)?;
+        ensure_boots_on_vhost_user(site, &web, 1)
     })
 }
 
