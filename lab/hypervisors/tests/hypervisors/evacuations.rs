@@ -62,6 +62,19 @@ fn an_evacuation_and_its_return_outlive_agents_that_are_killed_during_migrations
 }
 
 #[test]
+fn an_evacuation_and_its_return_outlive_migrations_that_end_with_one_agent_dead() -> Result<()> {
+    evacuate_and_return_despite(|site, source| {
+        let ash = site.host("ash");
+        ash.shell("systemctl kill --signal=KILL tidewater-agent; systemctl stop tidewater-agent")?;
+        limit_links(site, FAST_MBIT)?;
+        wait_until("the migration to end", TIMEOUT, || {
+            Ok(!is_migrating(site, source))
+        })?;
+        ash.shell("systemctl start tidewater-agent").map(drop)
+    })
+}
+
+#[test]
 fn an_evacuation_and_its_return_outlive_libvirt_services_that_are_killed() -> Result<()> {
     evacuate_and_return_despite(|site, _| {
         site.on_every_host("systemctl kill --signal=KILL tidewater-libvirt")

@@ -46,8 +46,8 @@ fn a_vm_fails_over_is_not_booted_by_its_returning_host_and_migrates_back() -> Re
     Site::run(|site| {
         let disks = ["web-root", "web-data"];
         let web = site.start_vm("web", "ash", &disks)?;
+        operate(site, "vm protect web --to cedar --sync")?;
         for disk in disks {
-            operate(site, &format!("standby add {disk} --to cedar --sync"))?;
             site.cli().wait_for_standby(disk, StandbyState::Current)?;
         }
         web.wait_for_more()?;
