@@ -96,3 +96,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [footprint](footprint.md) | connections share bounded pools of threads, and what a host with twenty busy disks uses |
 | [serving](serving.md) | the servers poll briefly for a busy guest, and copy a write once |
 | [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old build that tests this |
+| [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |

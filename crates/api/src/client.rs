@@ -5,6 +5,7 @@ mod libvirt;
 mod protection;
 mod vms;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use reqwest::{Method, RequestBuilder};
@@ -93,6 +94,12 @@ impl Client {
             request.json(claims)
         })
         .await
+    }
+
+    /// The peer address of every host that is up, for `tidewater doctor` on `host`.
+    pub async fn peers(&self, host: &HostName) -> ClientResult<BTreeMap<HostName, String>> {
+        let path = format!("/v1/agents/{host}/peers");
+        self.send_without_body(Method::GET, &path).await
     }
 
     /// Reads a disk's current record from the registry, with the addresses of the hosts in it.

@@ -1,13 +1,15 @@
 //! The global flags that say where the cluster is, and whether to use TLS.
 
 use std::env;
+use std::fs::File;
 use std::path::PathBuf;
 
 use clap::Args;
 use tidewater_api::Client;
-use tidewater_transport::Security;
+use tidewater_transport::{KEY_FILE, Role, Security};
 
 use crate::exit::BadUsage;
+use crate::setup::{AGENT_SETTINGS, Settings, credentials_of};
 
 pub(crate) const EVERY_COMMAND: &str = "For every command";
 
@@ -28,6 +30,25 @@ pub(crate) struct Access {
 }
 
 impl Access {
+    /// If no cluster was named, uses the one that this machine belongs to. Its operator's certificate
+    /// is used too, if there is one that this user may read and no other choice was made.
+    pub(crate) fn or_this_machine(mut self) -> Self {
+        if !self.controllers.is_empty() {
+            return self;
+        }
+        let Ok(settings) = Settings::read(AGENT_SETTINGS.as_ref()) else {
+            return self;
+        };
+        self.controllers = settings.controllers();
+        let is_set = |name| env::var_os(name).is_some_and(|value| !value.is_empty());
+        let has_chosen = self.insecure || is_set("TIDEWATER_TLS") || is_set("TIDEWATER_INSECURE");
+        let operator = credentials_of(Role::Operator);
+        if !has_chosen && File::open(operator.join(KEY_FILE)).is_ok() {
+            self.tls.get_or_insert(operator);
+        }
+        self
+    }
+
     pub(crate) fn client(&self) -> anyhow::Result<Client> {
         Ok(Client::new(self.controllers()?, &self.security()?))
     }

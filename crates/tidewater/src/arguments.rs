@@ -9,6 +9,8 @@ use crate::access::{Access, EVERY_COMMAND};
 use crate::commands::{Dashboard, ManualCommand, OperatorCommand, RegistryCommand, TlsCommand};
 use crate::daemon::Daemon;
 use crate::demo::Demo;
+use crate::doctor::Doctor;
+use crate::setup::{Init, Join, TokenCommand};
 
 const CONVENTIONS: &str = "\
 Sizes are powers of two (4K, 512M, 2T). Rates are decimal, per second (25Gbit, 300MB).
@@ -36,6 +38,17 @@ pub(crate) struct Arguments {
 pub(crate) enum Command {
     /// Start a cluster on this machine, and evacuate a host while its guests write
     Demo(Demo),
+    /// Set this machine up as the first of a new cluster. It needs root
+    Init(Init),
+    /// Let another machine join. Run this as root where `init` was run
+    #[command(subcommand)]
+    Token(TokenCommand),
+    /// Set this machine up as a host of an existing cluster. It needs root
+    Join(Join),
+    /// Check this host, and say how to mend what is wrong. Exit 1 if any check fails
+    Doctor(Doctor),
+    /// Run the service that gives certificates to machines which join with a token
+    Authority(Daemon<tidewater_join::Config>),
     /// Run a controller: the API, placement and alerts
     Controller(Daemon<tidewater_controller::Config>),
     /// Run an agent: one host's disks, guests and mirrors

@@ -13,9 +13,11 @@ mod arguments;
 mod commands;
 mod daemon;
 mod demo;
+mod doctor;
 mod exit;
 mod output;
 mod present;
+mod setup;
 mod wait;
 
 use std::io::{self, Write};
@@ -49,7 +51,22 @@ fn run(arguments: Arguments, output: &Output) -> anyhow::Result<()> {
     let Arguments {
         command, access, ..
     } = arguments;
+    let access = match command {
+        Command::Operate(_) | Command::Dashboard(_) | Command::Registry(_) | Command::Tls(_) => {
+            access.or_this_machine()
+        }
+        _ => access,
+    };
     match command {
+        Command::Init(command) => command.run(output),
+        Command::Token(command) => command.run(output),
+        Command::Join(command) => run_on(Builder::new_current_thread(), command.run(output)),
+        Command::Doctor(command) => run_on(Builder::new_current_thread(), command.run(output)),
+        Command::Authority(daemon) => {
+            let config = daemon.prepare();
+            let serve = async { tidewater_join::serve(config, stop_requested()?).await };
+            run_on(Builder::new_current_thread(), serve)
+        }
         Command::Operate(command) => {
             let client = access.client()?;
             run_on(Builder::new_current_thread(), command.run(&client, output))

@@ -1,4 +1,4 @@
-# Sets up one host as docs/guide.md does, with a member of etcd, a controller and an agent.
+# Sets up one host by hand, without `tidewater init` and `join`, with a member of etcd, a controller and an agent.
 # The rig sets $name, $address, $rack, $shared, and the lists $members, $stores and $controllers.
 cat "$shared/hosts" >/etc/hosts
 cp -rT "$shared/ssh" /root/.ssh

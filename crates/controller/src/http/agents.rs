@@ -1,5 +1,6 @@
 //! The calls through which agents send their reports and get their orders.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
@@ -33,6 +34,22 @@ pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(report))
         .routes(routes!(orders))
+        .routes(routes!(peers))
+}
+
+/// The peer address of every host that is up, so that `tidewater doctor` can try to reach them.
+#[utoipa::path(get, path = "/v1/agents/{host}/peers", tag = "agents", params(("host" = String, Path)),
+    responses((status = OK, body = Object)))]
+async fn peers(State(controller): Shared) -> Reply<BTreeMap<HostName, String>> {
+    controller.await_hosts().await;
+    let addresses = controller.read_current(|cluster| {
+        let up = (cluster.catalog.hosts.iter()).filter(|(name, _)| cluster.is_up(name));
+        let address = |host: &HostEntry| host.registration.peer_address.clone();
+        Ok(up
+            .map(|(name, host)| (name.clone(), address(host)))
+            .collect())
+    });
+    addresses.await.map(Json)
 }
 
 /// A host's heartbeat.

@@ -8,6 +8,9 @@ use tidewater_api::units::show_seconds;
 
 use crate::output::ForPeople;
 
+/// The width of an ordinary terminal.
+pub(crate) const COLUMNS: usize = 80;
+
 /// A type that is listed as a table, with one row for each value.
 pub(super) trait Row {
     const HEADINGS: &[&str];
@@ -43,6 +46,25 @@ pub(crate) fn table(headings: &[&str], rows: impl IntoIterator<Item = Vec<String
         column.set_padding((0, 2));
     }
     table.trim_fmt()
+}
+
+/// Puts `text` after `label`, and breaks it between words into lines that fit [`COLUMNS`]. Later lines
+/// are indented as far as the first.
+pub(crate) fn wrap(label: &str, text: &str) -> String {
+    let indent = label.chars().count();
+    let mut lines = vec![label.to_owned()];
+    for word in text.split_whitespace() {
+        let line = lines.last_mut().expect("there is always a line");
+        let width = line.chars().count();
+        if width == indent {
+            *line += word;
+        } else if width + 1 + word.chars().count() <= COLUMNS {
+            *line += &format!(" {word}");
+        } else {
+            lines.push(format!("{:indent$}{word}", ""));
+        }
+    }
+    lines.join("\n")
 }
 
 /// Renders names and values in two columns, and leaves out the fields that have no value.

@@ -14,6 +14,6 @@ mod upgrades;
 mod vms;
 
 pub(crate) use certificates::ListedCertificate;
-pub(crate) use layout::table;
+pub(crate) use layout::{table, wrap};
 pub(crate) use moves::{evacuation_left, move_note};
 pub(crate) use vms::{adoption_state, vm_note, vm_state};

@@ -39,6 +39,7 @@ mod fallbacks;
 mod forwarding;
 mod full_disks;
 mod full_hosts;
+mod guide;
 mod handoff;
 mod harness;
 mod holding;

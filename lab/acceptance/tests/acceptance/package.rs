@@ -1,6 +1,6 @@
 //! The Debian package, installed in containers and run by systemd from the units that it ships.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -30,29 +30,31 @@ fn the_installed_package_moves_a_disk_and_comes_back_from_ten_kills_in_a_row() -
 
 fn install_move_and_kill(containers: &Containers) -> Result<()> {
     let shared = containers.shared_directory();
-    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/package");
-    Command::new(script)
-        .arg(built_binary()?)
-        .arg(shared.join("tidewater.deb"))
-        .run()?;
-
+    let package = build_package(containers)?;
     let ash = containers.boot("ash")?;
     let birch = containers.boot("birch")?;
     let controller = format!("{}:7400", ash.place().address());
     for host in [&ash, &birch] {
         host.shell(&format!(
-            "dpkg --install {}/tidewater.deb",
-            shared.display()
+            "dpkg --install {}
+             {MOUNT_DATA}
+             mkdir /srv/images
+             sed -i 's|^OPTIONS=|&\"--allow-import /srv/images\"|' /etc/tidewater/agent.conf",
+            package.display()
         ))?;
         ensure!(
             host.unit_property(AGENT, "ActiveState")? == "inactive",
             "installing started it"
         );
     }
-    ash.shell(&format!("tidewater tls init {}/ca", shared.display()))?;
-    start_controller(&ash, &shared)?;
-    start_agent(&ash, &shared, &controller)?;
-    start_agent(&birch, &shared, &controller)?;
+    let token = ash.shell(&format!(
+        "tidewater init ash={} --rack north >&2
+         cp --recursive /var/lib/tidewater-authority {}/ca
+         tidewater token create birch",
+        ash.place().address(),
+        shared.display()
+    ))?;
+    birch.shell(&format!("tidewater join --rack north {token}"))?;
 
     containers.add_client()?.enter()?;
     let authority = Authority::adopt(&built_binary()?, &shared.join("ca"), shared.join("tls"))?;
@@ -113,37 +115,22 @@ fn install_move_and_kill(containers: &Containers) -> Result<()> {
     Ok(())
 }
 
-/// Configures and starts the controller as the guide says.
-fn start_controller(host: &Container, shared: &Path) -> Result<()> {
-    let address = host.place().address();
-    let script = format!(
-        "tidewater tls issue {}/ca --role controller --name one --out /etc/tidewater/controller
-         chown -R tidewater-controller /etc/tidewater/controller
-         sed -i 's/^ADDRESS=/&{address}/' /etc/tidewater/controller.conf
-         systemctl enable --now {CONTROLLER}",
-        shared.display()
-    );
-    host.shell(&script).map(drop)
+/// Builds the package, and returns its path, which is the same in every container.
+pub(crate) fn build_package(containers: &Containers) -> Result<PathBuf> {
+    let package = containers.shared_directory().join("tidewater_test.deb");
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/package");
+    Command::new(script)
+        .arg(built_binary()?)
+        .arg(&package)
+        .run()?;
+    Ok(package)
 }
 
-/// Configures and starts an agent as the guide says, with its data on a real file system.
-fn start_agent(host: &Container, shared: &Path, controller: &str) -> Result<()> {
-    let address = host.place().address();
-    let script = format!(
-        "name=$(uname --nodename)
-         tidewater tls issue {}/ca --role host --name $name --out /etc/tidewater/host
-         chown -R tidewater /etc/tidewater/host
-         cp --archive /var/lib/tidewater /srv/data
-         mount --bind /srv/data /var/lib/tidewater
-         mkdir /srv/images
-         sed -i -e \"s/^NAME=/&$name/; s/^RACK=/&north/; s/^ADDRESS=/&{address}/\" \\
-           -e 's/^CONTROLLERS=/&{controller}/; s|^OPTIONS=|&\"--allow-import /srv/images\"|' \\
-           /etc/tidewater/agent.conf
-         systemctl enable --now {AGENT}",
-        shared.display()
-    );
-    host.shell(&script).map(drop)
-}
+/// Puts a container's disks on a real file system, whose top directory belongs to root as a new one's does.
+pub(crate) const MOUNT_DATA: &str = "
+    mkdir -p /srv/data /var/lib/tidewater
+    echo '/srv/data /var/lib/tidewater none bind' >>/etc/fstab
+    mount /var/lib/tidewater";
 
 /// Kills each unit's process, and waits until systemd has restarted each `restarts` times in all.
 fn kill_and_await_restarts(units: &[(&Container, &str)], restarts: u32) -> Result<()> {

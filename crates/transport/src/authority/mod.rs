@@ -2,7 +2,10 @@
 //!
 //! An authority is a directory that holds its certificate, its private key, and a copy of every
 //! certificate that it has issued. [`init`] creates one, [`issue`] signs a certificate with it, and
-//! [`issued`] lists what it has signed. No daemon needs the authority's key.
+//! [`issued`] lists what it has signed. [`requests`] certifies keys that were made elsewhere.
+//! Controllers and agents never need the authority's key.
+
+pub mod requests;
 
 use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
@@ -16,7 +19,7 @@ use jiff::Timestamp;
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
     DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
-    RevokedCertParams,
+    PublicKeyData, RevokedCertParams,
 };
 use rustls::pki_types::DnsName;
 use tempfile::NamedTempFile;
@@ -41,8 +44,10 @@ const AUTHORITY_VALIDITY: Duration = YEAR.saturating_mul(20);
 /// host whose clock is behind. An hour is a judgement.
 const BACKDATING: Duration = Duration::from_hours(1);
 
-const SECRET_MODE: u32 = 0o600;
-const PUBLIC_MODE: u32 = 0o644;
+/// The permissions of a file that only its owner may read.
+pub const SECRET_MODE: u32 = 0o600;
+/// The permissions of a file that anyone may read.
+pub const PUBLIC_MODE: u32 = 0o644;
 
 /// Creates a new authority in `directory`. Fails if the directory already holds one.
 pub fn init(directory: &Path) -> Result<(), Error> {
@@ -84,12 +89,31 @@ pub fn issue(
     out: &Path,
 ) -> Result<(), Error> {
     let request = request(role, name, addresses, validity)?;
-    let (trusted, issuer) = load(authority)?;
     let key = generate_key().map_err(|error| unissuable(name, error))?;
+    let (trusted, certificate) = sign(authority, name, &request, &key)?;
+    install(out, &trusted, &key.serialize_pem(), &certificate)
+}
+
+/// Writes a directory for `--tls` from the authority's certificate, a key and the key's certificate,
+/// all as PEM.
+pub fn install(out: &Path, trusted: &str, key: &str, certificate: &str) -> Result<(), Error> {
+    write_atomically(out, AUTHORITY_FILE, trusted, PUBLIC_MODE)?;
+    write_atomically(out, KEY_FILE, key, SECRET_MODE)?;
+    write_atomically(out, CERTIFICATE_FILE, certificate, PUBLIC_MODE)
+}
+
+/// Signs a certificate for `key`, and returns the authority's certificate and the new one, as PEM.
+/// The authority keeps a copy first, so that every certificate in use can be listed.
+fn sign(
+    authority: &Path,
+    name: &str,
+    request: &CertificateParams,
+    key: &impl PublicKeyData,
+) -> Result<(String, String), Error> {
+    let (trusted, issuer) = load(authority)?;
     let certificate = request
-        .signed_by(&key, &issuer)
+        .signed_by(key, &issuer)
         .map_err(|error| unissuable(name, error))?;
-    // The authority's copy is written first, so that every certificate in use can be listed.
     let identity = Identity::from_certificate(certificate.der())
         .ok_or_else(|| unissuable(name, "the name does not fit in a certificate"))?;
     let record = format!("{}.pem", identity.serial);
@@ -99,9 +123,7 @@ pub fn issue(
         &certificate.pem(),
         PUBLIC_MODE,
     )?;
-    write_atomically(out, AUTHORITY_FILE, &trusted, PUBLIC_MODE)?;
-    write_atomically(out, KEY_FILE, &key.serialize_pem(), SECRET_MODE)?;
-    write_atomically(out, CERTIFICATE_FILE, &certificate.pem(), PUBLIC_MODE)
+    Ok((trusted, certificate.pem()))
 }
 
 /// A certificate that an authority has issued.
@@ -257,7 +279,12 @@ fn unissuable(name: &str, reason: impl ToString) -> Error {
 
 /// Writes a file durably, through a rename. A process that reads the directory meanwhile sees the
 /// whole old file or the whole new one.
-fn write_atomically(directory: &Path, name: &str, contents: &str, mode: u32) -> Result<(), Error> {
+pub fn write_atomically(
+    directory: &Path,
+    name: &str,
+    contents: &str,
+    mode: u32,
+) -> Result<(), Error> {
     let path = directory.join(name);
     let write = || -> io::Result<()> {
         fs::create_dir_all(directory)?;

@@ -1,0 +1,60 @@
+//! The `token` commands, which run on the machine that has the cluster's authority.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Subcommand;
+use serde_json::json;
+use tidewater_api::units::parse_duration;
+use tidewater_join::Authority;
+use tidewater_ownership::HostName;
+
+use super::AUTHORITY_DIRECTORY;
+use crate::output::Output;
+
+/// How long a token works, unless the operator chooses otherwise.
+pub(super) const LIFETIME: Duration = Duration::from_hours(1);
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum TokenCommand {
+    /// Print a token with which one machine can join, once. It voids that host's earlier token
+    Create {
+        /// The name that the machine will have
+        host: HostName,
+        /// How long the token works [default: 1h]
+        #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+        valid_for: Option<Duration>,
+        /// Allow a name that has had a certificate, to renew it or to replace the machine
+        #[arg(long)]
+        replace: bool,
+    },
+    /// Void a token that has not been used
+    Revoke {
+        /// The host that the token was made for
+        host: HostName,
+    },
+}
+
+impl TokenCommand {
+    pub(crate) fn run(self, output: &Output) -> Result<()> {
+        let authority = Authority::at(AUTHORITY_DIRECTORY);
+        match self {
+            Self::Create {
+                host,
+                valid_for,
+                replace,
+            } => {
+                let token =
+                    authority.create_token(&host, valid_for.unwrap_or(LIFETIME), replace)?;
+                output.answer(&json!({ "host": host, "token": token.to_string() }), &token)
+            }
+            Self::Revoke { host } => {
+                authority.revoke_token(&host)?;
+                output.answer(
+                    &json!({ "revoked": host }),
+                    format!("The token for {host} is void."),
+                )
+            }
+        }
+    }
+}
