@@ -97,3 +97,4 @@ One file for each key decision: the problem, the options with their numbers, and
 | [serving](serving.md) | the servers poll briefly for a busy guest, and copy a write once |
 | [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old build that tests this |
 | [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |
+| [dashboard-changes](dashboard-changes.md) | the dashboard may direct evacuations and nothing else; how tables fit a terminal |

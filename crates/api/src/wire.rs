@@ -21,6 +21,26 @@ pub const RETRY_HEADER: &str = "tidewater-retry";
 /// header a controller can tell whether the result of an earlier try may have been lost.
 pub const FIRST_MARK_HEADER: &str = "tidewater-first-mark";
 
+/// Marks a change that the dashboard's page asks for. A browser lets no other site's page send it.
+pub const DASHBOARD_HEADER: &str = "tidewater-dashboard";
+
+/// Whether the dashboard may ask for the change at `path`, with a `POST`. It may only direct
+/// evacuations, none of which can lose data.
+pub fn is_dashboard_change(path: &str) -> bool {
+    let segments: Vec<_> = path.split('/').take(6).collect();
+    matches!(
+        segments[..],
+        ["", "v1", "evacuations"]
+            | [
+                "",
+                "v1",
+                "evacuations",
+                _,
+                "start" | "pause" | "resume" | "cancel"
+            ]
+    ) && !segments.contains(&"..")
+}
+
 /// The body of every error response.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]

@@ -1,36 +1,55 @@
 // One page of disks. The controller does the filtering.
 
-import { badge, el, empty, heading, picked, show, table } from "./dom.js";
+import { badge, diskLink, el, empty, heading, hostLink, pager, picked, show, table, vmLink } from "./dom.js";
 import { get } from "./feeds.js";
 import { rate, size } from "./format.js";
 
 const DISKS_SHOWN = 50;
+const COLUMNS = ["Name", "VM", "Owner", "State", "Guests", "Standby", "Promotable", ">Size", ">Allocated", ">Writing"];
 
 export async function refreshDisks() {
   const filter = { prefix: picked("disk"), host: picked("host") };
-  const { items, next } = await get("disks", { ...filter, limit: DISKS_SHOWN });
+  const { items, next } = await get("disks", { ...filter, after: picked("disks-after"), limit: DISKS_SHOWN });
   const nothing = filter.prefix || filter.host ? "No disk matches." : "There are no disks yet. Make one with `tidewater disk create`.";
   show(
     "disks",
-    heading("Disks", next && `The first ${DISKS_SHOWN}. Type a name or pick a host to find others.`),
-    items.length ? table(["Name", "Owner", "State", "Standby", "Promotable", ">Size", ">Allocated", ">Writing", "Attach at"], items.map(row)) : empty(nothing),
+    heading(filter.host ? "Disks with a copy here" : "Disks", pager("disks-after", next)),
+    items.length ? table(COLUMNS, items.map(row)) : empty(nothing),
   );
 }
 
+/** Each host that has or had a guest of the disk, with a badge that says what that guest may do. */
+export function guestsOf(disk) {
+  const hosts = new Set([...disk.attached, ...disk.fenced, ...disk.failing_guests]);
+  const right = (host) => {
+    if (host === disk.writer) return badge("may write", "good");
+    return disk.attached.includes(host) ? badge("migrating in", "accent") : disk.fenced.includes(host) && badge("fenced", "bad");
+  };
+  return [...hosts].map((host) => [hostLink(host), [right(host), disk.failing_guests.includes(host) && badge("gets errors", "bad")]]);
+}
+
+export function diskState(disk) {
+  const state = disk.filling ? badge("filling", "accent") : !disk.serving ? badge("not serving", "bad") : disk.moving ? badge("moving", "accent") : badge("serving");
+  return [state, disk.waiting && badge("waiting", "bad"), disk.copies.some((copy) => copy.problem) && badge("has a problem", "bad")];
+}
+
+export const whyWaiting = ({ waiting }) => waiting && `It waits, because ${waiting.reason}. To end the wait, run: ${waiting.command}`;
+
+export const promotable = (standby) => (standby.can_promote ? "yes" : `no: ${standby.promotion_obstacle}`);
+
 function row(disk) {
   const problems = disk.copies.filter((copy) => copy.problem).map((copy) => `${copy.host}: ${copy.problem}`);
-  const waits = disk.waiting ? [`It waits, because ${disk.waiting.reason}. To end the wait, run: ${disk.waiting.command}`] : [];
-  const state = !disk.serving ? badge("not serving", "bad") : disk.moving ? badge("moving", "accent") : badge("serving");
   return el(
     "tr",
-    el("td.name", { title: disk.name }, disk.name),
-    el("td.name", disk.owner),
-    el("td", { title: [...waits, ...problems].join("\n") }, state, waits.length > 0 && badge("waiting", "bad"), problems.length > 0 && badge("has a problem", "bad")),
+    el("td.name", diskLink(disk.name)),
+    el("td.name", disk.vm && vmLink(disk.vm)),
+    el("td.name", hostLink(disk.owner)),
+    el("td", { title: [whyWaiting(disk), ...problems].filter(Boolean).join("\n") }, diskState(disk)),
+    el("td", guestsOf(disk).map(([host, rights]) => [host, " ", rights])),
     el("td.name", disk.standby ? `${disk.standby.host}, ${disk.standby.state}` : el("span.muted", "none")),
-    el("td.text", disk.standby && (disk.standby.can_promote ? "yes" : `no: ${disk.standby.promotion_obstacle}`)),
+    el("td.text", disk.standby && promotable(disk.standby)),
     el("td.number", size(disk.size_bytes)),
     el("td.number", size(disk.allocated_bytes)),
     el("td.number", rate(disk.write_bytes_per_second)),
-    el("td", el("code", disk.attach_uri)),
   );
 }

@@ -71,3 +71,27 @@ export function picking(name, value) {
   // A bare `#` would scroll to the top.
   return `#${choices.size ? choices : "all"}`;
 }
+
+/** The name of the page that the address selects. Each section lists the pages that it is part of. */
+export const page = () => (picked("open") ? "disk" : picked("host") ? "host" : picked("page") || "overview");
+
+export const isOnPage = (section) => section.dataset.pages?.split(" ").includes(page()) ?? true;
+
+const link = (choices, text) => el("a", { href: `#${new URLSearchParams(choices)}`, title: text }, text);
+
+export const diskLink = (name) => link({ open: name }, name);
+
+export const hostLink = (name) => link({ host: name }, name);
+
+export const vmLink = (name) => link({ page: "vms", disk: name }, name);
+
+export const separated = (nodes) => nodes.map((node, index) => [index > 0 && ", ", node]);
+
+/** One entry of a `dl`. It is left out if it has no value. */
+export const fact = (label, ...value) => present(value).length > 0 && el("div", el("dt", label), el("dd", value));
+
+/** Links to the first and the next page of a list, whose cursor is kept in the address as `name`. */
+export const pager = (name, next) => [
+  picked(name) && el("a", { href: picking(name, "") }, "First page"),
+  next && el("a", { href: picking(name, next) }, "Next page"),
+];

@@ -1,16 +1,19 @@
 // Polls the controller for each section of the page, and shows when a poll fails.
 
-import { el, show } from "./dom.js";
+import { el, isOnPage, show } from "./dom.js";
 
 const PATIENCE_MS = 6000;
+const CHANGE_PATIENCE_MS = 60000;
 
 /** The feeds whose last request failed, and why. */
 const failures = new Map();
 
-export async function get(path, query = {}) {
-  const given = Object.entries(query).filter(([, value]) => value);
-  const url = `/v1/${path}?${new URLSearchParams(given)}`;
-  const answer = await fetch(url, { signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => {
+/** `tidewater dashboard --allow-changes` puts its key in the address. A controller takes any value. */
+export const key = new URLSearchParams(location.search).get("key");
+const headers = { "Tidewater-Dashboard": key ?? "1" };
+
+async function call(url, options) {
+  const answer = await fetch(url, options).catch(() => {
     throw new Error("the controller does not answer");
   });
   const body = await answer.json();
@@ -18,7 +21,23 @@ export async function get(path, query = {}) {
   return body;
 }
 
-/** Keeps the section `id` current with `refresh`, while the page is in sight. */
+export function get(path, query = {}) {
+  const given = Object.entries(query).filter(([, value]) => value);
+  return call(`/v1/${path}?${new URLSearchParams(given)}`, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+}
+
+export function post(path, body = {}) {
+  const signal = AbortSignal.timeout(CHANGE_PATIENCE_MS);
+  return call(`/v1/${path}`, { method: "POST", headers: { ...headers, "Content-Type": "application/json" }, body: JSON.stringify(body), signal });
+}
+
+/** Fetches the one thing called `name` in `collection`, or returns null if there is none. */
+export function find(collection, name) {
+  const ifMissing = (error) => (["not_found", "invalid"].includes(error.kind) ? null : Promise.reject(error));
+  return get(`${collection}/${encodeURIComponent(name)}`).catch(ifMissing);
+}
+
+/** Keeps the section `id` current with `refresh`, while it is in sight. */
 export async function feed(id, intervalMs, refresh) {
   let wake = () => {};
   addEventListener("hashchange", () => wake());
@@ -26,7 +45,8 @@ export async function feed(id, intervalMs, refresh) {
   for (;;) {
     const woken = Promise.withResolvers();
     wake = woken.resolve;
-    if (!document.hidden) {
+    if (!isOnPage(document.getElementById(id))) failures.delete(id);
+    else if (!document.hidden) {
       await refresh().then(
         () => failures.delete(id),
         (error) => failures.set(id, { since: failures.get(id)?.since ?? new Date(), error }),

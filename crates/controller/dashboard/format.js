@@ -22,3 +22,8 @@ export function duration(seconds) {
 }
 
 export const secondsBetween = (from, to = Date.now()) => (new Date(to) - new Date(from)) / 1000;
+
+const MOMENT = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+
+/** A date and a time, in the reader's time zone. */
+export const moment = (time) => MOMENT.format(new Date(time));

@@ -1,6 +1,6 @@
 // The fleet by rack: a card for each host, or in a large fleet a square.
 
-import { el, empty, heading, picked, picking, show } from "./dom.js";
+import { el, empty, heading, picking, show } from "./dom.js";
 import { get } from "./feeds.js";
 import { count, size } from "./format.js";
 
@@ -13,7 +13,10 @@ function toneOf(host) {
   return host.incoming ? "accent" : "good";
 }
 
-export async function refreshHosts() {
+export const hostState = (host) => el(`span.dot.${toneOf(host)}`, STATES[toneOf(host)]);
+
+/** Every host, as `[rack, hosts]` in the order of the racks' names. */
+export async function fetchRacks() {
   const hosts = [];
   let after = "";
   do {
@@ -21,10 +24,14 @@ export async function refreshHosts() {
     hosts.push(...page.items);
     after = page.next;
   } while (after);
-
-  const isLarge = hosts.length > CARDS_MAX;
   const racks = [...Map.groupBy(hosts, (host) => host.rack)];
-  racks.sort(([one], [other]) => one.localeCompare(other, "en", { numeric: true }));
+  return racks.sort(([one], [other]) => one.localeCompare(other, "en", { numeric: true }));
+}
+
+export async function refreshHosts() {
+  const racks = await fetchRacks();
+  const hosts = racks.flatMap(([, members]) => members);
+  const isLarge = hosts.length > CARDS_MAX;
   const rack = ([name, members]) => el("div.rack", el("h3", { title: name }, name), el("div", members.map((member) => hostCard(member, isLarge))));
   const legend = Object.entries(STATES).map(([tone, state]) => el(`span.dot.${tone}`, state));
   show(
@@ -32,18 +39,16 @@ export async function refreshHosts() {
     heading("Fleet", hosts.length > 0 && legend),
     hosts.length
       ? el(isLarge ? "div.racks.scroll" : "div", racks.map(rack))
-      : empty("No host has joined yet. Start `tidewater agent` on each, with `--controller` set to this address."),
+      : empty("No host has joined yet. Run `tidewater token create HOST` here, and `tidewater join` on that machine."),
   );
 }
 
 function hostCard(host, isSquare) {
   const tone = toneOf(host);
-  const holds = `${count(host.disks, "disk")}, ${count(host.standbys, "standby")}`;
-  const isPicked = picked("host") === host.name;
+  const holds = `${count(host.vms, "VM")}, ${count(host.disks, "disk")}, ${count(host.standbys, "standby")}`;
   const attributes = {
-    href: picking("host", isPicked ? "" : host.name),
-    title: `${host.name}: ${STATES[tone]}. ${holds}, ${count(host.guests, "guest")}, ${size(host.free_bytes)} free`,
-    "aria-current": isPicked,
+    href: picking("host", host.name),
+    title: `${host.name}: ${STATES[tone]}. ${holds}, ${count(host.guests, "guest connection")}, ${size(host.free_bytes)} free`,
   };
   return isSquare
     ? el(`a.square.${tone}`, attributes)

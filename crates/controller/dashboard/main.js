@@ -1,29 +1,60 @@
-// Starts a feed, which is a polling loop, for each section. None asks for more than a page of disks, so what the
-// dashboard costs follows the number of hosts and moves.
+// Shows the page that the address selects, and starts a feed, which is a polling loop, for each section. Only the
+// sections in sight poll. None asks for more than a page of disks or VMs, so what the dashboard costs follows the
+// number of hosts and moves.
 
+import { refreshHolder } from "./actions.js";
+import { refreshCapacity } from "./capacity.js";
+import { refreshDisk, refreshHost } from "./details.js";
 import { refreshDisks } from "./disks.js";
-import { el, picked, picking, show } from "./dom.js";
+import { el, isOnPage, page, picked, show } from "./dom.js";
+import { refreshEvacuations } from "./evacuations.js";
+import { refreshEvents } from "./events.js";
 import { feed } from "./feeds.js";
 import { refreshHosts } from "./hosts.js";
 import { refreshMove, refreshMoves } from "./moves.js";
-import { refreshAlerts, refreshEvacuations, refreshStandbys, refreshStatus } from "./overview.js";
+import { refreshAlerts, refreshStandbys, refreshStatus } from "./overview.js";
+import { refreshVms } from "./vms.js";
+
+const PAGES = { overview: "Overview", vms: "VMs", disks: "Disks", capacity: "Capacity", evacuations: "Evacuations", events: "Events" };
 
 const search = document.getElementById("search");
-search.addEventListener("input", () => location.replace(picking("disk", search.value)));
+search.addEventListener("input", () => {
+  // A search starts at the first page of a list. The pages that have no list give way to that of disks.
+  const place = page() === "host" ? { host: picked("host") } : { page: ["disk", "capacity"].includes(page()) ? "disks" : page() };
+  location.replace(`#${new URLSearchParams({ ...place, disk: search.value })}`);
+});
 
-function showFilters() {
+let lastSubject;
+
+function showPage() {
   if (search.value !== picked("disk")) search.value = picked("disk");
-  const clear = { href: picking("host", ""), title: "Show every host's moves and disks" };
-  show("filter", picked("host") && el("a.badge.accent", clear, `on ${picked("host")} ×`));
+  show("pages", Object.entries(PAGES).map(([name, title]) => el("a", { href: `#page=${name}`, "aria-current": name === page() }, title)));
+  const subject = [page(), picked("host"), picked("open")].join();
+  if (subject === lastSubject) return;
+  lastSubject = subject;
+  document.body.dataset.page = page();
+  for (const section of document.querySelector("main").children) {
+    section.classList.toggle("elsewhere", !isOnPage(section));
+    // What a section showed of one host must not pass for another's, even for a moment.
+    if (section.id === "move") section.hidden = true;
+    else section.replaceChildren();
+  }
+  scrollTo(0, 0);
 }
-addEventListener("hashchange", showFilters);
-showFilters();
+addEventListener("hashchange", showPage);
+showPage();
 
+feed("holder", 10000, refreshHolder);
 feed("status", 1000, refreshStatus);
+feed("host", 2000, refreshHost);
+feed("disk", 1000, refreshDisk);
 feed("alerts", 2000, refreshAlerts);
 feed("evacuations", 1000, refreshEvacuations);
 feed("moves", 1000, refreshMoves);
 feed("move", 1000, refreshMove);
 feed("hosts", 3000, refreshHosts);
 feed("standbys", 1000, refreshStandbys);
+feed("capacity", 5000, refreshCapacity);
+feed("vms", 2000, refreshVms);
 feed("disks", 2000, refreshDisks);
+feed("events", 2000, refreshEvents);

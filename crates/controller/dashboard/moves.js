@@ -1,8 +1,8 @@
 // The moves under way, and one of them in detail. Rates are recorded while the page is in sight.
 
 import { drawRates } from "./chart.js";
-import { badge, el, empty, heading, picked, picking, prose, show, table } from "./dom.js";
-import { get } from "./feeds.js";
+import { badge, el, empty, fact, heading, picked, picking, prose, show, table } from "./dom.js";
+import { find, get } from "./feeds.js";
 import { duration, number, rate, size } from "./format.js";
 
 const MOVES_SHOWN = 100;
@@ -74,13 +74,11 @@ function sparkline(samples) {
 
 export async function refreshMove() {
   const id = detailed();
-  const forgotten = (error) => (["not_found", "invalid"].includes(error.kind) ? null : Promise.reject(error));
-  const move = id && (await get(`moves/${encodeURIComponent(id)}`).catch(forgotten));
+  const move = id && (await find("moves", id));
   document.getElementById("move").hidden = !move;
   if (!move) return;
 
   const why = hindrance(move);
-  const fact = (label, value) => el("div", el("dt", label), el("dd", value));
   const phases = PHASES.map((phase) => el("li", { "aria-current": phase === move.state }, phase));
   show(
     "move-summary",

@@ -34,6 +34,9 @@ pub struct Host {
     pub standbys: u64,
     /// How many disks are moving to the host.
     pub incoming: u64,
+    /// How many VMs are on the host, wherever their disks are.
+    #[serde(default)]
+    pub vms: u64,
     /// How many connections guests have to the host.
     pub guests: u64,
     /// The size of the file system that holds the agent's data directory, or the sum over `drives`.

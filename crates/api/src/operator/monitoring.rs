@@ -188,6 +188,30 @@ pub struct EventCursor {
     pub after: Option<String>,
 }
 
+/// The query that narrows a list of recent events.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EventFilter {
+    /// Only events that concern this disk.
+    #[param(value_type = Option<String>)]
+    pub disk: Option<DiskName>,
+    /// Only events that concern this host.
+    #[param(value_type = Option<String>)]
+    pub host: Option<HostName>,
+    /// Only events whose disk or VM has a name that starts with this.
+    pub prefix: Option<String>,
+}
+
+/// The holder of the certificate that a request was made with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Whoami {
+    /// The holder's role. There is none without TLS.
+    #[schema(value_type = Option<String>)]
+    pub role: Option<tidewater_transport::Role>,
+    /// The holder's name. There is none without TLS.
+    pub name: Option<String>,
+}
+
 /// The cluster at a glance.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {

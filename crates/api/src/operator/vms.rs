@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::{DiskName, HostName};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::{RecoveredFrom, VmProtection};
 
@@ -130,4 +130,15 @@ pub struct RestartVm {
     /// The machine's new host.
     #[schema(value_type = String)]
     pub host: HostName,
+}
+
+/// The query that narrows a list of VMs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct VmFilter {
+    /// Only VMs whose machines are on this host.
+    #[param(value_type = Option<String>)]
+    pub host: Option<HostName>,
+    /// Only names that start with this.
+    pub prefix: Option<String>,
 }

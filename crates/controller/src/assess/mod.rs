@@ -32,5 +32,5 @@ pub(crate) use standbys::{
     standby_error, standby_report,
 };
 pub(crate) use vms::{
-    are_disks_settled, is_attached, libvirt_problem, machine_homes, machines_left, vm_host,
+    are_disks_settled, is_attached, libvirt_problem, machine_homes, machines_left, vm_host, vms_on,
 };

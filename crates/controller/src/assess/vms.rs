@@ -1,5 +1,7 @@
 //! Where a VM is, and which machines an evacuation has yet to migrate.
 
+use std::collections::BTreeSet;
+
 use std::collections::BTreeMap;
 
 use tidewater_ownership::HostName;
@@ -8,6 +10,18 @@ use super::evacuations::is_spared;
 use super::returns::may_be_filled;
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, NamedMachine};
+
+/// The VMs whose [`vm_host`] is `host`. This looks only at that host's disks and machines.
+pub(crate) fn vms_on<'a>(cluster: &Cluster<'a>, host: &HostName) -> BTreeSet<&'a str> {
+    let attached = (cluster.catalog.on_host(host))
+        .filter(|record| !record.deleted && record.attachments.on(host).is_some())
+        .filter_map(|record| record.vm.as_deref());
+    let machines = cluster.catalog.machines.concerning(host);
+    let candidates = attached.chain(machines.map(|(vm, _)| vm.as_str()));
+    candidates
+        .filter(|vm| vm_host(cluster, vm) == Some(host))
+        .collect()
+}
 
 /// The host on which the machine of `vm` runs or, if it is shut off, is defined. Without libvirt, that
 /// is the host whose guest may write its disks.

@@ -4,12 +4,14 @@
 use std::collections::VecDeque;
 
 use jiff::Timestamp;
-use tidewater_api::{Event, EventKind, Events};
+use tidewater_api::{Event, EventFilter, EventKind, Events};
 
 /// How many events are kept. The value bounds memory, and was not tuned.
 const EVENTS_KEPT: usize = 20_000;
 /// The most events in one response. The value bounds its size, and was not tuned.
 const EVENTS_PER_ANSWER: usize = 1000;
+/// The most events in a list of recent ones, which a person reads.
+const RECENT_EVENTS_MAX: usize = 200;
 
 /// The latest events, oldest first. A cursor is the log's id and the index of the next event to
 /// read.
@@ -54,6 +56,24 @@ impl EventLog {
             self.dropped += 1;
         }
         self.events.push_back(event);
+    }
+
+    /// The newest events that match `filter`, newest first.
+    pub(crate) fn recent(&self, filter: &EventFilter) -> Vec<Event> {
+        let has_prefix = |event: &Event, prefix: &str| {
+            let names = [
+                event.disk.as_ref().map(|disk| disk.as_str()),
+                event.vm.as_deref(),
+            ];
+            names.iter().flatten().any(|name| name.starts_with(prefix))
+        };
+        let matches = |event: &&Event| {
+            (filter.disk.is_none() || filter.disk == event.disk)
+                && (filter.host.is_none() || filter.host == event.host)
+                && (filter.prefix.as_ref()).is_none_or(|prefix| has_prefix(event, prefix))
+        };
+        let newest = self.events.iter().rev().filter(matches);
+        newest.take(RECENT_EVENTS_MAX).cloned().collect()
     }
 
     /// Whether `cursor` has the form of one that this or another leader's log gave out.

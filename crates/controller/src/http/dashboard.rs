@@ -19,9 +19,14 @@ macro_rules! files {
 }
 
 const FILES: &[(&str, &str)] = files![
+    "actions.js",
+    "capacity.js",
     "chart.js",
+    "details.js",
     "disks.js",
     "dom.js",
+    "evacuations.js",
+    "events.js",
     "feeds.js",
     "format.js",
     "hosts.js",
@@ -31,6 +36,7 @@ const FILES: &[(&str, &str)] = files![
     "moves.js",
     "overview.js",
     "style.css",
+    "vms.js",
     "vendor/uPlot.LICENSE",
     "vendor/uPlot.iife.min.js",
     "vendor/uPlot.min.css",

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::header::{CONTENT_TYPE, ORIGIN};
+use axum::http::header::{CONTENT_TYPE, HOST, ORIGIN};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tidewater_api::wire::{
-    FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER, VERSION_HEADER, base_url,
+    DASHBOARD_HEADER, FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER, VERSION_HEADER, base_url,
+    is_dashboard_change,
 };
 use tidewater_transport::{Identity, Role};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -216,6 +217,19 @@ fn header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name)?.to_str().ok()
 }
 
+/// Whether a browser's request is a change that the dashboard may make, and comes from this controller's
+/// own page. Either of the two headers shows that: a page cannot choose its `Origin`, and another site's
+/// page may add a header only if the server agrees beforehand, which no controller does.
+///
+/// This holds only under TLS. Without it, a site could point its own name at a controller.
+fn is_from_dashboard(parts: &Parts) -> bool {
+    let origin = header(&parts.headers, ORIGIN.as_str()).and_then(|it| it.strip_prefix("https://"));
+    parts.method == Method::POST
+        && is_dashboard_change(parts.uri.path())
+        && parts.headers.contains_key(DASHBOARD_HEADER)
+        && origin.is_some_and(|origin| Some(origin) == header(&parts.headers, HOST.as_str()))
+}
+
 /// Identifies the caller, and refuses a request that the caller's role does not allow.
 fn authorize(parts: &Parts) -> ApiResult<Caller> {
     let peer = parts
@@ -225,9 +239,12 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
     let method = &parts.method;
     let path = parts.uri.path();
     // A browser shows its certificate on behalf of any site that it visits.
-    if !method.is_safe() && parts.headers.contains_key(ORIGIN) {
+    if !method.is_safe()
+        && parts.headers.contains_key(ORIGIN)
+        && !(peer.is_some() && is_from_dashboard(parts))
+    {
         return Err(ApiError::forbidden(
-            "a web page may change nothing. Use the command line",
+            "a web page may only direct evacuations, and only this controller's own page, under TLS. Use the command line",
         ));
     }
     let mut certificate = peer.cloned();

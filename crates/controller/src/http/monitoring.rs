@@ -3,14 +3,15 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Query, State};
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use tidewater_api::agent::RegistryMark;
-use tidewater_api::{Alert, EventCursor, Events, Status};
+use tidewater_api::{Alert, Event, EventCursor, EventFilter, Events, Status, Whoami};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
+use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::EventLog;
 use crate::render;
@@ -30,6 +31,8 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(status))
         .routes(routes!(alerts))
         .routes(routes!(events))
+        .routes(routes!(recent_events))
+        .routes(routes!(whoami))
         .routes(routes!(backup_registry))
         .routes(routes!(registry_mark))
 }
@@ -95,6 +98,23 @@ async fn events(
     let events = tokio::time::timeout(EVENT_TIMEOUT, events).await;
     let no_events = |_| controller.read(|cluster| cluster.fleet.events.after(after.as_deref()));
     Ok(Json(events.unwrap_or_else(no_events)))
+}
+
+/// The newest 200 events that the leader remembers, newest first.
+#[utoipa::path(get, path = "/v1/events/recent", tag = "monitoring", params(EventFilter),
+    responses((status = OK, body = [Event])))]
+async fn recent_events(
+    State(controller): Shared,
+    Query(filter): Query<EventFilter>,
+) -> Json<Vec<Event>> {
+    Json(controller.read(|cluster| cluster.fleet.events.recent(&filter)))
+}
+
+/// Whose certificate this request was made with.
+#[utoipa::path(get, path = "/v1/whoami", tag = "certificates", responses((status = OK, body = Whoami)))]
+async fn whoami(Extension(caller): Extension<Caller>) -> Json<Whoami> {
+    let (role, name) = caller.certificate.map(|it| (it.role, it.name)).unzip();
+    Json(Whoami { role, name })
 }
 
 /// The whole registry at one revision.

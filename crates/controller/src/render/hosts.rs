@@ -45,6 +45,7 @@ pub(crate) fn host(cluster: &Cluster, name: &HostName, entry: &HostEntry) -> Hos
         disks,
         standbys,
         incoming,
+        vms: assess::vms_on(cluster, name).len() as u64,
         guests,
         capacity_bytes: status.map_or(0, |status| status.capacity_bytes),
         free_bytes: status.map_or(0, |status| status.free_bytes),

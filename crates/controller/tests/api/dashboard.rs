@@ -1,13 +1,11 @@
 //! The dashboard, as Chromium shows it.
 
-use std::process::Command;
-
 use serde_json::{Value, json};
 use tidewater_api::*;
 use tidewater_ownership::{CopyId, CopyLocation, DiskId, DiskRecord, Mode};
-use tidewater_transport::{Role, Security, authority};
+use tidewater_transport::Security;
 
-use crate::browser::{Browser, HOST};
+use crate::browser::Browser;
 use crate::cluster::{Cluster, Kind, name, patiently, until};
 
 async fn watch(cluster: &Cluster) -> Browser {
@@ -126,6 +124,77 @@ async fn a_waiting_disk_is_marked_and_its_alert_gives_the_command() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vms_hosts_and_disks_have_pages_that_say_which_guest_may_write() {
+    patiently(async {
+        let cluster = Cluster::start(Kind::Embedded).await;
+        // A scripted agent makes no socket, so the request is never answered. It only changes the record.
+        let attach = async |disk: &str, host: &str, mode: &str| {
+            let path = format!("/v1/disks/{disk}/attachments/{host}?mode={mode}");
+            tokio::spawn(cluster.request(reqwest::Method::PUT, &path).send());
+            let is_attached = async || {
+                cluster
+                    .record(disk)
+                    .await
+                    .attachments
+                    .on(&name(host))
+                    .map(drop)
+            };
+            until(is_attached).await;
+        };
+        for disk in ["db", "web"] {
+            cluster
+                .create_for(Some(&format!("{disk}-vm")), disk, "ash")
+                .await;
+            attach(disk, "birch", "exclusive").await;
+        }
+        let browser = watch(&cluster).await;
+        browser.see("#hosts a[href$=birch]", "2 VMs, 0 disks").await;
+        browser
+            .act("#hosts a[href$=birch]", "click", json!({}))
+            .await;
+        browser.see("#host h2", "birch").await;
+        browser.see("#vms", "web-vm").await;
+        assert_eq!(
+            browser.count("button").await,
+            0,
+            "only TLS can prove an operator"
+        );
+        browser.screenshot("host").await;
+
+        attach("db", "aspen", "force").await;
+        attach("db", "beech", "migrating").await;
+        browser
+            .act("#vms a[href$='open=db']", "click", json!({}))
+            .await;
+        for (host, right) in [
+            ("aspen", "may write"),
+            ("beech", "migrating in"),
+            ("birch", "fenced"),
+        ] {
+            browser
+                .see(&format!("#disk tr:has(a[href$={host}])"), right)
+                .await;
+        }
+        assert!(!browser.see("#events", "db").await.contains("web"));
+        browser.screenshot("disk").await;
+
+        for (page, wanted) in [
+            ("capacity", "Fullest hosts"),
+            ("events", "web"),
+            ("vms", "db-vm"),
+        ] {
+            browser
+                .act(&format!("nav a[href$={page}]"), "click", json!({}))
+                .await;
+            browser.see(&format!("#{page}"), wanted).await;
+            browser.screenshot(page).await;
+        }
+        assert_eq!(browser.complaints().await, json!([]));
+    })
+    .await;
+}
+
 const HOSTS: u64 = 2000;
 const DISKS: u64 = 40_000;
 const STANDBYS: u64 = 5000;
@@ -148,6 +217,7 @@ fn enlarge(backup: &mut Value, model: &DiskRecord) {
         record.id = DiskId::now_v7();
         record.name = name(&format!("disk-{index:05}"));
         record.owner = location(index);
+        record.vm = Some(format!("vm-{:05}", index / 2));
         record.standby = (index < STANDBYS).then(|| tidewater_ownership::Standby {
             location: location(index + 40),
             mode: Mode::Async,
@@ -191,40 +261,24 @@ async fn the_page_stays_small_with_40_000_disks_and_finds_any_of_them() {
         browser
             .see("#disks tbody tr:only-child", "disk-39995")
             .await;
-    })
-    .await;
-}
+        browser.act("#disks tbody a", "click", json!({})).await;
+        browser.see("#disk", "host-1995").await;
 
-/// With the commands that the guide gives.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn under_tls_a_browser_gets_in_with_a_certificate_and_can_change_nothing() {
-    patiently(async {
-        let directory = tempfile::tempdir().unwrap();
-        let path = |name: &str| directory.path().join(name);
-        authority::init(&path("ca")).unwrap();
-        let issue = |role: Role, addresses: &[String]| {
-let validity = authority::DEFAULT_VALIDITY;
-let out = path(&role.to_string());
-            authority::issue(&path("ca"), role, "one", addresses, validity, &out).unwrap();
-            Security::load(out).unwrap()
-        };
-        let controller = issue(Role::Controller, &[HOST.into()]);
-        let cluster = Cluster::without_hosts(Kind::Embedded, controller).await;
-        issue(Role::Operator, &[]);
-
-        let mut browser = Browser::start().await;
-        let import = "mkdir -p $1 && certutil -d sql:$1 -N --empty-password &&
-            openssl pkcs12 -export -in client-cert.pem -inkey client-key.pem -out one.p12 -passout pass: &&
-            pk12util -d sql:$1 -i one.p12 -W '' &&
-            certutil -d sql:$1 -A -n tidewater -t C,, -i ca-cert.pem";
-        let mut shell = Command::new("sh");
-        shell.args(["-c", import, "sh"]).arg(browser.certificate_database());
-        assert!(shell.current_dir(path("operator")).status().unwrap().success());
-        browser.open(&cluster).await;
-        browser.see("#hosts", "No host has joined yet").await;
-
-        let change = "fetch('/v1/waivers', {method: 'POST'}).then((it) => it.status)";
-        assert_eq!(browser.evaluate(change).await, 403);
+        for (page, wanted) in [
+            ("capacity", "rack-49"),
+            ("vms", "vm-00000"),
+            ("events", "Events"),
+            ("disks", "disk-00000"),
+        ] {
+            browser
+                .act(&format!("nav a[href$={page}]"), "click", json!({}))
+                .await;
+            browser.see(&format!("#{page}"), wanted).await;
+            assert!(browser.count(&format!("#{page} *")).await < HOSTS);
+            browser.screenshot(&format!("large-{page}")).await;
+        }
+        browser.act("#disks h2 a", "click", json!({})).await;
+        browser.see("#disks", "disk-00050").await;
     })
     .await;
 }

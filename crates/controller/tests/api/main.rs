@@ -25,6 +25,7 @@ mod browser;
 mod claims;
 mod cluster;
 mod dashboard;
+mod dashboard_changes;
 mod disks;
 mod evacuations;
 mod failover;

@@ -1,5 +1,6 @@
 //! The `dashboard` command: a local proxy that passes a browser's requests to the controllers,
-//! using the operator's certificate. It listens only on loopback, and relays only `GET` requests.
+//! using the operator's certificate. It listens only on loopback, where every user of the machine can
+//! reach it. So it relays a change only if the request has the secret key from the URL that it printed.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -8,12 +9,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use bytes::Bytes;
 use clap::Args;
 use serde_json::json;
-use tidewater_api::wire::{base_url, http_client};
+use tidewater_api::wire::{DASHBOARD_HEADER, base_url, http_client, is_dashboard_change};
+use tidewater_transport::authority::requests::random_bytes;
 use tokio::net::TcpListener;
 
 use crate::access::Access;
@@ -23,6 +26,8 @@ use crate::output::Output;
 /// The time allowed for one controller. The dashboard's page abandons a request after 6 s, so this
 /// is shorter, to let the relay move on from a silent controller before that.
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// The page waits 60 s for a change.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(55);
 
 #[derive(Debug, Args)]
 pub(crate) struct Dashboard {
@@ -30,6 +35,9 @@ pub(crate) struct Dashboard {
     /// anything
     #[arg(long, default_value_t = 7480)]
     port: u16,
+    /// Print a URL with a secret key. Whoever has it can start, pause and cancel evacuations
+    #[arg(long)]
+    allow_changes: bool,
 }
 
 struct Relay {
@@ -37,6 +45,8 @@ struct Relay {
     controllers: Vec<String>,
     /// The controller to try first, modulo their number. It advances when that controller fails.
     preferred: AtomicUsize,
+    /// The hash of the key that allows changes. Hashes are compared in constant time.
+    key_hash: Option<blake3::Hash>,
 }
 
 impl Dashboard {
@@ -48,20 +58,24 @@ impl Dashboard {
             .iter()
             .map(|address| base_url(address, &security))
             .collect();
+        let key =
+            (self.allow_changes).then(|| format!("{:032x}", u128::from_le_bytes(random_bytes())));
         let relay = Relay {
+            key_hash: key.as_ref().map(|key| blake3::hash(key.as_bytes())),
             http: http_client(&security),
             controllers,
             preferred: 0.into(),
         };
         let listener = TcpListener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, self.port))).await;
         let listener = listener.context("cannot listen: choose another --port")?;
-        let url = format!("http://{}/", listener.local_addr()?);
+        let query = key.map(|key| format!("?key={key}")).unwrap_or_default();
+        let url = format!("http://{}/{query}", listener.local_addr()?);
         output.answer(
             &json!({ "url": url }),
             format!("The dashboard is at {url} until Ctrl-C."),
         )?;
         tokio::select! {
-            served = axum::serve(listener, get(relay_request).with_state(Arc::new(relay))) => Ok(served?),
+            served = axum::serve(listener, get(relay_request).post(relay_request).with_state(Arc::new(relay))) => Ok(served?),
             () = stop => Ok(()),
         }
     }
@@ -80,7 +94,13 @@ fn may_relay(host: &str, path: &str) -> bool {
     is_local && is_plain && !path.contains("/registry")
 }
 
-async fn relay_request(State(relay): State<Arc<Relay>>, headers: HeaderMap, uri: Uri) -> Response {
+async fn relay_request(
+    State(relay): State<Arc<Relay>>,
+    method: Method,
+    headers: HeaderMap,
+    uri: Uri,
+    body: Bytes,
+) -> Response {
     let host = headers
         .get(header::HOST)
         .and_then(|host| host.to_str().ok())
@@ -91,12 +111,37 @@ async fn relay_request(State(relay): State<Arc<Relay>>, headers: HeaderMap, uri:
     else {
         return StatusCode::FORBIDDEN.into_response();
     };
+    let key = headers.get(DASHBOARD_HEADER);
+    let has_key = key.is_some_and(|key| Some(blake3::hash(key.as_bytes())) == relay.key_hash);
+    let is_change = method == Method::POST;
+    if is_change && !(has_key && is_dashboard_change(target.path())) {
+        let message = "use the URL that `tidewater dashboard --allow-changes` prints";
+        let problem = json!({ "kind": "forbidden", "message": message });
+        return (StatusCode::FORBIDDEN, problem.to_string()).into_response();
+    }
+    if target.path() == "/v1/whoami" && !has_key {
+        return json!({ "role": "viewer", "name": null })
+            .to_string()
+            .into_response();
+    }
     let mut failure = String::new();
     for _ in &relay.controllers {
         let preferred = relay.preferred.load(Ordering::Relaxed);
         let controller = &relay.controllers[preferred % relay.controllers.len()];
-        match fetch(&relay.http, format!("{controller}{target}")).await {
+        let url = format!("{controller}{target}");
+        let request = match is_change {
+            true => (relay.http.post(url).body(body.clone()))
+                .header(header::CONTENT_TYPE, "application/json")
+                .timeout(CHANGE_TIMEOUT),
+            false => relay.http.get(url).timeout(TIMEOUT),
+        };
+        match fetch(request).await {
             Ok(answer) => return answer,
+            // A change that may have arrived is not sent again.
+            Err(error) if is_change && !error.is_connect() => {
+                failure = format!("{:#}", anyhow::Error::from(error));
+                break;
+            }
             Err(error) => failure = format!("{:#}", anyhow::Error::from(error)),
         }
         relay.preferred.fetch_max(preferred + 1, Ordering::Relaxed);
@@ -105,8 +150,8 @@ async fn relay_request(State(relay): State<Arc<Relay>>, headers: HeaderMap, uri:
     (StatusCode::BAD_GATEWAY, problem.to_string()).into_response()
 }
 
-async fn fetch(http: &reqwest::Client, url: String) -> reqwest::Result<Response> {
-    let answer = http.get(url).timeout(TIMEOUT).send().await?;
+async fn fetch(request: reqwest::RequestBuilder) -> reqwest::Result<Response> {
+    let answer = request.send().await?;
     Ok((
         answer.status(),
         answer.headers().clone(),

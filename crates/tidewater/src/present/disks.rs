@@ -20,6 +20,7 @@ impl Row for Disk {
         "STANDBY",
         "PROMOTABLE",
     ];
+    const MINOR: &[&str] = &["EPOCH"];
     const WHEN_NONE: &str = "No disks.";
 
     fn cells(&self) -> Vec<String> {
@@ -62,7 +63,7 @@ impl ForPeople for Disk {
             ("Waiting", self.waiting.as_ref().map(waiting)),
             ("Filling", self.filling.as_ref().map(filling)),
             ("Attach", Some(self.attach_uri.clone())),
-            ("Attached to", listed(&self.attached)),
+            ("Attached to", attachments(self)),
             ("May write", Some(writer)),
             ("Fenced on", listed(&self.fenced)),
             ("Guest errors on", listed(&self.failing_guests)),
@@ -90,7 +91,7 @@ impl ForPeople for Disk {
         });
         format!(
             "{summary}\n\n{}",
-            table(&["HOST", "ROLE", "EPOCH", "URI", "PATH"], copies)
+            table(&["HOST", "ROLE", "EPOCH", "URI", "PATH", ""], copies)
         )
     }
 }
@@ -192,4 +193,15 @@ impl ForPeople for Verification {
         });
         table(&["HOST", "COMPARED", "DIFFERENT"], rows)
     }
+}
+
+/// Lists the hosts that a disk is attached to. If there are several, it says which one may write.
+fn attachments(disk: &Disk) -> Option<String> {
+    let describe = |host: &HostName| match disk.attached.len() {
+        1 => host.to_string(),
+        _ if disk.writer.as_ref() == Some(host) => format!("{host} (may write)"),
+        _ => format!("{host} (migrating in)"),
+    };
+    let hosts: Vec<_> = disk.attached.iter().map(describe).collect();
+    (!hosts.is_empty()).then(|| hosts.join(", "))
 }

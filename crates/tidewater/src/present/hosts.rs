@@ -19,6 +19,7 @@ impl Row for Host {
         "VERSION",
         "POWER OFF",
     ];
+    const MINOR: &[&str] = &["VERSION", "UPLINK"];
     const WHEN_NONE: &str = "No hosts. Each joins when its `tidewater agent` starts.";
 
     fn cells(&self) -> Vec<String> {
@@ -55,7 +56,7 @@ impl Row for Host {
 
 impl ForPeople for Host {
     fn for_people(&self) -> String {
-        table(Self::HEADINGS, [self.cells()])
+        vec![self.clone()].for_people()
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use console::truncate_str;
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use tidewater_api::units::show_size;
 use tidewater_api::{Move, MoveState};
@@ -12,6 +13,8 @@ use crate::present::move_note;
 
 /// Without a terminal, how often a line is repeated for a job whose phase has not changed.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
+/// A longer subject is cut, so that 80 columns have room for the phase, the bar and what is left.
+const SUBJECT_WIDTH_MAX: usize = 32;
 
 /// The progress of one move, or of a whole evacuation.
 #[derive(Debug)]
@@ -122,13 +125,18 @@ impl ProgressDisplay {
             .iter()
             .map(|line| line.subject.len())
             .max()
-            .unwrap_or_default();
+            .unwrap_or_default()
+            .min(SUBJECT_WIDTH_MAX);
         for (bar, line) in self.bars.iter().zip(lines) {
             bar.update(|state| {
                 state.set_len((line.sent_bytes + line.remaining_bytes).max(1));
                 state.set_pos(line.sent_bytes);
             });
-            bar.set_prefix(format!("{:width$}  {:9}", line.subject, line.phase));
+            bar.set_prefix(format!(
+                "{:width$}  {:9}",
+                truncate_str(&line.subject, width, "…"),
+                line.phase
+            ));
             bar.set_message(line.detail);
         }
     }

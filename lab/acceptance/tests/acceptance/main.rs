@@ -75,6 +75,7 @@ mod second_boots;
 mod security;
 mod standbys;
 mod templates;
+mod terminals;
 mod timeouts;
 mod upgrades;
 mod verifying;

@@ -8,7 +8,7 @@ mod recovery;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use futures_util::future::join_all;
-use tidewater_api::{Disk, Evacuation, MoveVm, Page, Paging, RestartVm, SetVm, Vm};
+use tidewater_api::{Disk, Evacuation, MoveVm, Page, Paging, RestartVm, SetVm, Vm, VmFilter};
 use tidewater_ownership::{Change, DiskName};
 use tidewater_version::Version;
 use utoipa_axum::routes;
@@ -18,7 +18,7 @@ use crate::failure::ApiError;
 use crate::http::destination::await_sizes;
 use crate::http::evacuations::plan_and_show;
 use crate::http::reply::{Reply, Routes, Shared, after, page};
-use crate::{decide, render};
+use crate::{assess, decide, render};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -33,13 +33,25 @@ pub(super) fn routes() -> Routes {
 }
 
 /// VMs, by name.
-#[utoipa::path(get, path = "/v1/vms", tag = "vms", params(Paging),
+#[utoipa::path(get, path = "/v1/vms", tag = "vms", params(VmFilter, Paging),
     responses((status = OK, body = Page<Vm>)))]
-async fn list_vms(State(controller): Shared, Query(paging): Query<Paging>) -> Reply<Page<Vm>> {
+async fn list_vms(
+    State(controller): Shared,
+    Query(filter): Query<VmFilter>,
+    Query(paging): Query<Paging>,
+) -> Reply<Page<Vm>> {
     let range = after(&paging, |cursor| Some(cursor.to_owned()))?;
     controller.await_libvirt().await;
     let listed = controller.read_current(|cluster| {
-        let vms = (cluster.catalog.vm_names(range)).map(|name| render::vm(cluster, name));
+        let on_host = (filter.host.as_ref()).map(|host| assess::vms_on(cluster, host));
+        let vms = (cluster.catalog.vm_names(range))
+            .filter(|name| name.starts_with(filter.prefix.as_deref().unwrap_or_default()))
+            .filter(|name| {
+                on_host
+                    .as_ref()
+                    .is_none_or(|vms| vms.contains(name.as_str()))
+            })
+            .map(|name| render::vm(cluster, name));
         Ok(Json(page(&paging, vms, |vm| vm.name.clone())))
     });
     listed.await

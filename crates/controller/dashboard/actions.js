@@ -1,0 +1,82 @@
+// The buttons with which an operator directs evacuations. Hiding them from others is only a courtesy: the controller
+// decides who may do what.
+
+import { el, prose, show } from "./dom.js";
+import { get, key, post } from "./feeds.js";
+import { count, duration, size } from "./format.js";
+
+const BLOCKED_SHOWN = 5;
+
+const dialog = document.getElementById("dialog");
+let mayChange = false;
+
+export async function refreshHolder() {
+  const { role, name } = await get("whoami");
+  // Without TLS there are no roles, and only `tidewater dashboard --allow-changes` passes a change on.
+  const before = mayChange;
+  mayChange = role === "operator" || (role === null && key !== null);
+  show("holder", mayChange ? `operator ${name ?? ""}` : "read-only");
+  if (mayChange !== before) refreshPage();
+}
+
+const refreshPage = () => dispatchEvent(new Event("hashchange"));
+
+/** A button that runs `ACTIONS[action]` on `subject`, which is an evacuation's id, a host or a rack. */
+export const button = (label, action, subject, name = subject) =>
+  mayChange && el("button", { "data-action": action, "data-subject": subject, "data-name": name }, label);
+
+/** Shows `message` with a button for each of `choices`. Resolves to the one that was chosen, or to "". */
+function ask(title, message, choices = []) {
+  const choice = (label, tone) => el(`button.${tone}`, { "data-choice": tone && label }, label);
+  dialog.replaceChildren(el("div", el("h2", title), message, el("div.line", choice("Close", ""), choices.map((label) => choice(label, "accent")))));
+  dialog.returnValue = "";
+  dialog.showModal();
+  return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue), { once: true }));
+}
+
+/** Shows the plan first, and starts nothing until the operator has agreed to it. */
+async function evacuate(scope, title) {
+  const plan = await post("evacuations", { ...scope, dry_run: true });
+  const work = `${count(plan.disks_left, "disk")} and ${count(plan.standbys_left, "standby")}`;
+  const time = plan.seconds_left === null ? "" : `, in about ${duration(plan.seconds_left)}`;
+  const message = [
+    el("p", `This moves ${work} off ${count(plan.hosts.length, "host")}. It sends ${size(plan.bytes_remaining)}${time}.`),
+    el("p", `It migrates ${count(plan.vms_left?.length ?? 0, "VM")}. A VM that Tidewater's libvirt service does not manage keeps running where it is.`),
+    plan.blocked.slice(0, BLOCKED_SHOWN).map(({ disk, reason }) => el("p.warn", `${disk}: `, prose(reason))),
+    plan.blocked.length > BLOCKED_SHOWN && el("p.warn", `In all, ${count(plan.blocked.length, "disk")} cannot move now.`),
+    el("p.muted", "Preparing only copies ahead. It hands nothing over until you start it."),
+  ];
+  const choice = await ask(title, message, ["Prepare", "Evacuate"]);
+  if (choice) await post("evacuations", { ...scope, prepare: choice === "Prepare" });
+}
+
+const direct = (id, verb) => post(`evacuations/${encodeURIComponent(id)}/${verb}`);
+
+const confirming = (verb, label, warning) => async (id, name) => {
+  if (await ask(`${label} of ${name}?`, el("p", warning), [label])) await direct(id, verb);
+};
+
+const ACTIONS = {
+  "evacuate-host": (host) => evacuate({ hosts: [host] }, `Evacuate ${host}?`),
+  "evacuate-rack": (rack) => evacuate({ racks: [rack] }, `Evacuate the rack ${rack}?`),
+  pause: (id) => direct(id, "pause"),
+  resume: (id) => direct(id, "resume"),
+  start: confirming("start", "Start the evacuation", "The hosts are cordoned, and their disks and VMs are handed over."),
+  cancel: confirming("cancel", "Cancel the evacuation", "Its unfinished moves are aborted. What has already moved stays where it is."),
+};
+
+let isActing = false;
+
+document.addEventListener("click", async ({ target }) => {
+  const { choice, action, subject, name } = target.dataset;
+  if (choice !== undefined) dialog.close(choice);
+  if (!action || isActing) return;
+  isActing = true;
+  await ACTIONS[action](subject, name).catch((error) => {
+    const isRefusal = error.kind && error.kind !== "unavailable";
+    const caution = !isRefusal && el("p", "It may still take effect. Look at the evacuations before you try again.");
+    return ask(isRefusal ? "Refused" : "The outcome is unknown", [el("p.bad", prose(error.message)), caution]);
+  });
+  isActing = false;
+  refreshPage();
+});

@@ -1,0 +1,178 @@
+//! What a browser can change through the dashboard, with which certificate, and from which page.
+
+use std::process::Command;
+
+use serde_json::json;
+use tempfile::TempDir;
+use tidewater_api::wire::{DASHBOARD_HEADER, http_client};
+use tidewater_api::*;
+use tidewater_transport::{Role, Security, authority};
+
+use crate::agent::Agent;
+use crate::browser::{Browser, HOST};
+use crate::cluster::{Cluster, Kind, name, patiently, until};
+
+/// A cluster under TLS, with a disk on `ash` whose moves never finish.
+struct Site {
+    cluster: Cluster,
+    directory: TempDir,
+}
+
+fn issue(directory: &TempDir, role: Role, name: &str) -> Security {
+    let (ca, out) = (directory.path().join("ca"), directory.path().join(name));
+    authority::issue(
+        &ca,
+        role,
+        name,
+        &[HOST.into()],
+        authority::DEFAULT_VALIDITY,
+        &out,
+    )
+    .unwrap();
+    Security::load(out).unwrap()
+}
+
+impl Site {
+    async fn start() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        authority::init(&directory.path().join("ca")).unwrap();
+        let controller = issue(&directory, Role::Controller, "one");
+        let mut cluster = Cluster::without_hosts(Kind::Embedded, controller).await;
+        for host in ["ash", "birch"] {
+            let client = cluster.new_client(&issue(&directory, Role::Host, host));
+            let mut agent = Agent::new(host, &host[..1], client);
+            agent.start();
+            cluster.agents.insert(host, agent);
+        }
+        until(async || (cluster.client.status().await.ok()?.hosts_up == 2).then_some(())).await;
+        cluster.create("db", "ash").await;
+        cluster.decline_handoffs(true);
+        Self { cluster, directory }
+    }
+
+    /// Gives a browser a certificate with the commands in `docs/monitoring.md`, and opens the page of `ash`.
+    async fn browse_as(&self, role: Role) -> Browser {
+        issue(&self.directory, role, "olga");
+        let mut browser = Browser::start().await;
+        let import = "mkdir -p $1 && certutil -d sql:$1 -N --empty-password &&
+            openssl pkcs12 -export -in client-cert.pem -inkey client-key.pem -out one.p12 -passout pass: &&
+            pk12util -d sql:$1 -i one.p12 -W '' &&
+            certutil -d sql:$1 -A -n tidewater -t C,, -i ca-cert.pem";
+        let mut shell = Command::new("sh");
+        shell
+            .args(["-c", import, "sh"])
+            .arg(browser.certificate_database());
+        shell.current_dir(self.directory.path().join("olga"));
+        assert!(shell.status().unwrap().success());
+        browser.open(&self.cluster).await;
+        browser.see("#hosts", "ash").await;
+        click(&browser, "#hosts a[href$=ash]").await;
+        browser.see("#host h2", "ash").await;
+        browser
+    }
+
+    async fn states(&self) -> Vec<EvacuationState> {
+        let all = self.cluster.client.evacuations().await.unwrap();
+        all.iter().map(|evacuation| evacuation.state).collect()
+    }
+}
+
+async fn click(browser: &Browser, selector: &str) {
+    until(async || (browser.count(selector).await > 0).then_some(())).await;
+    browser.act(selector, "click", json!({})).await;
+}
+
+/// The status of a change that the page's own script asks for.
+async fn post_from_page(browser: &Browser, path: &str) -> serde_json::Value {
+    let options = json!({ "method": "POST", "headers": { DASHBOARD_HEADER: "1" } });
+    let script = format!("fetch('{path}', {options}).then((it) => it.status)");
+    browser.evaluate(&script).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operator_starts_pauses_and_cancels_an_evacuation_and_can_change_nothing_else() {
+    patiently(async {
+        let site = Site::start().await;
+        let browser = site.browse_as(Role::Operator).await;
+        click(&browser, "[data-action=evacuate-host]").await;
+        browser.see("dialog[open]", "1 disk and 0 standbys").await;
+        browser.screenshot("plan").await;
+        assert_eq!(site.states().await, []);
+        click(&browser, "[data-choice=Evacuate]").await;
+        browser.see("#evacuations", "running").await;
+
+        click(&browser, "[data-action=pause]").await;
+        browser.see("#evacuations", "paused").await;
+        assert_eq!(site.states().await, [EvacuationState::Paused]);
+        browser.screenshot("paused").await;
+        click(&browser, "[data-action=resume]").await;
+        browser.see("#evacuations", "running").await;
+
+        click(&browser, "[data-action=cancel]").await;
+        click(&browser, "dialog[open] button.accent").await;
+        browser.see("#evacuations", "cancelled").await;
+        assert_eq!(site.states().await, [EvacuationState::Cancelled]);
+        assert_eq!(browser.complaints().await, json!([]));
+        assert_eq!(post_from_page(&browser, "/v1/hosts/ash/cordon").await, 403);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_viewer_has_no_buttons_and_is_refused_without_them() {
+    patiently(async {
+        let site = Site::start().await;
+        let request = StartEvacuation {
+            hosts: vec![name("ash")],
+            ..Default::default()
+        };
+        let id = site.cluster.client.evacuate(&request).await.unwrap().id;
+        let browser = site.browse_as(Role::Viewer).await;
+        browser.see("#holder", "read-only").await;
+        browser.see("#evacuations", "running").await;
+        assert_eq!(browser.count("button").await, 0);
+        assert_eq!(
+            post_from_page(&browser, &format!("/v1/evacuations/{id}/cancel")).await,
+            403
+        );
+        assert_eq!(site.states().await, [EvacuationState::Running]);
+    })
+    .await;
+}
+
+/// A browser shows the operator's certificate for whichever page asks, so only these headers tell pages apart.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_sites_request_is_refused_even_with_an_operators_certificate() {
+    patiently(async {
+        let site = Site::start().await;
+        let http = http_client(&issue(&site.directory, Role::Operator, "olga"));
+        let own = format!("https://{}", site.cluster.addresses[0]);
+        let url = format!("{own}/v1/evacuations");
+        let status = async |origin: &str, header: &str| {
+            let request = http.post(&url).header("origin", origin).header(header, "1");
+            let response = request.json(&json!({ "hosts": ["ash"] })).send().await;
+            response.unwrap().status()
+        };
+        for origin in [
+            "https://example.com",
+            "null",
+            &format!("{own}0"),
+            &own.replace("https", "http"),
+        ] {
+            assert_eq!(status(origin, DASHBOARD_HEADER).await, 403, "{origin}");
+        }
+        assert_eq!(status(&own, "x-other").await, 403);
+        let preflight = http
+            .request(reqwest::Method::OPTIONS, &url)
+            .header("origin", "https://example.com");
+        let permission = preflight.send().await.unwrap();
+        assert!(
+            !permission
+                .headers()
+                .contains_key("access-control-allow-origin")
+        );
+        assert_eq!(site.states().await, []);
+        assert_eq!(status(&own, DASHBOARD_HEADER).await, 200);
+    })
+    .await;
+}
