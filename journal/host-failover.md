@@ -51,6 +51,17 @@ Hosts that were cut off together do not return in the same instant. The last few
 A standby knows whether its owner still streams to it, and that could veto an automatic failover of a host that only the controllers cannot hear. We left that out. Such a host cannot be managed, and its guests stall for good at
 the next fault of a standby.
 
+## Where a VM starts again
+
+The first version could choose the destination of a migration that its source's death had cut short. The domain there was paused and would never run. Such a host is now used only if it reports the VM running.
+
+## How long it takes
+
+`tidewater-bench failover` pauses a host with 20 busy sync disks in 10 VMs, and times the command. With a debug build, etcd and devices in memory, on a shared machine, it took 1.70 s
+(the median of three, and 1.74 s at worst). One run with TLS took 1.89 s. Neither figure includes starting VMs.
+
+The bench gives its guests 3 s to connect. At a load of 500, four had not, and that run ended in an error after its 20 disks had been promoted.
+
 ## What it does not do
 
 The command does not waive its host. A waiver also starts every rebooted owner whose standby is there, and those may lack flushed writes.
