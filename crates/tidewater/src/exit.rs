@@ -35,6 +35,7 @@ pub(crate) fn conclude(outcome: anyhow::Result<()>, output: &Output) -> ExitCode
     output.print_error_as_json(&format!("{error:#}"));
     ExitCode::from(match error.downcast_ref() {
         Some(ClientError::Unknown(_)) => OUTCOME_UNKNOWN,
+        _ if error.is::<tidewater_join::Unanswered>() => OUTCOME_UNKNOWN,
         _ if error.is::<BadUsage>() => BAD_USAGE,
         _ => REFUSED,
     })

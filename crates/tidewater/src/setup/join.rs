@@ -7,9 +7,10 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
-use tidewater_join::{Keys, Token};
+use tidewater_join::{Grant, Keys, Token, Unanswered, redeem};
 use tidewater_transport::authority::{SECRET_MODE, write_atomically};
 use tidewater_transport::{AUTHORITY_FILE, Role};
+use tokio::time::{Duration, Instant, sleep};
 
 use super::{HostOptions, SETTINGS_DIRECTORY, credentials_of, host};
 use crate::exit::BadUsage;
@@ -18,6 +19,8 @@ use crate::output::Output;
 /// Holds the new keys until the machine is set up. A token that has been used still works with the
 /// same keys, so the command can be run again after any failure.
 const PENDING_KEYS_FILE: &str = "pending-keys.json";
+const RETRY_FOR: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Args)]
 pub(crate) struct Join {
@@ -54,7 +57,7 @@ impl Join {
                 .with_context(|| format!("remove {}", pending.display()))?,
             Err(_) => store_new_keys()?,
         };
-        let grant = tidewater_join::redeem(&token, self.address, &keys).await?;
+        let grant = redeem_patiently(&token, self.address, &keys).await?;
         self.host.install(&grant, &keys)?;
         fs::remove_file(pending)?;
 
@@ -64,6 +67,19 @@ impl Join {
             &json!({ "host": host, "address": address, "roles": roles }),
             format!("{host} has joined, at {address}. `tidewater doctor` checks it."),
         )
+    }
+}
+
+/// Asks again for a few seconds, because a script may run this just after the authority was started.
+async fn redeem_patiently(token: &Token, address: Option<IpAddr>, keys: &Keys) -> Result<Grant> {
+    let deadline = Instant::now() + RETRY_FOR;
+    loop {
+        match redeem(token, address, keys).await {
+            Err(error) if error.is::<Unanswered>() && Instant::now() < deadline => {
+                sleep(RETRY_DELAY).await
+            }
+            outcome => return outcome,
+        }
     }
 }
 

@@ -133,6 +133,10 @@ fn join_a_further_host(ash: &Container, dogwood: &Container) -> Result<()> {
     );
     expect_refusal(ash, &join, "already the host ash")?;
 
+    ash.shell("systemctl stop tidewater-authority")?;
+    dogwood.shell(&format!("{join} && exit 9; [ $? = 3 ]"))?;
+    ash.shell("systemctl start tidewater-authority")?;
+
     // The first try uses the token up, and then fails. The second must still finish.
     dogwood.shell("touch /etc/tidewater/host")?;
     expect_refusal(dogwood, &join, "cannot write")?;
