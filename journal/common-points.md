@@ -40,6 +40,18 @@ The standbys were asynchronous. Nothing was measured at 75,000 writes a second. 
 | added one by one | 0.25 s (0.50 s) | 2.03 | 0 |
 | protected as a unit | 0.28 s (0.55 s) | 2.10 | 0 |
 
+## Checked
+
+| check | extent | result |
+| --- | --- | --- |
+| the model, with the rules that ship | two disks and five cuts, and three disks and three cuts: 158,000 states | no flaw; it catches a standby that commits alone, and two advances at once |
+| the simulation | 12,000 histories, with 57,609 images of whole VMs compared sector by sector | no flaw since the two below |
+| `torture --mix vms`, on a debug build | 2,637 different images of 12 VMs, amid 1,146 faults and 1,319 moves; 979 were taken during a fault | passed, with the seed that had found the flaw below |
+| five mutants | `point-committed-alone`, `write-merged-across-cut` and `undo-*` in the simulation, and `own-point-exported` under torture | all caught |
+
+A sixth mutant, which marks a cut although copied blocks may hold later writes, was not caught and was dropped. The planner also drops every cut during a catch-up, which hides that flaw.
+Torture does not destroy or roll back storage under VMs, and promotes none of their standbys. The simulation does all three, but without the agent and the controller.
+
 ## What was left out
 
 - **A common point across promotions.** The former owners' images become the standbys, each at its own handoff. Keeping a pin on an owner would put the saving of old blocks into the
