@@ -26,6 +26,8 @@ pub enum Claim {
     StaleCopyIsAPoint,
     /// A standby's export, and a disk that is recovered from a standby, equal the disk at one instant.
     StandbyIsAPoint,
+    /// A protected disk keeps a recovery point through crashes, moves and evacuations.
+    StandbyKeepsItsPoint,
     /// A standby has every write that is older than its reported lag.
     LagIsAnUpperBound,
     /// An alert fires within 2 s of the lag passing 5 s.

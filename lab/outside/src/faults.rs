@@ -1,11 +1,14 @@
 //! Faults, and the aiming of several at once at the hosts that a command concerns.
 
-use std::{panic, thread};
+use std::{panic, thread, time::Duration};
 
 use anyhow::Result;
-use tidewater_rig::{DeviceSnapshot, Node, PowerLoss, Role};
+use tidewater_rig::{DeviceFault, DeviceSnapshot, Node, Operation, PowerLoss, Role};
 
-use crate::trial::{Trial, pick, sleep_ms};
+use crate::{
+    stalls::Stalls,
+    trial::{Trial, pick, sleep_ms},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
@@ -20,11 +23,13 @@ pub(crate) enum Fault {
     /// The node hears the others, but they do not hear it.
     Mute,
     PowerCut,
+    /// Each flush of the host's device takes up to two seconds.
+    SlowDevice,
 }
 
-use Fault::{CutOffFromControllers, CutOffFromHosts, Isolate, Kill, Mute, Pause, PowerCut};
+use Fault::*;
 
-const HOST_FAULTS: [Fault; 9] = [
+const HOST_FAULTS: [Fault; 11] = [
     Kill,
     Kill,
     Pause,
@@ -34,6 +39,8 @@ const HOST_FAULTS: [Fault; 9] = [
     Mute,
     PowerCut,
     PowerCut,
+    PowerCut,
+    SlowDevice,
 ];
 
 /// The faults after which an owner is of no more use, so that its sync standby must take over.
@@ -57,6 +64,11 @@ impl Trial {
             CutOffFromControllers => cluster.partition(&[name], &others(Some(Role::Controller)))?,
             Mute => cluster.block(&[name], &others(None))?,
             PowerCut => node.cut_power(any_power_loss())?,
+            SlowDevice if !node.is_running() => return Ok(()),
+            SlowDevice => {
+                let delay = Duration::from_millis(pick(&[100, 2000]));
+                node.break_device(DeviceFault::Slow(Operation::Flush, delay))?;
+            }
         }
         if fault == PowerCut && node.role() == Role::Agent {
             self.record().power_cuts.push(self.since(start));
@@ -97,8 +109,14 @@ impl Trial {
         self.inflict(pick(&FATAL_FAULTS), pick(&nodes).name())
     }
 
-    /// Starts two or three faults in quick succession, most of them on `hosts`.
-    pub(crate) fn strike(&self, hosts: &[&str]) -> Result<()> {
+    /// Starts two or three faults in quick succession, most of them on `hosts`. Now and then it cuts the
+    /// power of the whole site instead.
+    fn strike(&self, hosts: &[&str]) -> Result<()> {
+        if fastrand::u8(..16) == 0 {
+            self.count("power cuts of the whole site");
+            let mut nodes = self.cluster.nodes().iter().rev();
+            return nodes.try_for_each(|node| self.inflict(PowerCut, node.name()));
+        }
         for _ in 0..fastrand::u8(2..=3) {
             match fastrand::u8(..5) {
                 0 => self.harm_control_plane()?,
@@ -109,16 +127,31 @@ impl Trial {
         Ok(())
     }
 
-    /// Runs `work`, strikes `hosts` within `window_ms` of its start, and ends those faults a few seconds later.
+    /// Runs `work`, strikes `hosts`, and ends those faults a few seconds later. The faults begin within
+    /// `window_ms`, or else just as one of the hosts stalls at a crash point.
     pub(crate) fn under_faults<T: Send>(
         &self,
         hosts: &[&str],
         window_ms: u64,
         work: impl FnOnce() -> T + Send,
     ) -> Result<T> {
+        let stalls = (fastrand::u8(..3) > 0)
+            .then(|| Stalls::arm(&self.cluster, hosts))
+            .transpose()?;
         thread::scope(|scope| {
             let worker = scope.spawn(work);
-            sleep_ms(0..window_ms);
+            match stalls {
+                None => sleep_ms(0..window_ms),
+                Some(stalls) => {
+                    if let Some((host, point)) = stalls.await_first(window_ms + 1500)? {
+                        self.count("faults: Stall");
+                        self.record()
+                            .faults
+                            .push((self.since(self.now()), format!("{host} stalls at {point}")));
+                        self.inflict(pick(&HOST_FAULTS), pick(&[host, host, pick(hosts)]))?;
+                    }
+                }
+            }
             self.strike(hosts)?;
             sleep_ms(0..pick(&[300, 2000, 4000]));
             self.heal()?;
@@ -137,6 +170,9 @@ impl Trial {
         for node in nodes {
             node.resume()?;
             node.start()?;
+            if node.role() == Role::Agent {
+                node.repair_device()?;
+            }
         }
         self.cluster.heal()?;
         self.record()

@@ -14,6 +14,7 @@ mod observer;
 mod record;
 mod sector;
 mod session;
+mod stalls;
 mod tools;
 mod trial;
 

@@ -34,6 +34,8 @@ pub struct Record {
     pub(crate) safe_hosts: Vec<(Time, String)>,
     /// The URIs of attachments, and when a command said that they were fenced.
     pub(crate) fences: Vec<(Time, String)>,
+    /// Whether the run destroys standbys, or leaves a failed owner to be seeded as one.
+    pub(crate) may_lose_points: bool,
     /// The claims that need no history, and so were tested during the run.
     pub(crate) verdict: Verdict,
 }

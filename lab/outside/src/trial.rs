@@ -57,10 +57,10 @@ pub(crate) struct Trial {
 }
 
 impl Trial {
-    pub(crate) fn new(cluster: Cluster, guest_pause_ms: u64, recovery_limit: Duration) -> Self {
+    pub(crate) fn new(cluster: Cluster, recovery_limit: Duration) -> Self {
         Self {
             cluster,
-            guest_pause_ms,
+            guest_pause_ms: pick(&[4, 20, 60]),
             recovery_limit,
             began: Instant::now(),
             record: Mutex::default(),

@@ -116,7 +116,10 @@ impl Ledger {
         for write in self.history(sector, ceiling) {
             if write.stamp == found && write.answer != Answer::Refused {
                 // A write that got no answer may have landed after later ones.
-                if newest_due.is_none() || write.answer == Answer::Unknown {
+                let may_be_last = |due: &Write| {
+                    write.answer == Answer::Unknown || write.span.end > due.span.start
+                };
+                if newest_due.is_none_or(may_be_last) {
                     return None;
                 }
                 was_written = true;

@@ -24,6 +24,7 @@ pub fn check(record: &Record) -> Verdict {
     }
     ownership::check_epochs(record, &mut verdict);
     ownership::check_writers(record, &mut verdict);
+    ownership::check_protection(record, &mut verdict);
     ownership::check_moves(record, &mut verdict);
     ownership::check_fences(record, &mut verdict);
     ownership::check_safe_hosts(record, &mut verdict);

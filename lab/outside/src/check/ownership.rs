@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_rig::{Disk, Move, MoveState};
+use tidewater_rig::{Disk, Move, MoveState, StandbyState};
 
 use crate::{
     Claim, Record, Verdict,
@@ -63,6 +63,25 @@ pub(super) fn check_writers(record: &Record, verdict: &mut Verdict) {
                     format!("{} took a write at {span:?}, under {owner}", connection.uri)
                 });
             }
+        }
+    }
+}
+
+/// Checks that a disk whose standby has had a point is never shown without one.
+pub(super) fn check_protection(record: &Record, verdict: &mut Verdict) {
+    let has_point =
+        |disk: &Disk| (disk.standby.as_ref()).is_some_and(|it| it.state != StandbyState::Seeding);
+    for (name, views) in views_by_disk(record)
+        .iter()
+        .filter(|_| !record.may_lose_points)
+    {
+        let Some((first, _)) = views.iter().find(|(_, view)| has_point(view)) else {
+            continue;
+        };
+        for (span, view) in views.iter().filter(|(span, _)| span.start > first.end) {
+            verdict.test(Claim::StandbyKeepsItsPoint, has_point(view), || {
+                format!("{name} had {:?} at {span:?}", view.standby)
+            });
         }
     }
 }

@@ -18,6 +18,9 @@ pub(super) fn round(trial: &Trial, disks: &[&str]) -> Result<()> {
     let host = before[fastrand::usize(..disks.len())][pick(&[0, 0, 1])].as_str();
     let targets = [HOSTS.as_slice(), &[host, host]].concat();
 
+    let take_snapshot = || trial.cluster.node(host).snapshot_device();
+    let snapshot = (fastrand::u8(..3) == 0).then(take_snapshot).transpose()?;
+
     let mut order = format!("evacuate --host {host}");
     if fastrand::bool() {
         let prepare = format!("{order} --prepare --wait");
@@ -31,8 +34,9 @@ pub(super) fn round(trial: &Trial, disks: &[&str]) -> Result<()> {
     let id = empty_and_power_off(trial, host, &order, &targets)?;
     check_without(trial, host, disks, &before)?;
 
-    if fastrand::u8(..5) == 0 {
-        trial.replace_device(host, None)?;
+    // The host sometimes returns with a device from before its evacuation, or with an empty one.
+    if snapshot.is_some() || fastrand::u8(..5) == 0 {
+        trial.replace_device(host, snapshot.as_ref())?;
     }
     *trial.closed_host.lock() = None;
     trial.heal()?;

@@ -1,13 +1,15 @@
 //! The drills, and the running of one on a cluster of its own.
 //!
 //! A drill repeats one round, which aims faults at a few claims. Between rounds the cluster must recover,
-//! and every disk is read whole.
+//! and every disk is read whole. Meanwhile other clients take backups and make new disks, so that those
+//! meet every fault too.
 
 mod backups;
 mod copies;
 mod evacuations;
 mod moves;
 mod promotions;
+mod standbys;
 mod storage;
 
 use std::{mem, path::PathBuf, thread, time::Duration};
@@ -22,6 +24,8 @@ use crate::{
 };
 
 const DEVICE_BYTES: u64 = 2 << 30;
+/// The disks of the VM `web`.
+const VM_DISKS: &[&str] = &["web-data", "web-log"];
 
 /// What a run aims its faults at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -34,14 +38,12 @@ pub enum Drill {
     Failovers,
     /// Prepared evacuations of plain and protected disks, `host wait --safe`, and returns.
     Evacuations,
-    /// Incremental backups of a disk, across moves and promotions.
-    Backups,
-    /// Incremental backups of a protected VM.
-    VmBackups,
-    /// `vm recover` of a protected VM, and its standbys' lag.
-    VmPoints,
-    /// `disk create --from` of a disk that is in use.
-    Templates,
+    /// The same for a protected VM.
+    VmEvacuations,
+    /// A disk's stream to its standby, through moves and promotions.
+    Standbys,
+    /// A protected VM's streams, while it or its standbys move.
+    VmStandbys,
     /// Hosts that return with an old or an empty device.
     OldDevices,
 }
@@ -57,21 +59,10 @@ pub struct Plan {
     pub recovery_limit: Duration,
 }
 
-type Round<'a> = Box<dyn FnMut() -> Result<()> + 'a>;
-
 impl Drill {
     /// Runs the drill on a new cluster, and returns the cluster too, for the sake of its logs.
     pub fn run(self, plan: &Plan) -> Result<(Record, Cluster)> {
-        // Bitmaps show nothing unless most blocks stay unwritten between two backups.
-        let guest_pause_ms = match self {
-            Self::Backups | Self::VmBackups => 60,
-            _ => pick(&[4, 20]),
-        };
-        let trial = Trial::new(
-            self.start_cluster(plan)?,
-            guest_pause_ms,
-            plan.recovery_limit,
-        );
+        let trial = Trial::new(self.start_cluster(plan)?, plan.recovery_limit);
         trial.cluster.client().within(|| {
             self.make_disks(&trial)?;
             let outcome = self.run_under_load(&trial, plan.duration);
@@ -88,7 +79,9 @@ impl Drill {
             }
             Ok(())
         })?;
-        let record = mem::take(&mut *trial.record());
+        let mut record = mem::take(&mut *trial.record());
+        record.may_lose_points =
+            matches!(self, Self::Promotions | Self::Failovers | Self::OldDevices);
         Ok((record, trial.cluster))
     }
 
@@ -116,59 +109,67 @@ impl Drill {
             .start()
     }
 
-    /// The disks that guests use. All begin on ash, and those whose names begin with `web` are one VM.
+    /// The disks that guests use. All begin on ash.
     fn disks(self) -> &'static [&'static str] {
         match self {
-            Self::Moves | Self::Promotions | Self::Backups | Self::Templates => &["db"],
-            Self::Failovers | Self::VmBackups | Self::VmPoints => &["web-data", "web-log"],
+            Self::Moves | Self::Promotions | Self::Standbys => &["db"],
+            Self::Failovers | Self::VmEvacuations | Self::VmStandbys => VM_DISKS,
             Self::Evacuations => &["plain", "async", "sync"],
             Self::OldDevices => &["async", "sync"],
         }
     }
 
     /// The commands that give the disks their standbys.
-    fn protection(self) -> Vec<&'static str> {
-        let any = |choices: &[&'static str]| pick(choices);
-        let either_mode = any(&["standby add db", "standby add db --sync"]);
+    fn protection(self) -> Vec<String> {
+        let mode = pick(&["", "--sync"]);
         match self {
-            Self::Promotions => vec!["standby add db --sync"],
-            Self::Moves | Self::Templates => {
-                Vec::from_iter(fastrand::bool().then_some(either_mode))
-            }
-            Self::Backups => vec![either_mode],
-            Self::Failovers => vec![any(&["vm protect web --sync"])],
-            Self::VmBackups | Self::VmPoints => {
-                vec![any(&[
-                    "vm protect web",
-                    "vm protect web",
-                    "vm protect web --sync",
-                ])]
-            }
+            Self::Moves if fastrand::bool() => vec![],
+            Self::Moves | Self::Standbys => vec![format!("standby add db {mode}")],
+            Self::Promotions => vec!["standby add db --sync".into()],
+            Self::Failovers => vec!["vm protect web --sync".into()],
+            Self::VmEvacuations | Self::VmStandbys => vec![format!("vm protect web {mode}")],
             Self::Evacuations | Self::OldDevices => {
-                vec!["standby add async", "standby add sync --sync"]
+                vec!["standby add async".into(), "standby add sync --sync".into()]
             }
         }
     }
 
-    fn round(self, trial: &Trial) -> Round<'_> {
+    fn round(self, trial: &Trial) -> Result<()> {
         let disks = self.disks();
-        let mut chain = backups::Chain::new(disks);
-        Box::new(move || match self {
+        match self {
             Self::Moves => moves::round(trial),
             Self::Promotions => promotions::promote(trial),
             Self::Failovers => promotions::fail_over(trial, disks),
-            Self::Evacuations => evacuations::round(trial, disks),
-            Self::Backups | Self::VmBackups => chain.round(trial),
-            Self::VmPoints => copies::recover_vm(trial, disks),
-            Self::Templates => copies::copy_template(trial),
+            Self::Evacuations | Self::VmEvacuations => evacuations::round(trial, disks),
+            Self::Standbys | Self::VmStandbys => standbys::round(trial, disks),
             Self::OldDevices => storage::round(trial, disks),
-        })
+        }
+    }
+
+    /// What is backed up. Backups make a disk track its writes, so some disks have none.
+    fn backup_subjects(self) -> Vec<&'static str> {
+        let mut subjects = match self.disks() {
+            VM_DISKS => vec!["--vm web"],
+            disks => disks.to_vec(),
+        };
+        if !matches!(self, Self::Standbys | Self::VmStandbys) {
+            subjects.retain(|_| fastrand::u8(..3) > 0);
+        }
+        subjects
+    }
+
+    /// Further disks would get in the way of the drills that empty a whole host.
+    fn makes_copies(self) -> bool {
+        matches!(
+            self,
+            Self::Moves | Self::Promotions | Self::Standbys | Self::VmStandbys
+        )
     }
 
     fn make_disks(self, trial: &Trial) -> Result<()> {
         let size_bytes = DISK_SECTORS * SECTOR_BYTES;
         for disk in self.disks() {
-            let label = if disk.starts_with("web") {
+            let label = if VM_DISKS.contains(disk) {
                 "--vm web"
             } else {
                 ""
@@ -183,11 +184,10 @@ impl Drill {
 
     fn run_under_load(self, trial: &Trial, duration: Duration) -> Result<()> {
         let rounds = || {
-            let mut round = self.round(trial);
             trial.await_recovery(self.disks())?;
             let end = trial.now() + duration.as_secs_f64();
             loop {
-                round()?;
+                self.round(trial)?;
                 trial.await_recovery(self.disks())?;
                 trial.count(&format!("rounds of {self:?}"));
                 if trial.now() > end {
@@ -197,6 +197,12 @@ impl Drill {
         };
         thread::scope(|scope| {
             scope.spawn(|| observer::watch_controllers(trial));
+            for subject in self.backup_subjects() {
+                scope.spawn(move || backups::keep_taking(trial, subject));
+            }
+            if self.makes_copies() {
+                scope.spawn(|| copies::keep_making(trial, self.disks()));
+            }
             for disk in self.disks() {
                 scope.spawn(|| observer::watch_standby(trial, disk));
                 for writer in 0..guest::WRITERS {

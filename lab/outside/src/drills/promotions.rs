@@ -133,9 +133,12 @@ pub(super) fn fail_over(trial: &Trial, disks: &[&str]) -> Result<()> {
         let fences = uris.into_iter().map(|uri| (failover.span.end, uri));
         trial.record().fences.extend(fences);
     }
+    // A disk is not detached from a host through which any guest uses it.
+    *trial.closed_host.lock() = Some(owner.clone());
     for disk in disks {
         trial.insist(&format!("disk detach {disk} --host {owner}"))?;
     }
+    *trial.closed_host.lock() = None;
     trial.await_recovery(disks)?;
     reunite(trial, disks)
 }
