@@ -135,6 +135,7 @@ impl Trial {
         window_ms: u64,
         work: impl FnOnce() -> T + Send,
     ) -> Result<T> {
+        self.withhold_flushes(fastrand::bool());
         let stalls = (fastrand::u8(..3) > 0)
             .then(|| Stalls::arm(&self.cluster, hosts))
             .transpose()?;

@@ -63,7 +63,7 @@ pub(crate) fn work(
         return;
     };
     while stays() && session.exchange(batch(trial, writer)) == Answer::Done {
-        if fastrand::u8(..6) == 0 {
+        if trial.draw_flush(6) {
             if session.exchange(vec![(Action::Flush, 0..0)]) != Answer::Done {
                 break;
             }
@@ -106,7 +106,7 @@ pub(crate) fn probe(trial: &Trial, disk: &str, host_index: usize) {
 fn write(trial: &Trial) -> Action {
     Action::Write {
         stamp: trial.new_stamp(),
-        is_fua: fastrand::u8(..20) == 0,
+        is_fua: trial.draw_flush(20),
     }
 }
 

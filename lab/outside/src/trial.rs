@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_rig::{Cli, Cluster, Disk, StandbyState, TIMEOUT, wait_for};
+use tidewater_rig::{Cli, Cluster, Disk, MoveState, StandbyState, TIMEOUT, wait_for};
 
 use crate::{
     Claim, Record,
@@ -48,6 +48,8 @@ pub(crate) struct Trial {
     record: Mutex<Record>,
     last_stamp: AtomicU32,
     is_running: AtomicBool,
+    /// Guests stop flushing during some faults, because a flush on the new owner would hide a missing sync.
+    withholds_flushes: AtomicBool,
     /// The host that guests must leave, because it is about to be powered off.
     pub(crate) closed_host: Mutex<Option<String>>,
     /// When each host's storage was last emptied or rolled back.
@@ -66,6 +68,7 @@ impl Trial {
             record: Mutex::default(),
             last_stamp: AtomicU32::new(0),
             is_running: AtomicBool::new(true),
+            withholds_flushes: AtomicBool::new(false),
             closed_host: Mutex::default(),
             storage_losses: Mutex::default(),
             flushes: Mutex::default(),
@@ -103,6 +106,15 @@ impl Trial {
 
     pub(crate) fn stop_guests(&self) {
         self.is_running.store(false, SeqCst);
+    }
+
+    pub(crate) fn withhold_flushes(&self, withholds: bool) {
+        self.withholds_flushes.store(withholds, SeqCst);
+    }
+
+    /// Decides whether a guest flushes now, which it does once in `period` times.
+    pub(crate) fn draw_flush(&self, period: u8) -> bool {
+        !self.withholds_flushes.load(SeqCst) && fastrand::u8(..period) == 0
     }
 
     pub(crate) fn admits_guests(&self, host: &str) -> bool {
@@ -219,6 +231,7 @@ impl Trial {
     /// if it has any. Then it reads them whole.
     pub(crate) fn await_recovery(&self, disks: &[&str]) -> Result<()> {
         let start = self.now();
+        self.withhold_flushes(false);
         wait_for("the cluster to recover", self.recovery_limit, || {
             let hosts = self.quick_cli().hosts()?;
             ensure!(hosts.iter().all(|host| host.up), "a host is down");
@@ -237,7 +250,7 @@ impl Trial {
     }
 
     /// Waits for a move to end, and returns its state.
-    pub(crate) fn await_move(&self, id: &str) -> Result<tidewater_rig::MoveState> {
+    pub(crate) fn await_move(&self, id: &str) -> Result<MoveState> {
         wait_for(&format!("move {id} to end"), TIMEOUT, || {
             let job = self.quick_cli().move_show(id)?;
             ensure!(job.state.is_final(), "{job:?}");

@@ -67,6 +67,7 @@ pub(super) fn round(trial: &Trial, disks: &[&str]) -> Result<()> {
 /// Returns the evacuation's id. The wait for safety begins before the order, so it has every chance to
 /// end too soon.
 fn empty_and_power_off(trial: &Trial, host: &str, order: &str, targets: &[&str]) -> Result<String> {
+    trial.withhold_flushes(fastrand::bool());
     thread::scope(|scope| {
         let faults = scope.spawn(|| {
             let evacuation = trial.insist(order);

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tidewater_rig::MoveState;
+use tidewater_rig::{MoveState, wait_until};
 
 use crate::{
     Claim,
-    record::Floor,
+    faults::Fault,
+    record::{Command, Floor},
     sector::{DISK_SECTORS, SECTOR_BYTES},
     trial::{Trial, host_besides, pick, sleep_ms},
 };
@@ -30,18 +31,20 @@ pub(super) fn round(trial: &Trial) -> Result<()> {
         format!("move {id} was held, and yet the disk is on {held_on}")
     });
 
-    let is_aborted = fastrand::u8(..4) == 0;
-    let (completion, abort) = trial.under_faults(&hosts, pick(&[60, 150, 400]), || {
-        let completion = trial.command(&format!("move complete {id}"));
-        sleep_ms(0..50);
-        let abort = is_aborted.then(|| trial.command(&format!("move abort {id}")));
-        (completion, abort)
-    })?;
+    let (completion, abort) = match fastrand::u8(..4) {
+        0 => (complete_and_cut_power(trial, id, [&from, to])?, None),
+        draw => trial.under_faults(&hosts, pick(&[60, 150, 400]), || {
+            let completion = trial.command(&format!("move complete {id}"));
+            sleep_ms(0..50);
+            let abort = (draw == 1).then(|| trial.command(&format!("move abort {id}")));
+            (completion, abort)
+        })?,
+    };
     let is_abort_done = abort.as_ref().is_some_and(|abort| abort.is_done());
     if !completion.is_done() {
         // This is refused if the first one got through after all.
         let limit = Duration::from_secs(30);
-        tidewater_rig::wait_until("an answer", limit, || {
+        wait_until("an answer", limit, || {
             Ok(trial.command(&format!("move complete {id}")).code != Some(3))
         })?;
     }
@@ -59,6 +62,16 @@ pub(super) fn round(trial: &Trial) -> Result<()> {
         recover_stale_copy(trial, id, &from, begun)?;
     }
     Ok(())
+}
+
+/// Cuts the power of the destination, and perhaps of the source, before any guest has made it sync.
+fn complete_and_cut_power(trial: &Trial, id: &str, [from, to]: [&str; 2]) -> Result<Command> {
+    trial.withhold_flushes(true);
+    let completion = trial.command(&format!("move complete {id} --wait"));
+    trial.inflict(Fault::PowerCut, to)?;
+    trial.inflict(Fault::PowerCut, pick(&[from, to]))?;
+    trial.heal()?;
+    Ok(completion)
 }
 
 /// The copy that a move has left behind is the disk as it was at the handoff.

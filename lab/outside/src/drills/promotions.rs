@@ -15,7 +15,7 @@ use crate::{
     trial::{Trial, host_besides, pick, sleep_ms},
 };
 
-/// Fails the owner, and gives `line` to have the standby take over. In two rounds of three the standby or
+/// Fails the owner, and gives `line` to have the standby take over. In most rounds the standby or
 /// the controllers fail too, just before or during the command, which may then be refused.
 fn take_over(trial: &Trial, [owner, standby]: &[String; 2], line: &str) -> Result<Command> {
     let second_fault = || match fastrand::u8(..4) {
@@ -26,10 +26,23 @@ fn take_over(trial: &Trial, [owner, standby]: &[String; 2], line: &str) -> Resul
         let node = trial.cluster.node(standby);
         node.resume().and_then(|()| node.start())
     };
-    match fastrand::u8(..3) {
+    match fastrand::u8(..5) {
         0 => {
             trial.inflict(pick(&FATAL_FAULTS), owner)?;
             Ok(trial.command(line))
+        }
+        3 => {
+            // The owner still reaches the standby, but is not told what the controllers have decided.
+            trial.inflict(Fault::CutOffFromControllers, owner)?;
+            Ok(trial.command(line))
+        }
+        4 => {
+            // The new owner loses power before any guest has made it sync.
+            trial.inflict(pick(&FATAL_FAULTS), owner)?;
+            trial.withhold_flushes(true);
+            let command = trial.command(line);
+            trial.inflict(Fault::PowerCut, standby)?;
+            Ok(command)
         }
         1 => {
             // The owner gives a silent standby up after 1.5 s, and then acknowledges writes alone.
