@@ -22,6 +22,8 @@ pub enum Claim {
     EpochsOnlyRise,
     /// A move ends as its commands say, a fault does not fail it, and its ending never changes.
     MovesAreHonest,
+    /// A `follow/` guest gets no error from a handoff, a pause, a partition or another agent's crash.
+    GuestsOnlyPause,
     /// A stale copy from which a disk is recovered equals the disk at one instant.
     StaleCopyIsAPoint,
     /// A standby's export, and a disk that is recovered from a standby, equal the disk at one instant.

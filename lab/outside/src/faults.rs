@@ -70,6 +70,9 @@ impl Trial {
                 node.break_device(DeviceFault::Slow(Operation::Flush, delay))?;
             }
         }
+        if fault == Kill {
+            self.record().kills.push((self.since(start), name.into()));
+        }
         if fault == PowerCut && node.role() == Role::Agent {
             self.record().power_cuts.push(self.since(start));
         }
@@ -79,9 +82,12 @@ impl Trial {
 
     /// Cuts the power of a host that was called safe. That excuses the loss of no write.
     pub(crate) fn power_off_safe_host(&self, host: &str) -> Result<()> {
-        let start = self.now();
-        self.cluster.node(host).cut_power(PowerLoss::Total)?;
-        self.note_fault(start, "PowerCut when safe", host);
+        let (node, start) = (self.cluster.node(host), self.now());
+        let was_running = node.is_running();
+        node.cut_power(PowerLoss::Total)?;
+        if was_running {
+            self.note_fault(start, "PowerCut when safe", host);
+        }
         Ok(())
     }
 

@@ -69,9 +69,13 @@ impl Handle {
         while call!(nbd_aio_is_connecting(raw => Raw) -> c_int) == 1 {
             ensure!(start.elapsed() < timeout && handle.poll(), "no handshake");
         }
-        let is_ready = call!(nbd_aio_is_ready(raw => Raw) -> c_int) == 1;
-        ensure!(is_ready, "no handshake");
+        ensure!(handle.is_alive(), "no handshake");
         Ok(handle)
+    }
+
+    pub(crate) fn is_alive(&self) -> bool {
+        call!(nbd_aio_is_ready(self.raw => Raw) -> c_int) == 1
+            || call!(nbd_aio_is_processing(self.raw => Raw) -> c_int) == 1
     }
 
     pub(crate) fn is_read_only(&self) -> bool {

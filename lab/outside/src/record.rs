@@ -20,6 +20,7 @@ pub(crate) struct Span {
 
 /// The history of one run.
 #[derive(Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
 pub struct Record {
     pub(crate) connections: Vec<Connection>,
     pub(crate) images: Vec<Image>,
@@ -30,6 +31,9 @@ pub struct Record {
     pub(crate) faults: Vec<(Span, String)>,
     /// When a host that may have held unflushed writes lost its power.
     pub(crate) power_cuts: Vec<Span>,
+    pub(crate) kills: Vec<(Span, String)>,
+    /// When the cluster was seen to have recovered from all earlier faults.
+    pub(crate) recoveries: Vec<Time>,
     /// The hosts for which `host wait --safe` exited 0, and when.
     pub(crate) safe_hosts: Vec<(Time, String)>,
     /// The URIs of attachments, and when a command said that they were fenced.
@@ -49,6 +53,15 @@ pub(crate) struct Connection {
     /// Whether the export is the host's own copy, which never forwards.
     pub(crate) is_own_copy: bool,
     pub(crate) requests: Vec<Request>,
+    /// When the server failed a request or dropped the connection, and with which `errno`.
+    pub(crate) failure: Option<(Time, i32)>,
+}
+
+impl Connection {
+    pub(crate) fn acknowledged_writes(&self) -> impl Iterator<Item = &Request> {
+        let requests = self.requests.iter();
+        requests.filter(|it| matches!(it.action, Action::Write { .. }) && it.answer == Answer::Done)
+    }
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]

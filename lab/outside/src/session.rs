@@ -35,7 +35,7 @@ impl<'a> Session<'a> {
             host: host.into(),
             uri: uri.into(),
             is_own_copy: !uri.contains("/follow/"),
-            requests: Vec::new(),
+            ..Connection::default()
         };
         Ok(Self {
             trial,
@@ -75,11 +75,17 @@ impl<'a> Session<'a> {
             request.answer = match &completion {
                 Ok(_) => Answer::Done,
                 Err(errno) if is_refusal(*errno) => Answer::Refused,
-                Err(_) => Answer::Unknown,
+                Err(errno) => {
+                    self.connection.failure = Some((request.span.end, *errno));
+                    Answer::Unknown
+                }
             };
             if let (Action::Read(stamps), Ok(data)) = (&mut request.action, completion) {
                 *stamps = Stamp::decode(&data, request.sectors.start);
             }
+        }
+        if !self.handle.is_alive() {
+            self.connection.failure.get_or_insert((self.trial.now(), 0));
         }
         let has = |answer| requests.iter().any(|request| request.answer == answer);
         let worst = [Answer::Unknown, Answer::Refused]

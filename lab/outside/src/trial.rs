@@ -246,6 +246,7 @@ impl Trial {
             Ok(())
         })?;
         self.test(Claim::ClusterRecovers, true, String::new);
+        self.record().recoveries.push(self.now());
         disks.iter().try_for_each(|disk| self.audit(disk))
     }
 

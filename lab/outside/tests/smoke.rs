@@ -33,6 +33,6 @@ fn a_host_that_is_called_safe_can_lose_power_at_once() -> Result<()> {
 }
 
 #[test]
-fn a_protected_vm_has_whole_points_and_backups_under_faults() -> Result<()> {
-    one_round(Drill::VmStandbys, Claim::StandbyIsAPoint)
+fn a_protected_disk_has_whole_points_and_backups_under_faults() -> Result<()> {
+    one_round(Drill::Standbys, Claim::StandbyIsAPoint)
 }

@@ -1,6 +1,7 @@
 //! Holds a record against the claims. Nothing here does I/O.
 
 mod contents;
+mod guests;
 mod ledger;
 mod ownership;
 #[cfg(test)]
@@ -26,8 +27,9 @@ pub fn check(record: &Record) -> Verdict {
     ownership::check_writers(record, &mut verdict);
     ownership::check_protection(record, &mut verdict);
     ownership::check_moves(record, &mut verdict);
-    ownership::check_fences(record, &mut verdict);
-    ownership::check_safe_hosts(record, &mut verdict);
+    guests::check_errors(record, &mut verdict);
+    guests::check_fences(record, &mut verdict);
+    guests::check_safe_hosts(record, &mut verdict);
     count_requests(record, &mut verdict);
     verdict
 }

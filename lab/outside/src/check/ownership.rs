@@ -6,11 +6,8 @@ use tidewater_rig::{Disk, Move, MoveState, StandbyState};
 
 use crate::{
     Claim, Record, Verdict,
-    record::{Action, Answer, Connection, Request, Span},
+    record::{Request, Span},
 };
-
-/// A host cannot count a guest that has only just connected, so a guest must be this old to make it unsafe.
-const COUNTED_GUEST_SECONDS: f64 = 3.0;
 
 fn views_by_disk(record: &Record) -> BTreeMap<&str, Vec<(Span, &Disk)>> {
     let mut views = BTreeMap::<_, Vec<_>>::new();
@@ -21,11 +18,6 @@ fn views_by_disk(record: &Record) -> BTreeMap<&str, Vec<(Span, &Disk)>> {
             .push((*span, disk));
     }
     views
-}
-
-fn acknowledged_writes(connection: &Connection) -> impl Iterator<Item = &Request> {
-    let requests = connection.requests.iter();
-    requests.filter(|it| matches!(it.action, Action::Write { .. }) && it.answer == Answer::Done)
 }
 
 pub(super) fn check_epochs(record: &Record, verdict: &mut Verdict) {
@@ -52,7 +44,7 @@ pub(super) fn check_writers(record: &Record, verdict: &mut Verdict) {
     let views = views_by_disk(record);
     for connection in record.connections.iter().filter(|it| it.is_own_copy) {
         let views = views[connection.disk.as_str()].iter();
-        for Request { span, .. } in acknowledged_writes(connection) {
+        for Request { span, .. } in connection.acknowledged_writes() {
             let before = views.clone().filter(|(seen, _)| seen.end < span.start);
             let after = views.clone().filter(|(seen, _)| seen.start > span.end);
             if let Some((_, before)) = before.max_by_key(|(_, view)| view.epoch)
@@ -102,30 +94,5 @@ pub(super) fn check_moves(record: &Record, verdict: &mut Verdict) {
             format!("{job:?} at {ended:.3}, and then {changed:?}")
         });
         verdict.count(&format!("moves {:?}", job.state).to_lowercase(), 1);
-    }
-}
-
-pub(super) fn check_fences(record: &Record, verdict: &mut Verdict) {
-    for (fenced, uri) in &record.fences {
-        let connections = record.connections.iter().filter(|it| it.uri == *uri);
-        let late = (connections.flat_map(acknowledged_writes)).find(|it| it.span.start > *fenced);
-        verdict.test(Claim::FencedGuestCannotWrite, late.is_none(), || {
-            format!("{uri} was fenced at {fenced:.3}, and took {late:?}")
-        });
-    }
-}
-
-/// Checks that no guest had been writing through a host when it was called safe, and went on doing so.
-pub(super) fn check_safe_hosts(record: &Record, verdict: &mut Verdict) {
-    for (time, host) in &record.safe_hosts {
-        let mut connections = record.connections.iter().filter(|it| it.host == *host);
-        let guest = connections.find(|connection| {
-            let answered = || acknowledged_writes(connection).map(|write| write.span.end);
-            answered().any(|end| end < time - COUNTED_GUEST_SECONDS)
-                && answered().any(|end| end > *time)
-        });
-        verdict.test(Claim::SafeHostCanBePoweredOff, guest.is_none(), || {
-            format!("{:?} was in use at {time:.3}", guest.map(|it| &it.uri))
-        });
     }
 }

@@ -28,7 +28,7 @@ fn broken(tell: impl FnOnce(&mut Story)) -> Vec<Claim> {
         host: host.into(),
         uri: format!("{host}/{disk}"),
         is_own_copy,
-        requests: Vec::new(),
+        ..Connection::default()
     });
     let record = Record {
         connections: connections.into(),
@@ -246,4 +246,20 @@ fn a_move_keeps_its_ending_and_does_not_fail() {
     assert_eq!(show(&["ready", "completed", "completed"]), []);
     assert_eq!(show(&["completed", "aborted"]), [MovesAreHonest]);
     assert_eq!(show(&["failed"]), [MovesAreHonest]);
+}
+
+#[test]
+fn a_guest_gets_an_error_only_from_a_recent_crash_of_its_own_agent() {
+    let fail_after = |killed: &str, has_recovered: bool| {
+        broken(|story| {
+            let kill = (story.tick(), killed.into());
+            story.record.kills.push(kill);
+            (story.record.recoveries).extend(has_recovered.then_some(story.now));
+            story.write(0, 0, 1).answer = Answer::Unknown;
+            story.record.connections[0].failure = Some((story.now, 5));
+        })
+    };
+    assert_eq!(fail_after("ash", false), []);
+    assert_eq!(fail_after("ash", true), [GuestsOnlyPause]);
+    assert_eq!(fail_after("birch", false), [GuestsOnlyPause]);
 }
