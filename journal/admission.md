@@ -59,6 +59,10 @@ Syncs for each guest write fell from 0.20 to 0.15. That is one run of each, on a
 The first version started the second move after every restart of the agent, because its copy opened sooner and found nobody ahead of it. The
 queue now learns the ranks from the orders, and waits up to 2 s for a move that has yet to join.
 
+That test failed once more, on a machine whose disk was very busy. The run was about 3 s longer after the restart than others. The likely cause is that the resumed
+stream was slow to open, since its destination syncs first. The link then stood idle, so the next move started, and with twenty moves each would have followed in turn.
+Pausing the destination for 3 s has the same effect. A move that resumes now keeps its turn until its stream has opened, for up to 10 s.
+
 A move that has tracking already, because it has sent something, never waits. It resumes from its checkpoint as before. Moves of one rank, which is
 what `--all-at-once` gives, share the link and so start together. A new standby still opens its stream at once, because its owner cannot know
 without asking whether the standby has a point that is getting old.

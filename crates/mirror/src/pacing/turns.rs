@@ -40,6 +40,9 @@ pub(crate) struct Observation {
     /// Whether the move would fill its link if it could. It would not if it has a low rate limit, or
     /// has lost its destination.
     pub wants_link: bool,
+    /// Whether the move is picking up where it left off, and its stream has yet to open. Its warm-up
+    /// begins only after that.
+    pub is_resuming: bool,
     /// Whether the link and the drives would let the move copy a batch now.
     pub has_room: bool,
 }
@@ -86,6 +89,7 @@ pub(crate) fn advance(moves: &mut [(Observation, &mut Stage)], elapsed: Duration
 
 fn next_stage(stage: Stage, own: &Observation, ahead: Ahead, elapsed: Duration) -> Stage {
     let unused = match stage {
+        Stage::Started { .. } if own.is_resuming => return Stage::STARTED,
         Stage::Started { age } => return Stage::Started { age: age + elapsed },
         Stage::Waiting { unused } if own.has_room && !ahead.is_warming_up => unused + elapsed,
         Stage::Waiting { unused } => unused.saturating_sub(elapsed / FORGETTING_DIVISOR),
@@ -116,6 +120,7 @@ mod tests {
             bytes_remaining: seconds_on_link * LINK,
             link_bytes_per_second: Some(LINK),
             wants_link: true,
+            is_resuming: false,
             has_room: false,
         }
     }

@@ -16,6 +16,10 @@ const TICK: Duration = Duration::from_millis(10);
 /// A move whose stream is lost no longer holds up others once its destination has been silent for
 /// this long. The value is a judgement, which leaves a first stream time to open.
 const SILENT_AFTER: Duration = Duration::from_secs(2);
+/// A move that resumes keeps its turn for this long while its stream opens. Its destination must
+/// first sync what the last stream brought, which takes seconds on a busy drive. The value is a
+/// judgement.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The admitted moves that leave one host.
 #[derive(Debug, Default)]
@@ -35,6 +39,8 @@ struct State {
 struct Entry {
     mirror: Arc<Mirror>,
     stage: Stage,
+    /// When the move loses its turn, if it resumes and its stream has yet to open.
+    resume_by: Option<Instant>,
     has_started: watch::Sender<bool>,
 }
 
@@ -71,6 +77,7 @@ impl MoveQueue {
             } else {
                 Stage::WAITING
             },
+            resume_by: resumes.then(|| Instant::now() + RESUME_TIMEOUT),
             has_started: sender,
         });
         if !std::mem::replace(&mut state.is_ticking, true) {
@@ -97,12 +104,19 @@ impl MoveQueue {
         let now = Instant::now();
         let state = &mut *self.0.lock();
         let mut moves = Vec::new();
-        for Entry { mirror, stage, .. } in &mut state.entries {
+        for Entry {
+            mirror,
+            stage,
+            resume_by,
+            ..
+        } in &mut state.entries
+        {
             // A move that has not tried to reach its destination must not give up on it.
             if matches!(stage, Stage::Waiting { .. }) {
                 mirror.stats.lock().heard_at = now;
             }
-            moves.push((observe(mirror, now), stage));
+            resume_by.take_if(|deadline| now >= *deadline || !mirror.status.borrow().is_lost);
+            moves.push((observe(mirror, resume_by.is_some(), now), stage));
         }
         for (joined, _) in &moves {
             (state.expected.entry(joined.rank)).and_modify(|since| *since = None);
@@ -124,7 +138,7 @@ impl MoveQueue {
     }
 }
 
-fn observe(mirror: &Mirror, now: Instant) -> Observation {
+fn observe(mirror: &Mirror, is_resuming: bool, now: Instant) -> Observation {
     let (bytes_remaining, heard_at) = {
         let stats = mirror.stats.lock();
         (stats.bytes_remaining, stats.heard_at)
@@ -144,7 +158,8 @@ fn observe(mirror: &Mirror, now: Instant) -> Observation {
         rank,
         bytes_remaining,
         link_bytes_per_second,
-        wants_link: !is_limited && !is_silent,
+        wants_link: !is_limited && (is_resuming || !is_silent),
+        is_resuming,
         has_room: for_links.fold(for_drives, Duration::max).is_zero(),
     }
 }

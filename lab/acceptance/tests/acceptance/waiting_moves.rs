@@ -1,5 +1,7 @@
 //! A move that waits behind another costs its guest and its hosts nothing.
 
+use std::{thread, time::Duration};
+
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Guest, Layout, Pattern};
 use tidewater_rig::{Cluster, Move, MoveState, TIMEOUT, wait_for};
@@ -79,6 +81,21 @@ fn after_a_restart_the_first_move_resumes_and_the_second_waits_again() -> Result
         await_bytes(cluster, &first, 24 * MIB)?;
         let resumed = cluster.cli().move_show(&first.id)?;
         ensure!(resumed.bytes_remaining < 116 * MIB, "{resumed:?}");
+        ensure!(!is_tracked(cluster, "next")?);
+        Ok(())
+    })
+}
+
+/// The pause stands for a busy drive, which keeps the destination from opening the new stream.
+#[test]
+fn the_second_move_waits_while_the_first_is_slow_to_resume() -> Result<()> {
+    behind_a_large_disk(|cluster, [first, _], _| {
+        cluster.node("ash").kill();
+        cluster.node("birch").pause()?;
+        cluster.node("ash").start()?;
+        thread::sleep(Duration::from_secs(3));
+        cluster.node("birch").resume()?;
+        await_bytes(cluster, &first, 16 * MIB)?;
         ensure!(!is_tracked(cluster, "next")?);
         Ok(())
     })
