@@ -191,7 +191,12 @@ fn a_whole_stale_copy_is_recovered_from_before_an_unfinished_one_on_its_host() -
         wait_until("the destination to be made", TIMEOUT, || {
             let copies = cluster.cli().disk("db")?.copies;
             let mut here = copies.iter().filter(|copy| copy.host == "ash");
-            Ok(here.any(|copy| copy.path != whole && copy.path.with_file_name("state").exists()))
+            // A directory holds no copy until it has this file, which is made last.
+            Ok(
+                here.any(|copy| {
+                    copy.path != whole && copy.path.with_file_name("identity").exists()
+                }),
+            )
         })?;
         lose_host(cluster, "ash")?;
         cluster.operate(&format!("move abort {}", job.id))?;
