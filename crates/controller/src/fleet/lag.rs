@@ -19,6 +19,10 @@ use super::host_status::Seconds;
 /// A standby with more lag than this is shown as behind, and raises the `standby_lag` alert.
 pub(crate) const LAG_SECONDS_MAX: Seconds = 5.0;
 
+/// A `standby_lag` alert ends at this lag, or once the standby has caught up. A lag that hovers around
+/// [`LAG_SECONDS_MAX`] therefore raises one alert and not many. The value is a judgement.
+pub(crate) const LAG_SECONDS_RESOLVED: Seconds = 3.0;
+
 /// A durable position that a standby has reported, to its owner or to the leader.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReportedPosition {

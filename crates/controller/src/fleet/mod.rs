@@ -18,7 +18,7 @@ pub(crate) use events::{EventLog, event};
 pub(crate) use failovers::{Failovers, Silence};
 pub(crate) use host_status::{FRESH_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use jiff::SignedDuration;
-pub(crate) use lag::{LAG_SECONDS_MAX, Lag, ReportedPosition};
+pub(crate) use lag::{LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED, Lag, ReportedPosition};
 pub(crate) use libvirt::{LIBVIRT_UP_SECONDS, LibvirtStatus};
 pub(crate) use roll_calls::{OpenRollCall, Question, RollCalls};
 use tidewater_api::agent::{

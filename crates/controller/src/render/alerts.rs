@@ -18,7 +18,7 @@ use super::guest_alerts::{check_guests, check_machines};
 use super::standbys::lag_seconds;
 use super::waiting::explain_wait;
 use crate::cluster::Cluster;
-use crate::fleet::{AlertKey, LAG_SECONDS_MAX, UP_SECONDS};
+use crate::fleet::{AlertKey, LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED, UP_SECONDS};
 use crate::{assess, clock, decide};
 
 /// How long before a certificate expires its alert starts. A month is a judgement.
@@ -477,12 +477,26 @@ fn check_standby(
         .is_some_and(|copy| copy.error.is_some());
     // Nearly every standby is well, and needs none of the many look-ups below.
     let measured = assess::measured_lag(cluster, record, standby);
-    if !is_own && measured.is_some_and(|lag| lag <= LAG_SECONDS_MAX) {
+    let is_well = |limit| !is_own && measured.is_some_and(|lag| lag <= limit);
+    if is_well(LAG_SECONDS_RESOLVED) {
         return;
     }
     let disk = &record.name;
     let owner = &record.owner.host;
     let host = &standby.host;
+    let key = (
+        AlertKind::StandbyLag,
+        Some(disk.clone()),
+        Some(host.clone()),
+    );
+    let is_firing = cluster.fleet.alerts.contains_key(&key);
+    let limit = match is_firing && !assess::is_caught_up(cluster, record, standby) {
+        true => LAG_SECONDS_RESOLVED,
+        false => LAG_SECONDS_MAX,
+    };
+    if is_well(limit) {
+        return;
+    }
     let lacks_common_point = assess::lacks_common_point(cluster, record, standby);
     let awaits_siblings = lacks_common_point && assess::is_unit_seeding(cluster, record);
     let is_seeded = !assess::is_seeding(cluster, record, standby) && !awaits_siblings;
@@ -499,16 +513,11 @@ fn check_standby(
         is_seeded || has_lost_point || cluster.is_known_down(owner) || cluster.is_known_down(host);
     // An alert that is firing ends only when a lower lag is measured, and not because this leader
     // has yet to receive new reports.
-    let key = (
-        AlertKind::StandbyLag,
-        Some(disk.clone()),
-        Some(host.clone()),
-    );
-    let could_tell = cluster.fleet.alerts.contains_key(&key)
+    let could_tell = is_firing
         || cluster.seconds_listening() >= UP_SECONDS
         || assess::is_lag_reported(cluster, record);
     let lag_seconds = lag_seconds(cluster, record, standby);
-    let is_late = counts && could_tell && lag_seconds > LAG_SECONDS_MAX;
+    let is_late = counts && could_tell && lag_seconds > limit;
     if is_late {
         let also = match record.needs_common_point() {
             true => ", and that the VM's disks are on one host and its standbys on another",

@@ -12,6 +12,7 @@ on_both_registries! {
     a_standby_goes_to_another_rack_and_exchanges_roles_on_promotion,
     lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clears,
     a_lag_alert_outlasts_a_report_of_unknown_age,
+    a_lag_alert_outlasts_a_dip_below_its_level,
     a_new_leader_gives_an_owner_that_is_connecting_time_to_measure_the_lag,
     a_new_leader_alerts_on_an_owner_that_never_reaches_its_standby,
     no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_still_reports,
@@ -149,6 +150,28 @@ async fn a_lag_alert_outlasts_a_report_of_unknown_age(mut cluster: Cluster) {
             .map(|alert| alert.since),
         Some(since)
     );
+}
+
+async fn a_lag_alert_outlasts_a_dip_below_its_level(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    let report_lag = |seconds| {
+        cluster.agents["ash"].script(move |report| {
+            let standby = &mut report.standbys[0];
+            (standby.lag_seconds, standby.caught_up) = (Some(seconds), false);
+        });
+    };
+    report_lag(60.0);
+    let alert = until(async || cluster.alert(AlertKind::StandbyLag).await).await;
+
+    report_lag(3.5);
+    cluster.standby_until("db", |it| it.lag_seconds < 5.0).await;
+    let after_the_dip = cluster.alert(AlertKind::StandbyLag).await;
+    assert_eq!(after_the_dip.map(|it| it.since), Some(alert.since));
+
+    report_lag(1.0);
+    let has_ended = async || cluster.alert(AlertKind::StandbyLag).await.is_none();
+    until(async || has_ended().await.then_some(())).await;
 }
 
 async fn no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_still_reports(
