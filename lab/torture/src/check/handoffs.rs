@@ -54,6 +54,12 @@ impl<'a> Handoffs<'a> {
             .any(|promotion| promotion.overlaps(within))
     }
 
+    /// Whether `owner` may have exchanged roles with its `standby` `within` this time.
+    pub(super) fn may_have_exchanged(&self, within: Span, owner: &str, standby: &str) -> bool {
+        let is_exchange = |job: &Move| job.from == owner && job.to.as_deref() == Some(standby);
+        self.may_have_promoted(within) || self.may_have_moved(within, is_exchange)
+    }
+
     /// Whether a move that `fits` may have handed the disk over `within` this time.
     pub(super) fn may_have_moved(&self, within: Span, fits: impl Fn(&Move) -> bool) -> bool {
         let is_called_off =

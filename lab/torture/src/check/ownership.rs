@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_rig::{CopyRole, Disk, Move};
+use tidewater_rig::{CopyRole, Disk};
 
 use super::{
     handoffs::Handoffs,
@@ -69,7 +69,8 @@ impl<'a> Owners<'a> {
     }
 
     /// Whether the connection's host may have been the standby when the connection was opened. It
-    /// is false if no view has shown it as the standby since it was last shown as the owner.
+    /// is false if no view has shown it as the standby since it was last shown as the owner, unless
+    /// the history shows how it became one between two views.
     fn may_be_standby(&self, connection: &Connection, handoffs: &Handoffs) -> bool {
         let opening = Span {
             end: connection.first_success(),
@@ -100,9 +101,7 @@ impl<'a> Owners<'a> {
                 start: shown.start,
                 end: opening.end,
             };
-            let is_swap =
-                |job: &Move| job.from == before.owner && job.to.as_ref() == Some(&standby.host);
-            if handoffs.may_have_promoted(between) || handoffs.may_have_moved(between, is_swap) {
+            if handoffs.may_have_exchanged(between, &before.owner, &standby.host) {
                 return true;
             }
         }
@@ -149,10 +148,28 @@ impl<'a> Owners<'a> {
             if is_named || role == Some(CopyRole::Standby) {
                 return true;
             } else if view.value.owner == connection.host && view.span.end < opening.start {
-                break;
+                // A standby that has been replaced serves its point until its host hears of that.
+                let is_listed = |view: &Seen<Disk>| view.value.copy_on(&connection.host).is_some();
+                return !self.before(opening).is_some_and(is_listed)
+                    && self.was_exchanged(view, opening, handoffs);
             }
         }
         false
+    }
+
+    /// Whether the owner in `view` had exchanged roles with its standby by the next view, and that
+    /// view came before `opening`.
+    fn was_exchanged(&self, view: &Seen<Disk>, opening: Span, handoffs: &Handoffs) -> bool {
+        let Some((standby, next)) = view.value.standby.as_ref().zip(self.after(view.span)) else {
+            return false;
+        };
+        let between = Span {
+            start: view.span.start,
+            end: next.span.end,
+        };
+        next.span.end < opening.start
+            && next.value.owner == standby.host
+            && handoffs.may_have_exchanged(between, &view.value.owner, &standby.host)
     }
 
     pub(super) fn describe(&self, span: Span) -> String {

@@ -147,6 +147,25 @@ fn a_former_owner_serves_a_point_only_if_its_standby_took_over() {
 }
 
 #[test]
+fn a_former_owner_that_was_the_standby_between_two_views_may_still_serve_its_point() {
+    let read_ash_after_a_move = |to, is_shown_as_stale| {
+        breaches(|scenario| {
+            scenario.show_move_to(to, "copying", None);
+            scenario.show_move_to(to, "completed", None);
+            scenario.show(2, to, 0.0);
+            if is_shown_as_stale {
+                scenario.with_stale_copy("ash");
+            }
+            scenario.read_afresh("ash", Frozen, &[Zero]);
+            scenario.show(2, to, 0.0);
+        })
+    };
+    assert_eq!(read_ash_after_a_move("cedar", false), []);
+    assert_eq!(read_ash_after_a_move("cedar", true), [StaleCopyRead]);
+    assert_eq!(read_ash_after_a_move("birch", false), [StaleCopyRead]);
+}
+
+#[test]
 fn an_unseen_epoch_makes_a_standby_of_the_owner_only_after_a_promotion_or_a_move_to_the_standby() {
     let read_ash = |before: fn(&mut Scenario), after: fn(&mut Scenario)| {
         breaches(|scenario| {
