@@ -95,6 +95,8 @@ pub(crate) struct Controller {
     pub replan: Notify,
     /// Held for a round of planning, so that two rounds do not allot the same bandwidth or space.
     pub planning: tokio::sync::Mutex<()>,
+    /// Held while an evacuation is checked and stored, so that two orders do not count on the same room.
+    pub ordering_evacuation: tokio::sync::Mutex<()>,
     /// Held for a check of the alerts, so that an older result never overwrites a newer one.
     pub alerting: Mutex<()>,
     pub inbox: Inbox,
@@ -166,6 +168,7 @@ impl Controller {
             suspect_restart: Notify::new(),
             replan: Notify::new(),
             planning: tokio::sync::Mutex::new(()),
+            ordering_evacuation: tokio::sync::Mutex::new(()),
             alerting: Mutex::new(()),
             inbox: Inbox::default(),
             claim_permits: Semaphore::new(COMMITS_AT_ONCE),

@@ -7,6 +7,7 @@
 
 mod checks;
 pub(crate) mod failover;
+mod forecast;
 mod grants;
 mod kept;
 pub(crate) mod machines;
@@ -27,6 +28,7 @@ pub(crate) use checks::{
     check_disk_filter, check_move_filter, expect_host, expect_rack, expect_settled, expect_up,
     expect_usable, expect_vm,
 };
+pub(crate) use forecast::Forecast;
 pub(crate) use grants::{rack_grant, rack_grants};
 pub(crate) use kept::{
     deletion, forgotten_standby, has_kept_copy, is_unfinished, keep_unreached_copy, kept_copies,
@@ -37,7 +39,7 @@ pub(crate) use move_stats::{
 };
 pub(crate) use new_disks::{NewDisk, new_disk};
 pub(crate) use planner_input::{
-    PlannerInput, bare_sites, placements, planner_disk, planner_input, planner_input_from, sites,
+    PlannerInput, bare_sites, placements, planner_disk, planner_input, sites,
 };
 pub(crate) use preparation::{drop_needless_replacement, order_evacuation, take_over};
 pub(crate) use promotion::{

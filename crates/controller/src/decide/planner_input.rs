@@ -294,14 +294,9 @@ pub(crate) struct PlannerInput {
     pub machines: machines::MachineInput,
 }
 
-/// All that the planner needs for the evacuations under way, and for `proposed` as well.
-pub(crate) fn planner_input(cluster: &Cluster, proposed: Option<&EvacuationEntry>) -> PlannerInput {
-    let sites = bare_sites(cluster, cluster.catalog.hosts.keys());
-    planner_input_from(cluster, sites, proposed)
-}
-
-/// Like [`planner_input`], for a caller that already has the [`bare_sites`] of every host.
-pub(crate) fn planner_input_from(
+/// All that the planner needs for the evacuations under way, and for `proposed` as well. The caller
+/// gives the [`bare_sites`] of every host.
+pub(crate) fn planner_input(
     cluster: &Cluster,
     bare_sites: Sites,
     proposed: Option<&EvacuationEntry>,

@@ -20,7 +20,7 @@ use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::render;
 use crate::store::EvacuationEntry;
-use crate::tasks::plan_once;
+use crate::tasks::{forecast, plan_once};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -81,39 +81,74 @@ async fn evacuate(
 ) -> Reply<Evacuation> {
     controller.await_hosts().await;
     controller.await_libvirt().await;
+    controller.catch_up().await?;
     if request.dry_run {
-        return controller
-            .read_current(|cluster| {
-                let entry = propose(cluster, &request)?;
-                let mut plan = render::dry_run(cluster, &entry);
-                plan.blocked.extend(render::stranded(cluster, &entry));
-                Ok(Json(plan))
-            })
-            .await;
-    }
-    let decision = controller.decide(&caller, |cluster| {
-        let entry = propose(cluster, &request)?;
-        let mut others = entry.hosts.iter().filter_map(|host| {
-            let other = cluster.catalog.evacuation_of(host)?;
-            (entry.is_preparing || !other.is_preparing).then_some((host, other))
+        let entry = controller.read(|cluster| propose(cluster, &request))?;
+        let forecast = forecast(&controller, &entry).await?;
+        return controller.read(|cluster| {
+            let mut plan = render::dry_run(cluster, &entry, forecast);
+            plan.blocked.extend(render::stranded(cluster, &entry));
+            Ok(Json(plan))
         });
-        if let Some((host, other)) = others.next() {
-            if entry.hosts.iter().all(|host| other.hosts.contains(host)) {
-                return Ok((cluster.new_update(), other.id.clone()));
-            }
-            let id = &other.id;
-            return Err(ApiError::conflict(format!(
-                "{host} is already part of evacuation {id}. Leave it out"
-            )));
+    }
+    let id = order(&controller, &caller, &request).await?;
+    plan_and_show(&controller, &id).await
+}
+
+/// Stores the evacuation if everything has somewhere to go, and returns its id.
+async fn order(
+    controller: &Controller,
+    caller: &Caller,
+    request: &StartEvacuation,
+) -> ApiResult<String> {
+    let _guard = controller.ordering_evacuation.lock().await;
+    // Any refusal is left to the decision below, which knows what to do about a repeated request.
+    let new = controller.read(|cluster| {
+        let entry = propose(cluster, request).ok()?;
+        matches!(covering(cluster, &entry), Ok(None)).then_some(entry)
+    });
+    let mut blocked = None;
+    if let Some(entry) = &new {
+        let forecast = forecast(controller, entry).await?;
+        blocked = Some(controller.read(|cluster| render::unplaced(cluster, entry, &forecast)));
+    }
+    let decision = controller.decide(caller, |cluster| {
+        let entry = propose(cluster, request)?;
+        if let Some(id) = covering(cluster, &entry)? {
+            return Ok((cluster.new_update(), id));
         }
-        if let Some(Blocked { disk, reason }) = render::dry_run(cluster, &entry).blocked.first() {
+        let is_checked = new
+            .as_ref()
+            .is_some_and(|checked| checked.hosts == entry.hosts);
+        let blocked = (blocked.as_ref().filter(|_| is_checked))
+            .ok_or_else(|| ApiError::unavailable("those hosts have just changed. Try again"))?;
+        if let Some(Blocked { disk, reason }) = blocked.first() {
             return Err(ApiError::conflict(format!(
                 "cannot evacuate {disk}, since {reason}"
             )));
         }
         Ok(decide::order_evacuation(cluster, entry))
     });
-    plan_and_show(&controller, &decision.await?).await
+    decision.await
+}
+
+/// The id of the evacuation that already covers all hosts of `entry`, if there is one. It is an error if
+/// one covers only some of them.
+fn covering(cluster: &Cluster, entry: &EvacuationEntry) -> ApiResult<Option<String>> {
+    let mut others = entry.hosts.iter().filter_map(|host| {
+        let other = cluster.catalog.evacuation_of(host)?;
+        (entry.is_preparing || !other.is_preparing).then_some((host, other))
+    });
+    let Some((host, other)) = others.next() else {
+        return Ok(None);
+    };
+    let id = &other.id;
+    if entry.hosts.iter().all(|host| other.hosts.contains(host)) {
+        return Ok(Some(id.clone()));
+    }
+    Err(ApiError::conflict(format!(
+        "{host} is already part of evacuation {id}. Leave it out"
+    )))
 }
 
 /// Plans at once, so that the response already shows the effect of the request.

@@ -10,8 +10,7 @@ use super::moves::show_move;
 use crate::assess::RemainingWork;
 use crate::changes::new_move;
 use crate::cluster::Cluster;
-use crate::decide::PlannerInput;
-use crate::decide::machines::MachineInput;
+use crate::decide::Forecast;
 use crate::planner::{MachineWait, Wait};
 use crate::store::{EvacuationEntry, MoveEntry, Versioned};
 use crate::{assess, decide, planner};
@@ -129,14 +128,15 @@ fn unsafe_hosts(cluster: &Cluster, entry: &EvacuationEntry) -> Vec<UnsafeHost> {
 
 /// Shows what the planner would do first for an evacuation that has not been started. Nothing is
 /// changed.
-pub(crate) fn dry_run(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation {
-    let PlannerInput {
-        sites,
-        disks,
-        machines,
-    } = decide::planner_input(cluster, Some(entry));
-    let mut plan = planner::plan(sites.clone(), disks);
-    let homeless = homeless_machines(cluster, entry, &mut plan, machines);
+pub(crate) fn dry_run(
+    cluster: &Cluster,
+    entry: &EvacuationEntry,
+    forecast: Forecast,
+) -> Evacuation {
+    let blocked = unplaced(cluster, entry, &forecast);
+    let Forecast {
+        sites, mut plan, ..
+    } = forecast;
     let remaining = assess::remaining_work(cluster, entry);
     plan.disks.retain(|disk| {
         remaining.disks.contains_key(&disk.id) || remaining.standbys.contains_key(&disk.id)
@@ -151,50 +151,42 @@ pub(crate) fn dry_run(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuation 
             .filter(|record| record.moving.is_none());
         queued.extend(record.and_then(|record| dry_run_move(cluster, record, disk)));
     }
-    let unplaced = plan.waiting.iter().filter_map(|(disk, wait)| {
-        let record = remaining.disks.get(disk).or(remaining.standbys.get(disk))?;
-        matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_)).then(|| Blocked {
-            disk: record.name.clone(),
-            reason: wait.to_string(),
-        })
-    });
     let mut planned = Evacuation {
         state: EvacuationState::Planned,
         bytes_remaining: planner::bytes_left(&sites, &plan.disks),
         seconds_left: planner::seconds_left(&sites, &plan.disks),
-        // What other evacuations are waiting for does not block this one.
-        blocked: unplaced.chain(homeless).collect(),
+        blocked,
         ..evacuation(cluster, entry)
     };
     planned.moves.extend(queued);
     planned
 }
 
-/// A disk of each VM whose machine `entry` would have to migrate alone, and no host could take.
-fn homeless_machines(
+/// The disks for which `forecast` has found no place, and a disk of each VM for whose machine it has found
+/// none. What other evacuations are waiting for does not block `entry`.
+pub(crate) fn unplaced(
     cluster: &Cluster,
     entry: &EvacuationEntry,
-    plan: &mut planner::Plan,
-    input: MachineInput,
+    forecast: &Forecast,
 ) -> Vec<Blocked> {
-    let departures = planner::plan_migrations(
-        &mut plan.sites,
-        &plan.disks,
-        &input.machines,
-        input.under_way,
-    );
-    let decided = input.machines.iter().zip(input.evacuations).zip(departures);
-    let homeless = decided.filter_map(|((machine, evacuation), departure)| {
-        let wait = departure
-            .err()
-            .filter(|it| *it == MachineWait::NoDestination)?;
-        let disk = cluster.catalog.of_vm(&machine.vm).next()?;
-        (evacuation == entry.id).then(|| Blocked {
-            disk: disk.name.clone(),
-            reason: format!("its VM {} must leave too, and {wait}", machine.vm),
+    let remaining = assess::remaining_work(cluster, entry);
+    let disks = forecast.plan.waiting.iter().filter_map(|(disk, wait)| {
+        let record = remaining.disks.get(disk).or(remaining.standbys.get(disk))?;
+        matches!(wait, Wait::NoDestination(_) | Wait::NoStandbyHost(_)).then(|| Blocked {
+            disk: record.name.clone(),
+            reason: wait.to_string(),
         })
     });
-    homeless.collect()
+    let homeless = forecast.homeless_machines.iter().filter_map(|vm| {
+        Some(Blocked {
+            disk: cluster.catalog.of_vm(vm).next()?.name.clone(),
+            reason: format!(
+                "its VM {vm} must leave too, and {}",
+                MachineWait::NoDestination
+            ),
+        })
+    });
+    disks.chain(homeless).collect()
 }
 
 /// The disks that an evacuation would accept, but could not move until their owners serve again.

@@ -21,7 +21,7 @@ mod waiting;
 
 pub(crate) use alerts::{Firing, check_hosts, check_standbys, firing};
 pub(crate) use disks::{disk, uri};
-pub(crate) use evacuations::{dry_run, evacuation, stranded};
+pub(crate) use evacuations::{dry_run, evacuation, stranded, unplaced};
 pub(crate) use failovers::failover;
 pub(crate) use hosts::{host, racks, status, unsafe_reasons};
 pub(crate) use libvirt_orders::{export_name, libvirt_orders};

@@ -23,7 +23,7 @@ mod scrubbing;
 
 pub(crate) use alerting::refresh_alerts;
 pub(crate) use election::await_resignation;
-pub(crate) use planning::plan_once;
+pub(crate) use planning::{forecast, plan_once};
 
 use crate::controller::Controller;
 

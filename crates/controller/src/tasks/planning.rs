@@ -15,11 +15,11 @@ use crate::changes::{destination_on, new_copy_on, new_move};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
 use crate::decide::machines::{MachineInput, start_migration};
-use crate::decide::{self, PlannerInput};
+use crate::decide::{self, Forecast, PlannerInput};
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::FRESH_SECONDS;
 use crate::planner::{self, Decision, Disk, Machine, Plan, Sites, Step};
-use crate::store::RegistryUpdate;
+use crate::store::{EvacuationEntry, RegistryUpdate};
 
 /// The longest wait for a reason to plan, after which a round runs anyway and notices timeouts. The
 /// value is a judgement, and was not measured.
@@ -146,6 +146,27 @@ fn planner_input_if_due(controller: &Controller) -> Option<(Revision, PlannerInp
                 || cluster.catalog.hosts.keys().all(|host| cluster.is_up(host)))
     };
     controller.read(is_due).then_some(())?;
+    read_with_sites(controller, |cluster, sites| {
+        let input = decide::planner_input(cluster, sites, None);
+        is_due(cluster).then_some((cluster.catalog.revision, input))
+    })
+}
+
+/// Works out what the planner would do about `proposed`. Only the input is gathered under the lock.
+pub(crate) async fn forecast(
+    controller: &Controller,
+    proposed: &EvacuationEntry,
+) -> ApiResult<Forecast> {
+    let input = read_with_sites(controller, |cluster, sites| {
+        decide::planner_input(cluster, sites, Some(proposed))
+    });
+    let id = proposed.id.clone();
+    let planned = tokio::task::spawn_blocking(move || Forecast::new(input, &id));
+    planned.await.map_err(ApiError::unavailable)
+}
+
+/// Like [`Controller::read`], with the [`decide::bare_sites`] of every host, which are read in slices.
+fn read_with_sites<T>(controller: &Controller, look: impl FnOnce(&Cluster, Sites) -> T) -> T {
     let mut hosts = Vec::new();
     controller.read_in_slices(&controller.host_names(), |cluster, names| {
         hosts.extend(decide::bare_sites(cluster, names.iter()).hosts);
@@ -156,8 +177,7 @@ fn planner_input_if_due(controller: &Controller) -> Option<(Revision, PlannerInp
             hosts,
             ..decide::bare_sites(cluster, [].into_iter())
         };
-        let input = decide::planner_input_from(cluster, sites, None);
-        is_due(cluster).then_some((cluster.catalog.revision, input))
+        look(cluster, sites)
     })
 }
 

@@ -1,0 +1,44 @@
+//! What the planner would do if an evacuation were ordered.
+
+use super::PlannerInput;
+use crate::planner::{self, MachineWait, Plan, Sites};
+
+/// The planner's first round for a proposed evacuation, together with those that are under way.
+pub(crate) struct Forecast {
+    /// The sites as they were before the round.
+    pub sites: Sites,
+    pub plan: Plan,
+    /// The VMs whose machines that evacuation would have to migrate alone, and no host could take.
+    pub homeless_machines: Vec<String>,
+}
+
+impl Forecast {
+    /// Plans for the evacuation with the id `proposed`. That takes seconds in a large fleet, so the
+    /// caller must not hold the state's lock.
+    pub(crate) fn new(input: PlannerInput, proposed: &str) -> Self {
+        let PlannerInput {
+            sites,
+            disks,
+            machines,
+        } = input;
+        let mut plan = planner::plan(sites.clone(), disks);
+        let departures = planner::plan_migrations(
+            &mut plan.sites,
+            &plan.disks,
+            &machines.machines,
+            machines.under_way,
+        );
+        let wanted = machines.machines.into_iter().zip(machines.evacuations);
+        let homeless_machines = (wanted.zip(departures))
+            .filter(|((_, evacuation), departure)| {
+                evacuation == proposed && matches!(departure, Err(MachineWait::NoDestination))
+            })
+            .map(|((machine, _), _)| machine.vm)
+            .collect();
+        Self {
+            sites,
+            plan,
+            homeless_machines,
+        }
+    }
+}
