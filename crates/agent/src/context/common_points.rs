@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use tidewater_mirror::{Cutter, Mirror};
-use tidewater_ownership::{CopyId, CutId, DiskId, DiskRecord};
+use tidewater_ownership::{BackupId, CopyId, CutId, DiskId, DiskRecord};
 use tidewater_volume::{CommonPoint, SnapshotReader, StandbyGroup, Volume};
 
 /// The host's part in common points, both as an owner and as the standbys' host.
@@ -16,8 +16,16 @@ pub(crate) struct CommonPoints {
     cutters: Mutex<Vec<Cutter>>,
     /// The standbys on this host, by their disks.
     standbys: Mutex<HashMap<DiskId, Weak<Volume>>>,
-    /// The common points that are held open for a recovery.
-    held: Mutex<Vec<Weak<CommonPoint>>>,
+    /// The common points that are held open.
+    held: Mutex<Vec<(Holder, Weak<CommonPoint>)>>,
+}
+
+/// What a common point is held open for. A backup disconnects its readers when it ends, so it shares them
+/// with nobody else who holds the same cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Holder {
+    Recovery,
+    Backup(BackupId),
 }
 
 impl CommonPoints {
@@ -70,16 +78,22 @@ impl CommonPoints {
     }
 
     /// Lets [`CommonPoints::held_reader`] find `point` for as long as the caller keeps it.
-    pub(crate) fn hold(&self, point: &Arc<CommonPoint>) {
+    pub(crate) fn hold(&self, holder: Holder, point: &Arc<CommonPoint>) {
         let mut held = self.held.lock();
-        held.retain(|point| point.strong_count() > 0);
-        held.push(Arc::downgrade(point));
+        held.retain(|(_, point)| point.strong_count() > 0);
+        held.push((holder, Arc::downgrade(point)));
     }
 
-    /// Returns the reader of `disk` at `cut`, if that cut is being held.
-    pub(crate) fn held_reader(&self, disk: DiskId, cut: CutId) -> Option<Arc<SnapshotReader>> {
+    /// Returns the reader of `disk` at `cut`, if that cut is being held for `holder`.
+    pub(crate) fn held_reader(
+        &self,
+        holder: Holder,
+        disk: DiskId,
+        cut: CutId,
+    ) -> Option<Arc<SnapshotReader>> {
         let held = self.held.lock();
-        let mut points = held.iter().filter_map(Weak::upgrade);
+        let own = held.iter().filter(|(other, _)| *other == holder);
+        let mut points = own.filter_map(|(_, point)| point.upgrade());
         points
             .find(|point| point.cut.id == cut)?
             .readers

@@ -35,6 +35,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use self::common_points::CommonPoints;
+pub(crate) use self::common_points::Holder;
 use crate::config::{CompressionMode, Config};
 use crate::drives::Drives;
 use crate::drives::index::Index;

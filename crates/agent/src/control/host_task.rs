@@ -10,6 +10,7 @@ use tidewater_mirror::VerifyMode;
 use tidewater_ownership::{BackupId, CopyId, DiskId};
 use tidewater_volume::{CommonPoint, unblock};
 
+use crate::context::Holder;
 use crate::copy::{self, BackupError, LocalCopy, VerifyError};
 use crate::host::Host;
 use crate::host::copy_store::{CopyStore, StoreError};
@@ -79,7 +80,7 @@ async fn hold_common_point(
     let opened = unblock(move || group.open(|_| true, u64::MAX)).await;
     let point = opened.map_err(HostTaskError::Unreadable)?;
     let point = Arc::new(point.ok_or(HostTaskError::NoCommonPoint)?);
-    host.context.common_points.hold(&point);
+    host.context.common_points.hold(Holder::Recovery, &point);
     Ok(point)
 }
 

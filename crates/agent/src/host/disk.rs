@@ -15,7 +15,7 @@ use tidewater_volume::{Identity, Volume, unblock};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
-use crate::context::{Context, RecordCache};
+use crate::context::{Context, Holder, RecordCache};
 use crate::copy::{self, LocalCopy};
 use crate::drives::Drive;
 use crate::host::copy_store::{CopyStore, StoreError};
@@ -431,8 +431,11 @@ impl Disk {
                 let source = find(from).ok_or(StoreError::SourceGone)?;
                 let mut held = None;
                 if let Origin::CommonPoint { cut, .. } = record.origin {
-                    let reader = (self.context.common_points)
-                        .held_reader(source.volume.identity().disk, cut);
+                    let reader = (self.context.common_points).held_reader(
+                        Holder::Recovery,
+                        source.volume.identity().disk,
+                        cut,
+                    );
                     held = Some(reader.ok_or(StoreError::CommonPointGone)?);
                 }
                 let drive = drives.choose(id, source.volume.image().allocated_bytes(), None)?;

@@ -28,6 +28,7 @@ use tokio::time::timeout_at;
 use super::BackupError;
 use super::exchange::{Exchange, await_point};
 use super::owner::Begun;
+use crate::context::Holder;
 use crate::copy::handle::LocalCopy;
 use crate::peer::handshake::{BackupInstant, PeerRequest};
 
@@ -121,15 +122,15 @@ pub(crate) async fn export_for_owner(
 ) -> io::Result<()> {
     let mut exchange = Exchange::accept(connection).await?;
     let (disk, common_points) = (copy.volume.identity().disk, &copy.context.common_points);
-    let mut held = None;
+    let (holder, mut held) = (Holder::Backup(backup.id), None);
     let snapshot = match instant {
         BackupInstant::Own(position) => open_own(&copy, position, backup.pinned_bytes_max).await?,
         BackupInstant::Common(positions) => {
             let point = open_common(&copy, positions, backup.pinned_bytes_max).await?;
-            common_points.hold(&point);
+            common_points.hold(holder, &point);
             held.insert(point).readers.get(&disk).cloned()
         }
-        BackupInstant::Held(cut) => common_points.held_reader(disk, cut),
+        BackupInstant::Held(cut) => common_points.held_reader(holder, disk, cut),
     };
     let snapshot = snapshot.ok_or_else(|| io::Error::other("the standby has no such point"))?;
     let size_bytes = snapshot.size_bytes();

@@ -9,7 +9,7 @@ use tidewater_rig::Cluster;
 
 use super::chains::Chain;
 use super::{Export, KnownDisk};
-use crate::harness::{ClusterExt, with_cluster};
+use crate::harness::{ClusterExt, finish, with_cluster};
 
 const DISKS: [&str; 3] = ["data", "log", "root"];
 
@@ -117,6 +117,26 @@ fn a_vm_has_a_qcow2_chain_for_each_disk_and_must_be_on_one_host() -> Result<()> 
         cluster.operate("disk create stray --size 1M --host birch --vm shop")?;
         let message = cluster.refusal("backup begin --vm shop --name split")?;
         ensure!(message.contains("several hosts"), message);
+        Ok(())
+    })
+}
+
+#[test]
+fn two_backups_of_one_common_point_end_independently() -> Result<()> {
+    with_cluster(|cluster| {
+        let disks = create_vm(cluster)?;
+        cluster.operate("vm protect shop --to cedar")?;
+        disks.iter().try_for_each(KnownDisk::await_standby)?;
+        for _ in 0..10 {
+            let begin = |name| cluster.begin(&format!("backup begin --vm shop --name {name}"));
+            for command in [begin("one")?, begin("two")?] {
+                let (code, shown) = finish(command)?;
+                ensure!(code == Some(0), "{shown}");
+            }
+            // This exits 1 if any export has been given up.
+            cluster.operate("backup end --vm shop --name one")?;
+            cluster.operate("backup end --vm shop --name two")?;
+        }
         Ok(())
     })
 }
