@@ -17,7 +17,8 @@ pub(crate) struct DomainXml {
     pub text: String,
     pub memory_bytes: u64,
     pub disks: Vec<(DiskName, Source)>,
-    /// Something that the domain keeps in a file on its host, and that only a live migration carries over.
+    /// Something that the domain keeps on its host. A live migration carries that over or is refused, but
+    /// one of a domain that is shut off leaves it behind.
     pub local_state: Option<&'static str>,
 }
 
@@ -39,7 +40,7 @@ impl DomainXml {
             Document::parse(text).map_err(|why| format!("its XML is unreadable: {why}"))?;
         let domain = document.root_element();
         let devices = || children(domain, "devices");
-        let disks = devices().flat_map(|devices| children(devices, "disk"));
+        let disks = || devices().flat_map(|devices| children(devices, "disk"));
         let has_nvram = children(domain, "os").any(|os| children(os, "nvram").next().is_some());
         let has_tpm = devices().any(|devices| children(devices, "tpm").next().is_some());
         // libvirt always prints memory in KiB.
@@ -47,8 +48,12 @@ impl DomainXml {
         Ok(Self {
             text: text.to_owned(),
             memory_bytes: kib.unwrap_or(0).saturating_mul(1024),
-            disks: disks.filter_map(|disk| source(disk, vhost_dir)).collect(),
-            local_state: (has_nvram.then_some("UEFI variables")).or(has_tpm.then_some("a TPM")),
+            disks: disks().filter_map(|disk| source(disk, vhost_dir)).collect(),
+            local_state: (disks()
+                .any(is_local_disk)
+                .then_some("a disk that is not Tidewater's"))
+            .or(has_nvram.then_some("UEFI variables"))
+            .or(has_tpm.then_some("a TPM")),
         })
     }
 
@@ -88,6 +93,13 @@ fn children<'a, 'text>(
         .filter(move |child| child.has_tag_name(name))
 }
 
+/// Whether a `<disk>` element is a writable disk in a file or on a block device.
+pub(crate) fn is_local_disk(disk: Node) -> bool {
+    matches!(disk.attribute("type"), Some("file" | "block" | "volume"))
+        && matches!(disk.attribute("device"), None | Some("disk"))
+        && children(disk, "readonly").next().is_none()
+}
+
 /// The disk that a `<disk>` element uses through an attachment, if it does.
 fn source(disk: Node, vhost_dir: &Path) -> Option<(DiskName, Source)> {
     let source = children(disk, "source").next()?;
@@ -124,7 +136,7 @@ mod tests {
         <disk type='network'><source protocol='nbd' name='follow/plain'/></disk>
         <disk type='network'><source protocol='nbd' name='follow/data@1-aa/1'>
           <host name='10.0.0.1' port='10809'/></source></disk>
-        <disk type='file'><source file='/seed.iso'/></disk></devices></domain>";
+        <disk type='file' device='cdrom'><source file='/seed.iso'/></disk></devices></domain>";
 
     fn parsed() -> DomainXml {
         DomainXml::parse(XML, Path::new("/sockets/")).unwrap()
@@ -135,6 +147,13 @@ mod tests {
         let names = ["root", "data"].map(|name| name.parse().unwrap());
         assert_eq!(parsed().disk_names(), names);
         assert_eq!(parsed().memory_bytes, 2 << 20);
+    }
+
+    #[test]
+    fn a_writable_file_ties_a_domain_to_its_host_and_a_cd_rom_does_not() {
+        assert_eq!(parsed().local_state, None);
+        let writable = DomainXml::parse(&XML.replace("cdrom", "disk"), Path::new("/sockets/"));
+        assert!(writable.unwrap().local_state.is_some());
     }
 
     #[test]

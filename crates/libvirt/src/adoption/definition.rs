@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use roxmltree::{Document, Node};
 
 use crate::virsh::Outcome;
+use crate::xml::is_local_disk;
 
 /// The agent puts a disk's NBD socket beside its vhost-user socket, and these extensions differ.
 pub(super) const NBD_EXTENSION: &str = "nbd";
@@ -50,12 +51,7 @@ impl<'a> Definition<'a> {
 
     /// The targets, such as `vda`, of the writable disks that are on this host's own storage.
     pub(super) fn local_disks(&self) -> Vec<String> {
-        let is_local = |disk: &Node| {
-            matches!(disk.attribute("type"), Some("file" | "block" | "volume"))
-                && matches!(disk.attribute("device"), None | Some("disk"))
-                && child(*disk, "readonly").is_none()
-        };
-        let local = self.disks().filter(is_local);
+        let local = self.disks().filter(|disk| is_local_disk(*disk));
         local.filter_map(target_of).map(String::from).collect()
     }
 

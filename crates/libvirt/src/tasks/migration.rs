@@ -77,8 +77,8 @@ async fn expect_nothing_local(virsh: &Virsh, vm: &str, xml: &DomainXml) -> Outco
     let is_saved = virsh.names("--with-managed-save").await?.contains(vm);
     match is_saved.then_some("saved memory").or(xml.local_state) {
         Some(state) => Err(format!(
-            "it is shut off, and has {state} on this host, which libvirt moves only while a domain runs. \
-             Start it with `virsh start {vm}`"
+            "it is shut off, and has {state} on this host, which libvirt would leave behind. Start it \
+             with `virsh start {vm}`"
         )),
         None => Ok(()),
     }
