@@ -48,6 +48,12 @@ touches a new block, on a thread that no guest waits for. An async standby has n
 
 The mutants `unsynced-change-log` and `early-change-log` break its two rules.
 
+## Damage
+
+A reader of the code found that a chain stayed wrong for good if one of its backups had come from a standby with a damaged block. A scrub finds the block and a repair replaces it, but
+the guest has not written it, so no later backup read it again. Marking the repaired blocks in every change record would be cheaper than a full backup. But a scrub does not list the
+blocks, and the damaged standby may be replaced instead of repaired. So a new difference simply ends the trust in every backup that the record lists.
+
 ## A whole VM
 
 A protected VM's standbys already have [points in common](common-points.md), and any such point that follows the new records will do. Otherwise the owner stops staging writes on all

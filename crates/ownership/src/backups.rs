@@ -35,6 +35,10 @@ pub struct Backup {
     /// mean that one by the name, so this one is no base until it has been ended.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reuses_name: bool,
+    /// Whether a verification has found two copies of the disk to differ since this backup began. It may
+    /// have been read from the damaged one, and no change record lists the damaged blocks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_damaged: bool,
     /// The record's epoch when the backup began.
     pub epoch: Epoch,
     /// The export is given up once it would have to keep more overwritten data than this.
@@ -120,10 +124,16 @@ impl DiskRecord {
     }
 
     /// Returns the backup whose change record says what `backup` must mark as changed. There is none if
-    /// an operator has let an owner go on since then that may have been rolled back.
+    /// an operator has let an owner go on since then that may have been rolled back, or if the earlier
+    /// backup may have been read from a damaged copy.
     pub fn trusted_base(&self, backup: &Backup) -> Option<BackupId> {
         let base = self.backup(backup.base?)?;
-        (!self.gaps.has_overruled_since(base.epoch)).then_some(base.id)
+        (!base.may_be_damaged && !self.gaps.has_overruled_since(base.epoch)).then_some(base.id)
+    }
+
+    /// Makes the next backup a full one, because two copies have been found to differ.
+    pub(crate) fn distrust_backups(&mut self) {
+        (self.backups.iter_mut()).for_each(|backup| backup.may_be_damaged = true);
     }
 
     pub(crate) fn change_backups(&mut self, change: &BackupChange) -> Result<(), Refusal> {
@@ -143,6 +153,7 @@ impl DiskRecord {
                     base: base.map(|base| base.id),
                     reuses_name: (self.backup_named(name))
                         .is_some_and(|old| old.reuses_name || old.state == BackupState::Ended),
+                    may_be_damaged: false,
                     epoch: self.epoch,
                     pinned_bytes_max: *pinned_bytes_max,
                     state: BackupState::Beginning,
@@ -194,7 +205,7 @@ impl DiskRecord {
 mod tests {
     use super::*;
     use crate::gaps::Gap;
-    use crate::{Change, DiskId, Origin, Position};
+    use crate::{Change, Difference, DiskId, Mode, Origin, Position};
 
     fn disk() -> DiskRecord {
         let owner = CopyLocation {
@@ -268,6 +279,35 @@ mod tests {
         open(&mut record, 5, "a", "").unwrap();
         take(&mut record, 6, "b", "a");
         assert_eq!(base_of(&record, 6), None);
+    }
+
+    #[test]
+    fn a_new_difference_ends_the_trust_in_earlier_backups() {
+        let mut record = disk();
+        let location = CopyLocation {
+            host: "birch".parse().unwrap(),
+            copy: CopyId(2),
+        };
+        let verified = Change::Verified {
+            equal: Vec::new(),
+            found: vec![Difference {
+                replica: location.clone(),
+                owner: record.owner.host.clone(),
+                repaired_in: None,
+            }],
+        };
+        let mode = Mode::Async;
+        let added = record.apply(&Change::AddStandby { location, mode }, 0);
+        record = added.unwrap().record;
+        take(&mut record, 1, "a", "");
+        record = record.apply(&verified, 0).unwrap().record;
+        take(&mut record, 2, "b", "a");
+        assert_eq!(base_of(&record, 2), None);
+
+        // The owner serves the backups for as long as the difference is known.
+        record = record.apply(&verified, 0).unwrap().record;
+        take(&mut record, 3, "c", "b");
+        assert_eq!(base_of(&record, 3), Some(BackupId(2)));
     }
 
     #[test]

@@ -41,7 +41,9 @@ impl DiskRecord {
             // The replica may have been discarded while it was compared.
             let role = self.role(difference.replica.copy);
             if role.is_some_and(|role| role != Role::Discarded) {
-                self.take_difference(difference.replica.copy);
+                if self.take_difference(difference.replica.copy).is_none() {
+                    self.distrust_backups();
+                }
                 self.differences.push(difference.clone());
             }
         }

@@ -1,6 +1,7 @@
 //! Chains of incremental backups, and what happens to the record of changes between two of them.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -233,6 +234,29 @@ fn every_block_is_marked_after_the_owner_was_rolled_back() -> Result<()> {
         assert_eq!(disk.marked_since("first", "fourth")?, every_block());
         let changed = disk.change()?;
         assert_eq!(disk.marked_since("fourth", "fifth")?, changed);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_chain_that_was_read_from_a_damaged_standby_is_right_again_after_the_repair() -> Result<()> {
+    with_cluster(|cluster| {
+        let (disk, chain) = (KnownDisk::create(cluster, "db", "")?, Chain::new(cluster));
+        disk.protect("--to birch")?;
+        let image = fs::File::options()
+            .write(true)
+            .open(cluster.image("db", "birch")?)?;
+        image.write_all_at(&[!disk.content()[0]], 0)?;
+        image.sync_all()?;
+        chain.take(&["db"])?;
+        let open = disk.begin("--name open")?;
+
+        cluster.refusal("disk verify db --repair")?;
+        let ended = cluster.operate("backup end db --name open");
+        cluster.cli().disk_verify("db")?;
+        chain.ensure_restores(&chain.take(&["db"])?, "db", &disk.content())?;
+        assert_eq!(ended.is_err(), open.host == "birch");
+        assert_eq!(chain.read_bytes(&chain.take(&["db"])?)?, 0);
         Ok(())
     })
 }

@@ -79,12 +79,15 @@ async fn check(
     let Some(at) = backup.exporter() else {
         return Ok(None);
     };
-    let outcome = ask(
-        controller,
-        &at.host,
-        HostTask::CheckBackup(at.copy, backup.id),
-    )
-    .await?;
+    let outcome = if backup.may_be_damaged && *at != record.owner {
+        Err(format!(
+            "a verification has found the disk's copies to differ, so what was read from {} may be damaged",
+            at.host
+        ))
+    } else {
+        let task = HostTask::CheckBackup(at.copy, backup.id);
+        ask(controller, &at.host, task).await?
+    };
     Ok(outcome.err().map(|reason| GivenUpExport {
         disk: record.name.clone(),
         reason,
