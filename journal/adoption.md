@@ -39,6 +39,14 @@ So having the service abort the copy, our first fix, did nothing. A shorter dela
 
 Now `DISK.nbd` accepts such a name and fails every request, so QEMU ends the copy at once. The service also flushes the copy on a connection of its own before it pauses the guest.
 
+## What a reader found
+
+- The registry's definition follows the host's some seconds later, or not at all while the controllers are down. A failover in between would have started the VM from an original on shared storage.
+  The adoption now notes which of its disks that definition has named, and a restart waits for an operator unless it has named them all. A disk that was only hot-plugged is never named,
+  so such a VM needs an operator until its next boot.
+- Continuing a failed adoption reused its disks by their targets. If `vda` had been switched and was later given a new file, the new file would have been copied over the guest's data.
+- A VM that was taken out of Tidewater kept its old definition in the registry. A failover would have started it from the old disks, and destroyed the real domain when its host returned.
+
 ## What was run
 
 `lab/hypervisors` stands a script in for `virsh`, which hangs after a chosen command. The tests use it to kill the service, and to cut the host's power, after each of the five commands of a switch. The guest

@@ -219,7 +219,17 @@ async fn show_definition(
     State(controller): Shared,
     Path((host, vm)): Path<(HostName, String)>,
 ) -> Reply<Definition> {
-    (controller.read_current(|cluster| resident(cluster, &host, &vm).map(drop))).await?;
+    let check = |cluster: &Cluster| {
+        let entry = resident(cluster, &host, &vm)?;
+        machines::unconfirmed_switch(cluster, &vm, entry).map_or(Ok(()), |record| {
+            Err(ApiError::not_found(format!(
+                "the registry's definition of {vm} does not use {}, to which an adoption may have switched \
+                 the guest. Define the domain on {host} by hand",
+                record.name
+            )))
+        })
+    };
+    controller.read_current(check).await?;
     let stored = controller.store.get::<Definition>(&vm).await?;
     let missing = || {
         ApiError::not_found(format!(
@@ -249,10 +259,11 @@ async fn store_definition(
         if entry.is_in_transit() {
             return Err(ApiError::conflict(format!("{vm} is in transit")));
         }
-        let changed = VmEntry {
+        let mut changed = VmEntry {
             definition: Some(definition.digest()),
             ..entry.value.clone()
         };
+        machines::note_switches(cluster, &mut changed, &definition);
         let update = cluster
             .new_update()
             .replace(vm.as_str(), Some(entry), &changed);

@@ -47,6 +47,10 @@ pub(crate) struct Adoption {
     pub task: TaskId,
     /// The disk that was created to replace each target, such as `vda`.
     pub disks: BTreeMap<String, DiskId>,
+    /// Those of the disks that the registry's definition has named. They may hold the guest's only data.
+    /// The definition arrives some time after a switch, so any other disk may have been switched too.
+    #[serde(default)]
+    pub switched: BTreeSet<DiskId>,
     /// Once the adoption has ended, a warning that may be empty, or the reason why it failed.
     pub result: Option<Result<String, String>>,
 }

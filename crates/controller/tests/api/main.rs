@@ -18,6 +18,7 @@ macro_rules! on_both_registries {
 }
 
 mod access;
+mod adoptions;
 mod agent;
 mod attachments;
 mod batches;

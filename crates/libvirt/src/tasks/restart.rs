@@ -27,7 +27,13 @@ pub(super) async fn restart(
                 .await?;
         }
         // An operator has defined the domain by hand, as the error asks.
-        Err(error) if error.is_not_found() && state.is_some() => {}
+        Err(error) if error.is_not_found() && state.is_some() => {
+            let xml = DomainXml::parse(&virsh.definition(vm).await?, &host.vhost_dir)?;
+            // Such a definition is from before the VM's adoption, and names originals that are out of date.
+            if xml.disks.is_empty() {
+                return Err(error.to_string());
+            }
+        }
         Err(error) => return Err(error.to_string()),
     }
     // Memory that was saved during an earlier stay on this host does not match the disks any more.

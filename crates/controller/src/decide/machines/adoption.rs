@@ -2,13 +2,14 @@
 //!
 //! One update creates an empty disk for each of the domain's, and notes them in the machine's entry. The
 //! leader attaches them once they exist, and the host's libvirt service then fills them and switches the
-//! domain over. An adoption overwrites its disks, so it uses none but those that it has created.
+//! domain over. An adoption overwrites its disks, so it uses none but those that it has created, and
+//! never one that a guest has been switched to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_api::libvirt::LocalDisk;
+use tidewater_api::libvirt::{Definition, LocalDisk};
 use tidewater_api::units::show_size;
-use tidewater_ownership::{AttachMode, Change, DiskId, Epoch, HostName};
+use tidewater_ownership::{AttachMode, Change, DiskId, DiskRecord, Epoch, HostName};
 
 use super::store;
 use crate::assess;
@@ -45,12 +46,17 @@ pub(crate) fn begin_adoption(
     expect_adoptable(cluster, vm, host)?;
     let entry = cluster.catalog.machines.get(vm);
     let mut entry = entry.map_or(VmEntry::on(host), |entry| entry.value.clone());
-    let mut disks = match entry.adoption.take() {
+    let (mut disks, switched) = match entry.adoption.take() {
         Some(Adoption { result: None, .. }) => return Ok(cluster.new_update()),
-        Some(failed) if failed.result.as_ref().is_some_and(Result::is_err) => failed.disks,
-        _ => BTreeMap::new(),
+        Some(failed) if failed.result.as_ref().is_some_and(Result::is_err) => {
+            (failed.disks, failed.switched)
+        }
+        _ => (BTreeMap::new(), BTreeSet::new()),
     };
-    disks.retain(|_, id| cluster.catalog.disks.get(id).is_some_and(|it| !it.deleted));
+    disks.retain(|target, id| {
+        let would_overwrite_data = switched.contains(id) && local.contains_key(target);
+        disk_of(cluster, vm, id).is_some() && !would_overwrite_data
+    });
     if disks.is_empty() && local.is_empty() {
         return match cluster.catalog.of_vm(vm).next() {
             Some(_) => Ok(cluster.new_update()),
@@ -77,6 +83,7 @@ pub(crate) fn begin_adoption(
         host: host.clone(),
         task: random_id(),
         disks,
+        switched,
         result: None,
     });
     let update = update.and(store(cluster, vm, &entry));
@@ -89,6 +96,33 @@ pub(crate) fn cancel_adoption(cluster: &Cluster, vm: &str) -> ApiResult<Registry
     let entry = entry.filter(|entry| entry.adopting().is_some());
     let entry = entry.ok_or_else(|| ApiError::conflict(format!("{vm} is not being adopted")))?;
     Ok(end(cluster, vm, entry, Err("it was cancelled".into())))
+}
+
+/// Notes in `entry` which of its adoption's disks the new `definition` uses.
+pub(crate) fn note_switches(cluster: &Cluster, entry: &mut VmEntry, definition: &Definition) {
+    if let Some(adoption) = &mut entry.adoption {
+        let records = cluster.catalog.records(adoption.disks.values());
+        let named = records.filter(|it| definition.xml.contains(&format!("/{}.sock", it.name)));
+        adoption.switched.extend(named.map(|record| record.id));
+    }
+}
+
+/// Returns a disk to which the guest may have been switched, although the registry's definition still
+/// names its original. A boot from that definition could use an original that is out of date.
+pub(crate) fn unconfirmed_switch<'a>(
+    cluster: &'a Cluster,
+    vm: &str,
+    entry: &VmEntry,
+) -> Option<&'a DiskRecord> {
+    let adoption = entry.adoption.as_ref()?;
+    let mut unconfirmed = (adoption.disks.values()).filter(|id| !adoption.switched.contains(id));
+    unconfirmed.find_map(|id| disk_of(cluster, vm, id))
+}
+
+/// Returns the disk `id`, unless it has been deleted or given to another VM than `vm`.
+fn disk_of<'a>(cluster: &'a Cluster, vm: &str, id: &DiskId) -> Option<&'a DiskRecord> {
+    let record = &cluster.catalog.disks.get(id)?.value;
+    (!record.deleted && record.vm.as_deref() == Some(vm)).then_some(record)
 }
 
 /// The update that attaches the adoption's disks, or notes how it has ended.

@@ -21,7 +21,9 @@ mod verdict;
 mod vm_move;
 
 pub(crate) use admission::{admit, hosts_to_ask};
-pub(crate) use adoption::{begin_adoption, cancel_adoption, expect_adoptable};
+pub(crate) use adoption::{
+    begin_adoption, cancel_adoption, expect_adoptable, note_switches, unconfirmed_switch,
+};
 pub(crate) use input::MachineInput;
 pub(super) use input::{add_machines, memory};
 pub(crate) use migration::start_migration;

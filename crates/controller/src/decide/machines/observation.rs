@@ -83,13 +83,24 @@ fn refresh(
         return None;
     }
     match status.domain(vm) {
-        Some(domain) if cluster.catalog.of_vm(vm).next().is_some() => {
+        Some(domain) if uses_disks(cluster, vm, entry, domain) => {
             let current = described(entry, domain);
             (current != entry.value).then(|| store(cluster, vm, &current))
         }
         _ if cluster.may_have_forgotten_disks() => None,
         _ => Some(forget_machine(cluster, vm)),
     }
+}
+
+/// Whether the domain has any of Tidewater's disks, or is about to. One that an operator has taken out of
+/// Tidewater must not be restarted from its old disks by a failover, which would also destroy the real one.
+fn uses_disks(cluster: &Cluster, vm: &str, entry: &VmEntry, domain: &Domain) -> bool {
+    let is_named =
+        !domain.disks.is_empty() || entry.definition.is_none() || entry.adopting().is_some();
+    // A running domain keeps the disks that its stored definition has lost.
+    let agent = (cluster.host_status(&entry.host)).filter(|_| cluster.is_up(&entry.host));
+    (cluster.catalog.of_vm(vm))
+        .any(|record| is_named || agent.is_none_or(|it| it.guests.contains_key(&record.name)))
 }
 
 /// Notes that `host` has removed its leftover domain, or that the VM has been given back to that host.

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use tidewater_rig::{Cluster, StandbyState};
 
-use super::{Libvirt, with_libvirt};
+use super::{LOCAL_DISK, Libvirt, with_libvirt};
 use crate::harness::{ClusterExt, finish};
 
 fn protect(cluster: &Cluster, disk: &str, flags: &str) -> Result<()> {
@@ -96,5 +96,22 @@ fn a_machine_whose_host_fails_during_its_migration_is_restarted_on_a_third() -> 
         libvirt.await_shown("web", |shown| shown["moving"].is_null())?;
         libvirt.await_vm("web", "birch", "running")?;
         libvirt.write("web", "birch", 2)
+    })
+}
+
+#[test]
+fn a_machine_that_was_taken_out_of_tidewater_is_not_restarted_from_its_old_disk() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        protect(cluster, "web", "--to cedar --sync")?;
+        libvirt.virsh("ash", "destroy --domain web")?;
+        libvirt.put_definition("web", "ash", LOCAL_DISK)?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.await_shown("web", |shown| shown["machine"].is_null())?;
+        fail_ash(cluster, libvirt);
+
+        cluster.operate("failover --host ash --wait")?;
+        ensure!(!libvirt.has("web", "cedar", "stored"));
+        Ok(())
     })
 }

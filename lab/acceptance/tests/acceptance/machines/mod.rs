@@ -22,6 +22,7 @@ use crate::harness::{ClusterExt, run_scenario, three_hosts, words};
 
 const VIRSH: &str = env!("CARGO_BIN_EXE_fake-virsh");
 const HOSTS: [&str; 3] = ["ash", "birch", "cedar"];
+const LOCAL_DISK: &str = "<disk type='file'><source file='/images/web.raw'/></disk>";
 
 /// The libvirt services of a cluster's three hosts, each of which has 4 GiB for VMs.
 struct Libvirt<'a> {
