@@ -121,9 +121,12 @@ fn announced(known: Option<Migration>, host: &HostName, records: &Records) -> Mi
 /// Notes in `entry` that the machine boots on `host`.
 fn boot(cluster: &Cluster, entry: &mut VmEntry, vm: &str, host: &HostName) {
     let former = std::mem::replace(&mut entry.host, host.clone());
-    let is_running = cluster.libvirt(&former).is_some_and(|it| it.is_active(vm));
+    let domain = cluster.libvirt(&former).and_then(|it| it.domain(vm));
+    let may_have_memory = domain.is_some_and(|it| it.state.is_active() || it.is_saved)
+        || cluster.is_libvirt_down(&former)
+        || cluster.is_known_down(&former);
     // An operator has fenced the former host by hand, so its domain must not come back.
-    if former != *host && (is_running || cluster.is_known_down(&former)) {
+    if former != *host && may_have_memory {
         entry.leftovers.insert(former.clone(), random_id());
     }
     // A disk that an operator has moved away stays there when its VM merely reboots.
@@ -220,6 +223,13 @@ fn expect_unused(
     let has_guest = |disk: &&DiskName| status.is_some_and(|it| it.guests.contains_key(disk));
     let used = records.iter().map(|record| &record.name).find(has_guest);
     let domain = cluster.libvirt(other).and_then(|status| status.domain(vm));
+    let was_there = (cluster.catalog.machines.get(vm)).is_some_and(|entry| entry.host == *other);
+    if was_there && used.is_none() && cluster.libvirt(other).is_none() {
+        return Err(ApiError::unavailable(format!(
+            "the libvirt service on {other} does not report, so {vm} may have saved its memory there. \
+             To start it regardless, run `tidewater disk attach DISK --host {host} --force` for each disk"
+        )));
+    }
     Err(ApiError::conflict(match (domain, used) {
         (Some(domain), _) if domain.state.is_active() => format!(
             "{vm} is already running on {other}. Stop it there first, or bring it here with \

@@ -63,6 +63,29 @@ fn a_plain_start_attaches_the_disks_and_is_refused_while_the_vm_runs_elsewhere()
 }
 
 #[test]
+fn saved_memory_is_never_resumed_after_the_vm_has_run_elsewhere() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        cluster.operate("disk create web --size 64M --host cedar")?;
+        libvirt.define_on_vhost("web", "ash")?;
+        libvirt.define_on_vhost("web", "birch")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.set("ash", "web/saved", true)?;
+        libvirt.virsh("ash", "destroy --domain web")?;
+        libvirt.kill_service("ash");
+        libvirt.await_shown("web", |shown| shown["machine"]["state"] == "unknown")?;
+        let refusal = libvirt.refused_start("web", "birch")?;
+        ensure!(refusal.contains("may have saved its memory"), refusal);
+
+        cluster.operate("disk attach web --host birch --force")?;
+        libvirt.virsh("birch", "start --domain web")?;
+        libvirt.start_service("ash", "--memory 4G")?;
+        wait_until("the old domain to be removed", TIMEOUT, || {
+            Ok(!libvirt.has("web", "ash", "stored"))
+        })
+    })
+}
+
+#[test]
 fn of_two_starts_at_the_same_moment_at_most_one_succeeds() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         for vm in ["a", "b", "c", "d"] {
