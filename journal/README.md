@@ -1,100 +1,161 @@
 # Journal
 
-One file for each key decision: the problem, the options with their numbers, and what went wrong.
+Each file records one decision: the problem, the options with their numbers, and what went wrong. It begins with the decision's date, and says whether it is still in force.
+An entry describes the code of its day, so its paths and words may have changed since. [names.md](names.md) translates the older words, and
+[ARCHITECTURE.md](../ARCHITECTURE.md) describes the code as it is.
 
-| file | decision |
+## The ten decisions that matter most
+
+1. **[handoff](handoff.md).** A disk changes hands by one compare-and-swap on one record. No lease and no clock is involved.
+2. **[tracking](tracking.md).** A write is acknowledged from a staging log, and reaches the image only once its block numbers are durable. So a move resumes after a power cut, and the guest waits for no extra sync.
+3. **[convergence](convergence.md).** A move mirrors writes from memory while that is cheap, and otherwise makes passes. A guest waits only when it is a whole window ahead, and not for each write.
+4. **[standby](standby.md).** A standby stages each recovery point and applies it atomically, so it is consistent even while it catches up.
+5. **[rollback](rollback.md).** Whatever has rebooted is in doubt until a roll call has settled it. Nothing looks for evidence of a rollback, because evidence can come too late.
+6. **[fencing](fencing.md).** A disk has one writing guest at a time, and its owner enforces that.
+7. **[admission](admission.md).** The planner runs only as many moves at once as it takes to fill each link, because every further move adds bytes to send.
+8. **[direct-io](direct-io.md).** Images bypass the page cache, through an io_uring on each thread.
+9. **[copy-task](copy-task.md).** One task owns each copy. Its decisions are a pure state machine, which the model checker and the simulation run too.
+10. **[machines](machines.md).** A service on each host migrates VMs for the controller. Both hosts are asked where a VM runs, and libvirt's reply is not trusted.
+
+## Handoffs and streams
+
+| file | subject |
 | --- | --- |
-| [hypervisors](hypervisors.md) | what to take from production systems |
-| [baseline](baseline.md) | the commit that later ones are measured against |
-| [handoff](handoff.md) | one swap on one record |
 | [handoff-pause](handoff-pause.md) | the steps of the pause, and the two that were shortened |
 | [late-cutover](late-cutover.md) | a cutover names the epoch at which the gate was drained |
 | [late-commit-position](late-commit-position.md) | a destination that won a handoff after a new stream had made it forget its position |
-| [copy-task](copy-task.md) | one task owns each copy, and its decisions are one pure state machine |
 | [streams](streams.md) | the copy's task decides how long a stream lives, and whether it may hold a guest |
-| [model-cost](model-cost.md) | fewer and cheaper states in the ownership model, and a model of the attachment fence |
-| [roll-call-model](roll-call-model.md) | a model of reboots and rollbacks around the shipped `settle`, and the thirteen corrections that it led to |
-| [bitmap](bitmap.md) | locked, freeable leaves; the lock-free rival is c697fd6 |
-| [tracking](tracking.md) | staged writes and exact intents; the rivals are in f142a75 |
-| [durable-bitmap](durable-bitmap.md) | the intent log is a packed bitmap and a short tail, and is compacted beside the batches |
-| [convergence](convergence.md) | mirror while it is free, then passes; hot regions last; how a link is shared, and its rate found |
-| [large-writes](large-writes.md) | why moves of thin disks under 32 MiB writes never ended; a trip back that survives a crash |
-| [forwarding](forwarding.md) | forwarded requests are paced, and no sender runs a link into debt |
-| [verification](verification.md) | `disk verify` holds no lock, and repairs only on request; a guest's wait for a sync standby is bounded |
-| [host-failover](host-failover.md) | a stored order; a VM's promotions are held until all its standbys have fenced; when automatic failover holds back |
-| [mending-and-scrubbing](mending-and-scrubbing.md) | a lost standby is replaced before it is retired; scrubs run in slices; what a repair keeps |
+| [checkpoint-numbers](checkpoint-numbers.md) | no number names two checkpoints, even after a peer's rollback |
+
+## The data path
+
+| file | subject |
+| --- | --- |
 | [data-path](data-path.md) | direct or cached I/O, huge pages, io_uring; the rivals are in f142a75 and 9c090a1 |
-| [compression](compression.md) | LZ4 and the levels of zstd on realistic images; a budget of idle CPU time for each host; the rivals are 3d804c2 and c9b753a |
+| [bitmap](bitmap.md) | locked, freeable leaves; the lock-free rival is c697fd6 |
+| [durable-bitmap](durable-bitmap.md) | the intent log is a packed bitmap and a short tail, and is compacted beside the batches |
+| [device](device.md) | copies may queue as much on a drive as its guests do; the first-ranked copy goes first; the rivals are cadbb3a and c8852cc |
 | [lanes](lanes.md) | one ordered stream over several connections; aws-lc-rs; checkpoints that scale with the link |
-| [direct-io](direct-io.md) | images bypass the page cache, through an io_uring on each thread; a commit log for guests that flush often |
+| [compression](compression.md) | LZ4 and the levels of zstd on realistic images; a budget of idle CPU time for each host; the rivals are 3d804c2 and c9b753a |
+| [forwarding](forwarding.md) | forwarded requests are paced, and no sender runs a link into debt |
+| [large-writes](large-writes.md) | why moves of thin disks under 32 MiB writes never ended; a trip back that survives a crash |
+| [serving](serving.md) | the servers poll briefly for a busy guest, and copy a write once |
+| [nbd](nbd.md) | serving NBD |
+| [footprint](footprint.md) | connections share bounded pools of threads, and what a host with twenty busy disks uses |
+| [volume-bounds](volume-bounds.md) | long checkpoints, locks held over I/O, queued slices of long writes, and walks of every extent |
+
+## Evacuations and the fleet
+
+| file | subject |
+| --- | --- |
 | [preparation](preparation.md) | copying ahead with background moves, which mirror to stay near; the rival is 816cec3 |
 | [protected-disks](protected-disks.md) | an evacuation hands a disk to its standby, and does not fill the destination from it |
 | [returns](returns.md) | the new owner records what changes, so that a return need not compare hashes |
-| [device](device.md) | copies may queue as much on a drive as its guests do; the first-ranked copy goes first; the rivals are cadbb3a and c8852cc |
-| [backups](backups.md) | a backup's changes are a backlog that is never sent, and its instant need not be exact |
-| [standby](standby.md) | cutting and staging points; one that was rolled back |
+| [controller](controller.md) | what a controller keeps, and how it stays exact |
+| [scale](scale.md) | what gave way on the road to 2,000 hosts, and then to 10,000 |
+| [calm](calm.md) | a share of each link for standbys, and restarts that raise no lag alerts |
+
+## Standbys, failover and backups
+
+| file | subject |
+| --- | --- |
 | [early-writes](early-writes.md) | a sync standby gets each write before its intent is durable, and lists the blocks that the owner may not know of |
 | [catch-up](catch-up.md) | a standby under a fast random writer: staging, folding, readers and memory |
 | [common-points](common-points.md) | the standbys of a VM pin one instant that they all have, and save old blocks if they must go past it |
+| [host-failover](host-failover.md) | a stored order; a VM's promotions are held until all its standbys have fenced; when automatic failover holds back |
+| [mending-and-scrubbing](mending-and-scrubbing.md) | a lost standby is replaced before it is retired; scrubs run in slices; what a repair keeps |
+| [verification](verification.md) | `disk verify` holds no lock, and repairs only on request; a guest's wait for a sync standby is bounded |
 | [rebuilding](rebuilding.md) | an owner's lost copy, from its sync standby |
-| [resize](resize.md) | growing a disk under its guests |
-| [disk-io](disk-io.md) | the owner enforces a disk's limits, and is asked for its statistics only when somebody wants them |
-| [nbd](nbd.md) | serving NBD |
+| [clocks](clocks.md) | lag without a wall clock, and what else a wrong clock can do |
+| [backups](backups.md) | a backup's changes are a backlog that is never sent, and its instant need not be exact |
+
+## Guests and VMs
+
+| file | subject |
+| --- | --- |
 | [guests](guests.md) | guests that outlive their agent |
-| [fencing](fencing.md) | one guest at a time, enforced by the owner; when a disk may be deleted |
 | [second-boots](second-boots.md) | how a second boot is told from a migration; attaching again; the runs under libvirt |
-| [machines](machines.md) | a service on each host migrates VMs for the controller, and a verdict from both hosts ends each migration |
-| [adoption](adoption.md) | a running domain is switched to its copy while it is paused, so that no crash can boot a stale disk |
 | [hang-ups](hang-ups.md) | keeping a dead client's writes from landing over its successor's |
 | [migration](migration.md) | a guest's unanswered requests are kept in its own memory |
-| [registry](registry.md) | the embedded store, and etcd |
-| [registry-runs](registry-runs.md) | a store is trusted only while some controller stays connected to it |
-| [controller](controller.md) | what a controller keeps, and how it stays exact |
-| [restores](restores.md) | superseded: one owner after the registry is restored |
-| [kept-copies](kept-copies.md) | copies that only an operator may delete |
-| [tallies](tallies.md) | superseded: three hosts kept what a move has sent; now only its source does |
-| [admission](admission.md) | which moves copy, and in what order |
-| [scale](scale.md) | what gave way on the road to 2,000 hosts, and then to 10,000 |
-| [calm](calm.md) | a share of each link for standbys, and restarts that raise no lag alerts |
-| [tls](tls.md) | identity |
-| [authorization](authorization.md) | what one host may make another do |
+| [adoption](adoption.md) | a running domain is switched to its copy while it is paused, so that no crash can boot a stale disk |
+
+## Disks and drives
+
+| file | subject |
+| --- | --- |
 | [import](import.md) | what `disk import` refuses, the locks that keep QEMU out, and the reader of qcow2 |
 | [templates](templates.md) | a new disk is filled from a snapshot of its template before it is a copy; sharing blocks |
-| [reverted-images](reverted-images.md) | an imported image on a volume of its own carries a counter, so that a revert is noticed |
-| [package](package.md) | testing the package under real systemd; doing without `openat2` |
-| [clocks](clocks.md) | lag without a wall clock, and what else a wrong clock can do |
-| [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
-| [revocation](revocation.md) | revoking any certificate, and knowing that it exists |
-| [rollback](rollback.md) | whatever has rebooted is in doubt until a roll call; what a replica can contradict |
-| [evidence-of-rollback](evidence-of-rollback.md) | superseded: when a starting owner waited, and how a replica recognized one that was rolled back |
-| [silent-rollbacks](silent-rollbacks.md) | superseded: a store or a standby that is put back without a word; a displaced owner; a flush under a sync standby |
-| [checkpoint-numbers](checkpoint-numbers.md) | no number names two checkpoints, even after a peer's rollback |
+| [resize](resize.md) | growing a disk under its guests |
+| [disk-io](disk-io.md) | the owner enforces a disk's limits, and is asked for its statistics only when somebody wants them |
 | [space](space.md) | a reserve, so that a full host can be evacuated |
 | [drives](drives.md) | several drives for one agent; what a host says while one is missing |
-| [volume-bounds](volume-bounds.md) | long checkpoints, locks held over I/O, queued slices of long writes, and walks of every extent |
+
+## The registry, rollbacks and failing storage
+
+| file | subject |
+| --- | --- |
+| [registry](registry.md) | the embedded store, and etcd |
+| [registry-runs](registry-runs.md) | a store is trusted only while some controller stays connected to it |
+| [retries-after-restore](retries-after-restore.md) | a retry that a replaced registry refuses exits 3, not 1 |
+| [kept-copies](kept-copies.md) | copies that only an operator may delete |
+| [reverted-images](reverted-images.md) | an imported image on a volume of its own carries a counter, so that a revert is noticed |
+| [overtaken-owners](overtaken-owners.md) | a former owner whose promotion was forgotten is no point of the disk; a rig timeout that did not hold |
+| [seeding-in-doubt](seeding-in-doubt.md) | an owner that has lost its sync standby starts no stream to another replica until it wins an epoch |
+| [unreadable-blocks](unreadable-blocks.md) | a block that a replica cannot read counts as different; a replica that cannot be opened is not erased |
+| [unrecorded-loss](unrecorded-loss.md) | a failed sync is admitted even when the state file cannot be synced either |
+| [late-loss-after-failed-sync](late-loss-after-failed-sync.md) | a failed sync loses unflushed writes when the copy is reopened, and the checker allows for that |
+
+## Security and operation
+
+| file | subject |
+| --- | --- |
+| [tls](tls.md) | identity |
+| [authorization](authorization.md) | what one host may make another do |
+| [revocation](revocation.md) | revoking any certificate, and knowing that it exists |
+| [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |
+| [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old build that tests this |
+| [monitoring](monitoring.md) | lost standbys, waiting moves, final figures, dry runs and unknown names |
+| [dashboard-changes](dashboard-changes.md) | the dashboard may direct evacuations and nothing else; how tables fit a terminal |
+
+## Tests and benchmarks
+
+| file | subject |
+| --- | --- |
+| [model-cost](model-cost.md) | fewer and cheaper states in the ownership model, and a model of the attachment fence |
+| [roll-call-model](roll-call-model.md) | a model of reboots and rollbacks around the shipped `settle`, and the thirteen corrections that it led to |
+| [simulated-handoff](simulated-handoff.md) | the simulation drives the shipped state machine, and what it leaves out |
+| [simulated-failover](simulated-failover.md) | the simulation runs a sync standby's enrollment and failover, with attached guests |
 | [torture-faults](torture-faults.md) | stalls, failing devices, and rollbacks that always have a witness; how soon each known flaw is caught |
 | [torture-rollbacks](torture-rollbacks.md) | a mix in which whole machines go back; an operator who follows the alerts; a bound on a guest's wait |
 | [torture-rivals](torture-rivals.md) | how the torture rig checks fences when commands have unknown outcomes |
-| [unrecorded-loss](unrecorded-loss.md) | a failed sync is admitted even when the state file cannot be synced either |
-| [simulated-handoff](simulated-handoff.md) | the simulation drives the shipped state machine, and what it leaves out |
-| [overtaken-owners](overtaken-owners.md) | a former owner whose promotion was forgotten is no point of the disk; a rig timeout that did not hold |
-| [writes-after-a-forced-start](writes-after-a-forced-start.md) | the checker does not take a new guest's write for part of the point that a disk was started from |
-| [seeding-in-doubt](seeding-in-doubt.md) | an owner that has lost its sync standby starts no stream to another replica until it wins an epoch |
-| [retries-after-restore](retries-after-restore.md) | a retry that a replaced registry refuses exits 3, not 1 |
-| [unreadable-blocks](unreadable-blocks.md) | a block that a replica cannot read counts as different; a replica that cannot be opened is not erased |
-| [newer-standbys](newer-standbys.md) | superseded: a standby that outlives both its owner and the registry is kept |
-| [names](names.md) | the code uses the field's ordinary words; a table of the old ones |
-| [confirming-a-restore](confirming-a-restore.md) | superseded: `new-generation` counts even when a host reports the restore at the same moment |
 | [narrower-excuses](narrower-excuses.md) | when the torture rig excuses a refused write or forces a start, and what the stricter rules found |
-| [forced-starts-and-claims](forced-starts-and-claims.md) | superseded: `disk force-start` is refused while another host claims a later epoch |
-| [simulated-failover](simulated-failover.md) | the simulation runs a sync standby's enrollment and failover, with attached guests |
-| [newer-destinations](newer-destinations.md) | superseded: a move's destination that outlives the owner's data is kept |
-| [reverted-standbys](reverted-standbys.md) | superseded: a former owner is kept if its standby took over without writes that it had confirmed |
-| [late-loss-after-failed-sync](late-loss-after-failed-sync.md) | a failed sync loses unflushed writes when the copy is reopened, and the checker allows for that |
-| [campaigns](campaigns.md) | every long torture run and what it reported; which checks catch which mutants; the handoff's pause |
+| [writes-after-a-forced-start](writes-after-a-forced-start.md) | the checker does not take a new guest's write for part of the point that a disk was started from |
+| [package](package.md) | testing the package under real systemd; doing without `openat2` |
 | [life-size-benchmark](life-size-benchmark.md) | drives in memory, a guest on libblkio, and power cuts that lose direct writes |
-| [footprint](footprint.md) | connections share bounded pools of threads, and what a host with twenty busy disks uses |
-| [serving](serving.md) | the servers poll briefly for a busy guest, and copy a write once |
-| [upgrades](upgrades.md) | consecutive versions work together, and an operator raises the cluster's version; the old build that tests this |
-| [joining](joining.md) | a host joins with a token for one name, and the authority's key stays on one machine |
-| [dashboard-changes](dashboard-changes.md) | the dashboard may direct evacuations and nothing else; how tables fit a terminal |
+| [baseline](baseline.md) | the commit that later ones are measured against |
+
+## Background and records
+
+| file | subject |
+| --- | --- |
+| [hypervisors](hypervisors.md) | what to take from production systems |
+| [names](names.md) | the code uses the field's ordinary words; a table of the old ones |
+| [campaigns](campaigns.md) | every long torture run and what it reported; which checks catch which mutants; the handoff's pause |
+| [earlier-runs](earlier-runs.md) | the long runs from before roll calls and direct I/O |
+| [bugs](bugs.md) | the bugs that the checks found, and the cases in which a check was wrong |
+
+## Superseded
+
+[rollback](rollback.md) has replaced all of these but `tallies`.
+
+| file | subject |
+| --- | --- |
+| [restores](restores.md) | one owner after the registry is restored |
+| [tallies](tallies.md) | three hosts kept what a move has sent; now only its source does |
+| [evidence-of-rollback](evidence-of-rollback.md) | when a starting owner waited, and how a replica recognized one that was rolled back |
+| [silent-rollbacks](silent-rollbacks.md) | a store or a standby that is put back without a word; a displaced owner; a flush under a sync standby |
+| [newer-standbys](newer-standbys.md) | a standby that outlives both its owner and the registry is kept |
+| [confirming-a-restore](confirming-a-restore.md) | `new-generation` counts even when a host reports the restore at the same moment |
+| [forced-starts-and-claims](forced-starts-and-claims.md) | `disk force-start` is refused while another host claims a later epoch |
+| [newer-destinations](newer-destinations.md) | a move's destination that outlives the owner's data is kept |
+| [reverted-standbys](reverted-standbys.md) | a former owner is kept if its standby took over without writes that it had confirmed |

@@ -1,5 +1,7 @@
 # Which moves copy, and in what order
 
+Date: 2027-01-04. Status: in force.
+
 **Problem.** A guest dirties what has been copied of its disk, so each move under way adds to the
 bytes that must cross. The planner has to keep every link full with as few moves as will do.
 

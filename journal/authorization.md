@@ -1,5 +1,7 @@
 # What one host may make another do
 
+Date: 2027-01-04. Status: in force.
+
 TLS says which host is calling. Reading the code as the holder of one host's key showed four ways to more than that
 host's own disks. Each has a story in `lab/acceptance` that failed when its fix was taken out. No option here was measured:
 they differ in what they allow, not in speed.

@@ -1,5 +1,7 @@
 # The baseline
 
+Date: 2027-01-04. Status: in force.
+
 Later versions are measured against commit
 
     5b6003e2a67faa8be43cfca749faf57cc75d7a3b

@@ -1,5 +1,7 @@
 # The dirty bitmap
 
+Date: 2027-01-04. Status: in force.
+
 A 2 TiB disk has 2^29 blocks of 4 KiB: 64 MiB as a flat array, for each view of each disk. The targets were under 1 MiB when
 clean, at most 70 MiB when dirty, and 1,000 scattered bits found 100 times faster than by a flat scan, with guests marking
 from many threads.

@@ -2,7 +2,7 @@
 
 Date: 2027-01-04, extended on 2027-01-05. Status: a record, and not a decision. Later bugs are in the entries that they concern.
 
-Those below are fixed.
+All of these are fixed.
 `git log --grep` finds a fix from the words in the last column.
 
 | found by | bug | fix |

@@ -1,5 +1,7 @@
 # A calm fleet
 
+Date: 2027-01-05. Status: in force.
+
 **Problem.** At 2,000 hosts, an evacuation with admission off raised a lag alert for 75 standbys, and a rolling restart raised 2,044.
 The first kind was true but avoidable, and the second was false. Lag must stay an upper bound, so raising the threshold or hiding
 alerts for a while after every restart was ruled out.

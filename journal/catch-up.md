@@ -1,5 +1,7 @@
 # A standby under a fast random writer
 
+Date: 2027-01-05. Status: in force.
+
 **The problem.** At 75,000 random writes a second, one pause of 2 s put a standby behind for good. A catch-up was staged in the spill, a sparse
 file, so every block filled a hole, which ext4 does 37,000 times a second. The stream then stood still while the spill was applied to the image,
 one block at a time. Meanwhile the owner's mirror queue overflowed, which forced the next catch-up.

@@ -1,5 +1,7 @@
 # What a controller keeps, and how it stays exact
 
+Date: 2027-01-04. Status: in force.
+
 **Problem.** Ownership and move states must never be stale, whichever controller is asked. But a
 list of 40,000 disks can't be read from etcd for each request, and 2,000 heartbeats a second can't
 be written to it.

@@ -1,5 +1,7 @@
 # Passes, mirroring, and when the guest waits
 
+Date: 2027-01-04. Status: in force.
+
 **The problem.** A move must end whatever the guest writes, at the least cost in bytes and to the guest.
 
 ## Does a mirrored write wait for the destination?

@@ -1,5 +1,7 @@
 # The copy path
 
+Date: 2027-01-04. Status: partly superseded. [direct-io](direct-io.md) replaces its choice of cached or direct I/O.
+
 **The problem.** The baseline took 18.8 s and 5.3 CPU seconds a GiB to copy 8 GiB with no guest, and stalled a guest for 262 ms. It
 copied everything into the page cache at both ends, allocated a fresh buffer for each frame, and received nothing while it wrote.
 

@@ -128,7 +128,7 @@ One slow moment also used to end eager mirroring for good, so that a sequential 
 
 ## Direct I/O for guests
 
-It would rule out [a torn sector](../docs/reliability.md#a-torn-sector), and keep a guest from running ahead in the cache. c8852cc has it, with a thread for each
+It would rule out [a torn sector](bugs.md#a-torn-sector), and keep a guest from running ahead in the cache. c8852cc has it, with a thread for each
 write, and a tracked disk's writes one after the other. `crowded` then left 11 of 20 disks after 60 s, with the worst guest at 0.64 and 25.7 CPU s/GiB.
 Batching would help, but not enough: the device takes 137,000 small writes a second at best, `crowded`'s guests ask for 51,000 of those beside 390 MB/s of
 larger ones, and the copy needs a third of its time. The cache merges what queued guests write, and that is what makes the room.

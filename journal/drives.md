@@ -1,5 +1,7 @@
 # Several drives for one agent
 
+Date: 2027-01-05. Status: in force.
+
 **Problem.** A host has several drives, and one of them is often slower than a 25 Gb/s link. An agent had one directory, one reserve and one
 limit on copying. Giving it more is easy. The hard part is that a roll call takes a host's report as a complete list of its copies, and a host
 that starts without one of its drives would report too few.

@@ -1,5 +1,7 @@
 # Guests that outlive their agent
 
+Date: 2027-01-04. Status: in force.
+
 Both of QEMU's clients reconnect by themselves. That is what lets an agent restart, and it undoes the defence that `follow/` has
 against lost writes, which is to hang up. No speeds were measured here: the test guests' processors are emulated, and would
 have been all that was measured.

@@ -1,5 +1,8 @@
 # A handoff is one swap on one record
 
+Date: 2027-01-04. Status: in force. "Go" is now called the cutover, and a seizure a failover. The figures and the limits below are those of the first model, which ran only the innermost
+state machine. [copy-task](copy-task.md), [model-cost](model-cost.md) and [roll-call-model](roll-call-model.md) describe the later ones.
+
 ## The problem
 
 After "go", the source cannot tell a dead destination from a paused one, and neither side can tell
@@ -27,7 +30,7 @@ long as it can reach no controller.
 
 ## The check
 
-`crates/ownership/tests/model` runs the real `Record::apply` and `Custody::step` under stateright.
+`crates/ownership/tests/model` runs the real `DiskRecord::apply` and `CopyMachine::step` under stateright.
 Writes, pauses, timeouts, reconnections, old records, and lost, late or repeated swaps have no
 bound. A crash may fall between two actions. In every state:
 

@@ -1,5 +1,7 @@
 # What production systems taught us
 
+Date: 2027-01-04. Status: in force.
+
 From their documentation, source history and bug reports. Only QEMU was run here.
 
 | system | what it showed | what Tidewater does |

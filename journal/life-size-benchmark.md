@@ -1,5 +1,7 @@
 # A benchmark that can see life size
 
+Date: 2027-01-05. Status: in force.
+
 ## The problem
 
 The first benchmarks ran on disks that fit in the page cache, on one shared drive, at a tenth of the real link, with guests on NBD. They

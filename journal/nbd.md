@@ -1,5 +1,7 @@
 # Serving NBD
 
+Date: 2027-01-04. Status: in force.
+
 The aim: 1.5 times qemu-storage-daemon at 4 KiB and depth 32, no slower at depth 1, with memory
 bounded whatever clients do.
 

@@ -1,5 +1,7 @@
 # Rebuilding an owner's lost copy
 
+Date: 2027-01-04. Status: in force.
+
 **Problem.** An owner that came back emptied or rolled back stayed unavailable until someone promoted, even when the record
 listed a sync standby as holding every acknowledged write. That listing is the only proof of a better copy that there is.
 

@@ -1,5 +1,7 @@
 # The registry
 
+Date: 2027-01-04. Status: in force.
+
 One trait, two stores (redb and etcd), one test suite. The hard part was getting a swap past a failed member of etcd quickly,
 because a guest is paused while a handoff waits for it, without ever giving a false answer.
 

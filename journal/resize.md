@@ -1,5 +1,7 @@
 # Growing a disk
 
+Date: 2027-01-04. Status: in force.
+
 **The problem.** A copy's size was fixed when it was opened: the image, each peer's bitmap, a standby's
 staging and its frozen readers all took it once. A disk must grow under a running guest, with its
 standby keeping its point, through a crash of either host at any step.

@@ -1,5 +1,7 @@
 # What gave way on the road to 2,000 hosts
 
+Date: 2027-01-04. Status: in force.
+
 **Problem.** Every part had been tested with a few hosts, and the controller with 2,000 scripted
 ones. `lab/fleet` (00e53cd) ran real ones. Each figure here is one run on 32 cores, which until
 the last section were shared with builds and other tests. `docs/scale.md` has where it ended.

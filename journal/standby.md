@@ -1,5 +1,7 @@
 # Cutting and staging a standby's points
 
+Date: 2027-01-04. Status: in force.
+
 **The problem.** A standby must equal one instant of the disk at all times, also during a long catch-up and a power cut, without
 holding the guest back.
 

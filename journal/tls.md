@@ -1,5 +1,7 @@
 # TLS and identity
 
+Date: 2027-01-04. Status: in force.
+
 **Servers are known by role and name, not by address.** A certificate's `OU` is its role and its
 `CN` its name, which `openssl req -subj /OU=host/CN=ash` can produce. With the usual check of the
 address alone, any host whose certificate names a controller's address (`localhost`, say) could pose

@@ -1,6 +1,6 @@
 # Upgrading a cluster one daemon at a time
 
-2027-01-05. Status: in use.
+Date: 2027-01-05. Status: in force.
 
 **Problem.** A fleet of 2,000 hosts cannot be upgraded at once, yet daemons with different protocol numbers refused each other. Reading the code
 showed three further faults that no version check would have caught:
