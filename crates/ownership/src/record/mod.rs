@@ -2,14 +2,19 @@
 //!
 //! This module only reads records. The rules that change them are in the `rules` module.
 
+mod moves;
+mod retired;
+
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::moves::{Move, MoveStats, Outcome};
+pub use self::retired::{KeepReason, Retired};
 use crate::attachments::Attachments;
 use crate::backups::Backup;
 use crate::gaps::Gaps;
-use crate::ids::{CopyId, CutId, DiskId, DiskName, Epoch, HostName, MoveId, Position};
+use crate::ids::{CopyId, CutId, DiskId, DiskName, Epoch, HostName, Position};
 use crate::io_limits::IoLimits;
 use crate::roll_call::RecordMark;
 
@@ -157,96 +162,6 @@ pub struct CopyLocation {
     pub copy: CopyId,
 }
 
-/// A request to pass a disk's ownership to a copy on another host. A move whose destination is the
-/// disk's standby is a *promotion*.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Move {
-    /// The move's id.
-    pub id: MoveId,
-    /// The destination. For a promotion, this is the standby's own location.
-    pub to: CopyLocation,
-    /// The id that the old owner's data gets if it becomes the standby, as it does after a
-    /// promotion.
-    pub successor: CopyId,
-    /// Whether the controller has let the move start. Until then the move is queued.
-    pub admitted: bool,
-    /// Whether the move must stop short of its handoff. `--hold` sets this, and releasing the hold
-    /// clears it for good.
-    pub held: bool,
-    /// Whether an in-sync standby may take the disk from an owner that is silent.
-    pub may_fail_over: bool,
-    /// Whether the move was admitted as a promotion, and then redirected. It cannot go back to the
-    /// standby, because a delayed commit from its first try would then match the record again.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_left_standby: bool,
-    /// The operator's rate limit for this move, if there is one.
-    pub limit_bytes_per_second: Option<u64>,
-    /// How long the move may be without its peer before it fails. `--give-up` sets this.
-    pub give_up_seconds: u64,
-    /// The id of the evacuation that started this move, if one did.
-    pub evacuation: Option<String>,
-    /// The move's priority. Among the moves that share a link, the one with the lowest rank goes
-    /// first.
-    pub rank: u64,
-    /// When the move was requested.
-    pub started_at: UnixSeconds,
-    /// Whether the move only copies ahead, for an evacuation that is being prepared. Such a move is
-    /// always held. It uses only what other streams leave of links and drives, never slows the guest,
-    /// and gives way to any other move of its disk.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    #[cfg_attr(feature = "previous-version", serde(skip))]
-    pub background: bool,
-    /// Whether the move brings a disk back to a host that an evacuation took it from.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_return: bool,
-}
-
-impl Move {
-    /// Returns whether the new owner is to record what changes after the handoff. That costs its
-    /// guest a little, so it is done only if the disk is likely to go back.
-    pub fn leaves_change_record(&self) -> bool {
-        self.evacuation.is_some() && !self.is_return
-    }
-}
-
-/// How a move ended.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Outcome {
-    /// The destination owns the disk.
-    Completed(MoveStats),
-    /// The move was called off. There is a cause unless the abort itself was requested.
-    Aborted(Option<String>),
-    /// The move could not be completed, for this reason.
-    Failed(String),
-    /// A background move gave way to something else, for this reason. Unlike an abort, that does not
-    /// mean that the disk should stay where it is.
-    Withdrawn(String),
-}
-
-/// The statistics of one move.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct MoveStats {
-    /// The number of passes that the source has made over the disk's dirty blocks.
-    pub passes: u64,
-    /// The number of bytes that the source has sent to the destination.
-    pub bytes_sent: u64,
-    /// How long the handoff paused the guest.
-    pub pause_micros: u64,
-}
-
-impl MoveStats {
-    /// Combines two reports about the same move. Each figure only rises, so the higher is the
-    /// newer.
-    #[must_use]
-    pub fn higher(self, other: Self) -> Self {
-        Self {
-            passes: self.passes.max(other.passes),
-            bytes_sent: self.bytes_sent.max(other.bytes_sent),
-            pause_micros: self.pause_micros.max(other.pause_micros),
-        }
-    }
-}
-
 /// A replica that the owner keeps current, so that it can replace the owner.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Standby {
@@ -291,66 +206,6 @@ pub struct Difference {
     /// The epoch in which the owner was told to send the blocks again, if it was. It forgets them if
     /// it crashes first, so only another verification shows that the repair was made.
     pub repaired_in: Option<Epoch>,
-}
-
-/// A copy that will never serve again.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Retired {
-    /// The retired copy.
-    pub location: CopyLocation,
-    /// The last epoch in which this copy owned the disk. An abandoned replica has none, and its
-    /// data may not match any state that the disk ever had.
-    pub owned: Option<Epoch>,
-    /// When the copy was retired.
-    pub since: UnixSeconds,
-    /// The copy's tombstone. Once it is set, the copy's host may delete the copy.
-    pub discard: bool,
-    /// Set if the copy may hold flushed writes that the owner lacks. Such a copy does not expire,
-    /// and is not reused as a seed. Only an operator can discard it. This stays set afterwards, as
-    /// the proof that an operator did.
-    pub kept: Option<KeepReason>,
-    /// Whether the copy is listed only because its host has reported it in a roll call. That gives
-    /// the host no right to read the disk.
-    pub was_found: bool,
-    /// Whether this record saw the copy stop serving before another copy took the disk from it.
-    /// Any other former owner may have been overtaken by a failover.
-    pub stopped_first: bool,
-    /// Whether the owner records the blocks in which the disk differs from this copy, so that a new
-    /// replica on its host needs only those. It is a wish: the owner may have no such record.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_tracked: bool,
-    /// Set if the copy handed the disk over to its standby. The value is the new standby on the same
-    /// host, which takes over the image and so has a recovery point from the start.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub successor: Option<CopyId>,
-}
-
-impl Retired {
-    /// Returns whether the copy is neither a former owner nor a standby that was replaced.
-    pub fn is_abandoned(&self) -> bool {
-        self.owned.is_none() && !self.is_tracked
-    }
-
-    /// Returns whether the copy is neither discarded nor kept, so that it may expire or seed a new
-    /// copy.
-    pub fn is_expendable(&self) -> bool {
-        !self.discard && self.kept.is_none()
-    }
-}
-
-/// Why a retired copy may hold flushed writes that the disk's owner lacks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum KeepReason {
-    /// An operator removed its host, while no other copy was known to have all of its writes.
-    HostRemoved,
-    /// The disk was deleted while its host was down.
-    DeletedWhileAway,
-    /// It has owned the disk, and may never have handed its last writes on.
-    Diverged,
-    /// It has got further than an owner that was rolled back or lost, or may have.
-    AheadOfOwner,
-    /// A verification found that it differs from the owner, and either may be the damaged one.
-    Differs,
 }
 
 /// The role that a record gives to a copy.
