@@ -66,5 +66,9 @@ Torture does not destroy or roll back storage under VMs, and promotes none of th
 - **One standby moved to a new host alone.** Torture showed it after 2,500 images. While the standbys were being moved, three of four disks were rebuilt, which discards a replacement.
   A full file system then cost the old host its common point, so the fourth replacement seemed to have nothing to lose. The rule was missing that standbys which are together are never parted
   while their host is up. A disk that has lost its replacement now gets another.
+- **Standbys that had a common point were shown as `seeding`, once with a lag of 5 s when the true lag was 19 s.** The outside checker showed it. A host that has just started lists its
+  copies before it has opened them, and the controller read the empty field as "no common point". It then showed the time since the leader's election, as it does for a first seeding.
+  The missing rule was that what has not been reported is unknown. "No common point" and "first seeding" now each need evidence. Replacements also took over on the owner's word, before
+  their own host had reported the point. Letting the newer of the two reports decide would have needed more state, so the change-over now waits for both, which costs one report.
 - **The model's first property was too strong.** It said that the newest cut in all the lists never goes back. A standby can pin a cut just as another releases it, so that it is in all the
   lists for a moment. Readers and the owner learn of a common point only under the group's lock, and the property now speaks of those.

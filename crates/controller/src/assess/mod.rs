@@ -27,9 +27,9 @@ pub(crate) use protection::{
 pub(crate) use returns::{destinations, has_retiring_copies, homes, homes_to_restore};
 pub(crate) use space::{is_short_of_space, shortage};
 pub(crate) use standbys::{
-    awaits_successor, bytes_lacking, has_lost_point, has_unrecorded_point, is_caught_up,
-    is_lag_reported, is_seeded, is_seeding, measured_lag, point_taken_at, promotable_standby_lacks,
-    standby_error, standby_report,
+    awaits_first_point, awaits_successor, bytes_lacking, has_lost_point, has_unrecorded_point,
+    is_caught_up, is_lag_reported, is_seeded, is_seeding, measured_lag, point_taken_at,
+    promotable_standby_lacks, standby_error, standby_report,
 };
 pub(crate) use vms::{
     are_disks_settled, is_attached, libvirt_problem, machine_homes, machines_left, vm_host, vms_on,

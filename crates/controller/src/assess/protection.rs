@@ -2,6 +2,7 @@
 //!
 //! A *unit* is the disks that list each other in [`DiskRecord::protected_with`].
 
+use tidewater_api::agent::CopyState;
 use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName};
 
 use super::standbys::{is_caught_up, is_seeding, standby_report};
@@ -46,16 +47,26 @@ pub(crate) fn standbys_on(
     unit(cluster, record).map(standby).collect()
 }
 
-/// Whether the standby needs a point in common with others, and is known to have none.
+/// Whether the standby needs a point in common with others, and is known to have none. Nothing is known
+/// while its host has not reported it, or has not opened it yet.
 pub(crate) fn lacks_common_point(
     cluster: &Cluster,
     record: &DiskRecord,
     standby: &CopyLocation,
 ) -> bool {
-    let report = || cluster.copy_report(standby);
     record.needs_common_point()
-        && (report().is_some_and(|copy| copy.common_point_taken_at.is_none())
+        && (reports_common_point(cluster, standby) == Some(false)
             || standbys_on(cluster, record, &standby.host).is_none())
+}
+
+/// Whether the standby's host says that it has a common point, or `None` if that host cannot tell yet.
+///
+/// A host that has just started lists the copies that it has found before it has opened them. Such a
+/// report says nothing about what a copy holds.
+fn reports_common_point(cluster: &Cluster, standby: &CopyLocation) -> Option<bool> {
+    let copy = cluster.copy_report(standby)?;
+    let is_unopened = copy.state == CopyState::Closed && copy.is_unreadable;
+    (!is_unopened).then_some(copy.common_point_taken_at.is_some())
 }
 
 /// Whether some standby of the unit is still being seeded, so that no common point can be expected yet.
@@ -69,7 +80,8 @@ pub(crate) fn is_unit_seeding(cluster: &Cluster, record: &DiskRecord) -> bool {
 /// Whether `replacement` can take the place of the record's standby, without protecting less.
 ///
 /// In a unit, a standby's lag is that of the common point. So a replacement counts as caught up only once
-/// the new host has such a point. There is no need to wait for that if the old host has none either.
+/// the new host has such a point. That host must have reported the point too, because its report decides
+/// what is shown afterwards. There is no need to wait for that if the old host is known to have none either.
 pub(crate) fn may_replace_standby(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -77,7 +89,9 @@ pub(crate) fn may_replace_standby(
 ) -> bool {
     let has_none_to_lose = (record.standby.as_ref())
         .is_some_and(|standby| lacks_common_point(cluster, record, &standby.location));
-    is_caught_up(cluster, record, replacement)
+    let has_needed_point =
+        !record.needs_common_point() || reports_common_point(cluster, replacement) == Some(true);
+    (has_needed_point && is_caught_up(cluster, record, replacement))
         || (has_none_to_lose
             && cluster.is_up(&replacement.host)
             && cluster.is_up(&record.owner.host)

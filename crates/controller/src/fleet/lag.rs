@@ -136,6 +136,11 @@ impl Lag {
         }
     }
 
+    /// Whether there has been a measurement, even if it is no longer valid.
+    pub(crate) fn was_measured(&self) -> bool {
+        self.measurement.or(self.relayed).is_some()
+    }
+
     /// The lag at `now`, or `None` if no measurement is valid for the standby as it is now. `own`
     /// is the position in the standby's latest report to the leader, if there is one.
     pub(crate) fn seconds(&self, now: Seconds, own: Option<ReportedPosition>) -> Option<f64> {

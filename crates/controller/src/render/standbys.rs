@@ -122,8 +122,8 @@ fn offers_no_point(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocatio
         || assess::lacks_common_point(cluster, record, standby)
 }
 
-/// The number that is shown as [`Standby::lag_seconds`]. A standby that is being seeded for the
-/// first time shows the time since it was added.
+/// The number that is shown as [`Standby::lag_seconds`]. A standby that is known to be waiting for
+/// its first point shows the time since it was added. Any other lag that was not measured is unknown.
 pub(super) fn lag_seconds(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> f64 {
     assess::measured_lag(cluster, record, standby).unwrap_or_else(|| {
         let since = cluster
@@ -132,7 +132,7 @@ pub(super) fn lag_seconds(cluster: &Cluster, record: &DiskRecord, standby: &Copy
             .get(&standby.copy)
             .map_or(0.0, |lag| lag.since);
         let is_new = offers_no_point(cluster, record, standby)
-            && !assess::has_lost_point(cluster, record, standby);
+            && assess::awaits_first_point(cluster, record, standby);
         cluster.now - since + if is_new { 0.0 } else { UNKNOWN_LAG_SECONDS }
     })
 }

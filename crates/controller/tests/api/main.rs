@@ -34,6 +34,7 @@ mod hostile;
 mod lost_owners;
 mod monitoring;
 mod moves;
+mod protected_vms;
 mod restores;
 mod standbys;
 mod upgrades;

@@ -1,0 +1,103 @@
+//! Tests of what is shown about the standbys of a VM that is protected as a unit.
+
+use tidewater_api::agent::{CopyReport, CopyState, Report};
+use tidewater_api::*;
+
+use crate::cluster::{Cluster, name, until};
+
+on_both_registries! {
+    standbys_that_their_host_has_not_opened_yet_are_behind_under_any_leader,
+    standbys_that_have_lost_their_common_point_have_an_unknown_lag_under_any_leader,
+    standbys_are_replaced_only_once_the_new_host_reports_a_common_point,
+}
+
+const DISKS: [&str; 2] = ["web-data", "web-log"];
+const UNKNOWN_LAG_SECONDS: f64 = 1e9;
+
+fn with_common_point(report: &mut Report) {
+    for copy in &mut report.copies {
+        copy.common_point_taken_at = copy.point_taken_at;
+    }
+}
+
+async fn protect(cluster: &Cluster, to: &str) {
+    let request = AddStandby {
+        to: Some(name(to)),
+        sync: false,
+    };
+    cluster.client.protect_vm("web", &request).await.unwrap();
+}
+
+/// Makes a VM on `ash`, with current standbys on `birch`.
+async fn protected_vm(cluster: &Cluster) {
+    cluster.agents["birch"].script(with_common_point);
+    for disk in DISKS {
+        cluster.create_for(Some("web"), disk, "ash").await;
+    }
+    protect(cluster, "birch").await;
+    for disk in DISKS {
+        let is_current = |standby: &Standby| standby.state == StandbyState::Current;
+        cluster.standby_until(disk, is_current).await;
+    }
+}
+
+/// Has `birch` report its copies as `change` leaves them, while no lag can be measured. Checks that both
+/// the present leader and the next show `state`, with a lag that is unknown.
+async fn is_shown_as(mut cluster: Cluster, state: StandbyState, change: fn(&mut CopyReport)) {
+    protected_vm(&cluster).await;
+    cluster.agents["ash"].script(|report| {
+        for standby in &mut report.standbys {
+            standby.lag_seconds = None;
+        }
+    });
+    cluster.agents["birch"].script(move |report| {
+        report.lag_bounds.clear();
+        for copy in &mut report.copies {
+            (copy.open_id, copy.durable) = (copy.open_id + 1, Default::default());
+            copy.error = Some("changed".to_owned());
+            change(copy);
+        }
+    });
+    for _ in 0..2 {
+        let is_reported = |standby: &Standby| standby.error.is_some();
+        let standby = cluster.standby_until(DISKS[0], is_reported).await;
+        assert_eq!(standby.state, state);
+        assert!(standby.lag_seconds >= UNKNOWN_LAG_SECONDS, "{standby:?}");
+        cluster.kill_controllers().await;
+        cluster.start_controllers().await;
+    }
+}
+
+async fn standbys_that_their_host_has_not_opened_yet_are_behind_under_any_leader(cluster: Cluster) {
+    is_shown_as(cluster, StandbyState::Behind, |copy| {
+        (copy.state, copy.is_unreadable) = (CopyState::Closed, true);
+        copy.point_taken_at = None;
+    })
+    .await;
+}
+
+async fn standbys_that_have_lost_their_common_point_have_an_unknown_lag_under_any_leader(
+    cluster: Cluster,
+) {
+    is_shown_as(cluster, StandbyState::Seeding, |copy| {
+        copy.common_point_taken_at = None;
+    })
+    .await;
+}
+
+async fn standbys_are_replaced_only_once_the_new_host_reports_a_common_point(cluster: Cluster) {
+    protected_vm(&cluster).await;
+    protect(&cluster, "beech").await;
+    // The owner calls the replacements caught up at once, so the old standbys would soon be gone.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    let standby = cluster.standby_until(DISKS[0], |_| true).await;
+    assert_eq!(standby.host.as_str(), "birch");
+
+    cluster.agents["beech"].script(with_common_point);
+    until(async || {
+        let standby = cluster.standby_until(DISKS[0], |_| true).await;
+        assert_ne!(standby.state, StandbyState::Seeding);
+        (standby.host.as_str() == "beech").then_some(())
+    })
+    .await;
+}
