@@ -163,6 +163,9 @@ fn the_figures_show_a_move_that_sends_next_to_nothing_and_a_standby_to_seed() ->
 fn dies_at(cluster: &Cluster, guest: &Guest, victim: &str, point: &str) -> Result<()> {
     let victim = cluster.node(victim);
     victim.kill();
+    // Until the controller has noticed the death, `current` describes the stream that has just broken. An
+    // evacuation that is planned before the next stream has been reported copies the disk instead.
+    cluster.cli().wait_for_standby("db", StandbyState::Behind)?;
     victim.start_with(|agent| {
         agent.env("TIDEWATER_CRASH_AT", point);
     })?;
