@@ -11,7 +11,7 @@ use tidewater_ownership::{CopyLocation, DiskRecord, Position};
 use super::space::is_nearly_full;
 use crate::clock;
 use crate::cluster::Cluster;
-use crate::fleet::{LAG_SECONDS_MAX, Lag, ReportedPosition, UP_SECONDS, has_point};
+use crate::fleet::{LAG_SECONDS_MAX, ReportedPosition, UP_SECONDS, has_point};
 
 /// How long a former owner gets to report that it has become the standby. Agents report at least
 /// once a second, and the rest is a margin.
@@ -87,6 +87,7 @@ pub(crate) fn is_seeding(cluster: &Cluster, record: &DiskRecord, standby: &CopyL
         .fleet
         .lags
         .get(&standby.copy)
+        .filter(|lag| !lag.was_measured)
         .and_then(|lag| lag.seeded_at);
     let is_just_seeded = seeded_at.is_some_and(|at| cluster.now - at < UP_SECONDS);
     !is_seeded(cluster, record, standby)
@@ -105,7 +106,8 @@ pub(crate) fn awaits_first_point(
         || lag.is_some_and(|lag| lag.seeded_at.is_some())
         || standby_report(cluster, record, standby).is_some_and(|it| it.seeded == Some(false));
     // A standby that has a point of its own may still be waiting for its VM's first common point.
-    let is_waiting = is_seeding(cluster, record, standby) || !lag.is_some_and(Lag::was_measured);
+    let is_waiting =
+        is_seeding(cluster, record, standby) || !lag.is_some_and(|lag| lag.was_measured);
     was_seen_seeding && is_waiting && !has_lost_point(cluster, record, standby)
 }
 

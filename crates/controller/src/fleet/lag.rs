@@ -54,6 +54,9 @@ pub(crate) struct Lag {
     pub since: Seconds,
     /// When this leader first learnt that the standby has finished seeding.
     pub seeded_at: Option<Seconds>,
+    /// Whether its owner has reported a lag since the standby was added, or last reported that it has no
+    /// point. The measurement need not be valid any more.
+    pub was_measured: bool,
     /// Whether it is known to have had a point, or known never to have had one.
     pub had_point: Option<bool>,
     /// When its owner last found it caught up, and so with a point.
@@ -128,17 +131,13 @@ impl Lag {
     /// Records that the owner measured `lag_seconds` at `measured` or later. A better earlier
     /// measurement is kept, unless the standby has since been rolled back.
     pub(super) fn observe(&mut self, measured: Seconds, lag_seconds: f64, of: ReportedPosition) {
+        self.was_measured = true;
         let complete_until = measured - lag_seconds.max(0.0);
         let is_better =
             |known: Measurement| known.complete_until > complete_until && of.confirms(known.of);
         if !self.measurement.is_some_and(is_better) {
             self.measurement = Some(Measurement { complete_until, of });
         }
-    }
-
-    /// Whether there has been a measurement, even if it is no longer valid.
-    pub(crate) fn was_measured(&self) -> bool {
-        self.measurement.or(self.relayed).is_some()
     }
 
     /// The lag at `now`, or `None` if no measurement is valid for the standby as it is now. `own`

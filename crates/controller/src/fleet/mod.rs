@@ -366,6 +366,9 @@ impl Fleet {
                         self.raise_high_water_mark(report.copy, report.durable);
                     } else {
                         self.seeding.insert(report.copy, report.disk);
+                        if let Some(lag) = self.lags.get_mut(&report.copy) {
+                            lag.was_measured = false;
+                        }
                     }
                 }
                 Some(Role::Owner) => self.raise_high_water_mark(report.copy, report.durable),
