@@ -11,7 +11,7 @@ use crate::{
     harness::{Aftermath, Harness},
     history::{Fault, FaultKind, NEVER, Span},
     mix::Mix,
-    run::{Report, await_recovery, with_operators},
+    run::{Report, await_recovery, save_history, with_operators},
 };
 
 /// A running cluster that the rig did not start, and the faults that it may suffer.
@@ -32,7 +32,7 @@ pub struct Outside {
     /// A host that will be emptied or replaced. The disks that it owns may end up unavailable.
     #[arg(long, value_name = "NAME")]
     pub destroyed: Vec<String>,
-    /// Where to keep certificates, and the history if it breaks a promise.
+    /// Where to keep certificates and the history.
     #[arg(long, value_name = "DIR", default_value = ".")]
     pub out: PathBuf,
 }
@@ -108,7 +108,12 @@ impl Outside {
                 Ok(())
             },
         )?;
-        let report = Report::of(&harness, &self.out.join(format!("{prefix}history.json")))?;
+        let path = self.out.join(format!("{prefix}history.json"));
+        let report = Report::of(&harness, &path)?;
+        // Such a run is costly to repeat, so its history is kept even if it broke no promise.
+        if report.violations.is_empty() {
+            save_history(&harness, &path)?;
+        }
         let shortfalls = report
             .counts
             .shortfalls(&Counts::least().without("faults").without("power-cuts"));

@@ -98,30 +98,31 @@ impl Report {
 
     /// Checks a history, and saves it at `path` if it breaks a promise.
     pub(crate) fn of(harness: &Harness, path: &Path) -> Result<Self> {
-        let history = harness.history.lock();
-        let violations = check(&history);
+        let violations = check(&harness.history.lock());
         if !violations.is_empty() {
-            let began_unix_seconds = harness.began_at.duration_since(UNIX_EPOCH)?.as_secs_f64();
-            let mut file = BufWriter::new(File::create(path)?);
-            serde_json::to_writer(
-                &mut file,
-                &Saved {
-                    began_unix_seconds,
-                    history: &*history,
-                },
-            )?;
-            file.flush()?;
+            save_history(harness, path)?;
         }
         let violations = violations
             .into_iter()
             .map(|found| (found, path.into()))
             .collect();
         Ok(Self {
-            counts: Counts::of(&history),
+            counts: Counts::of(&harness.history.lock()),
             violations,
             ..Self::default()
         })
     }
+}
+
+/// Writes what has been recorded so far to `path`.
+pub(crate) fn save_history(harness: &Harness, path: &Path) -> Result<()> {
+    let saved = Saved {
+        began_unix_seconds: harness.began_at.duration_since(UNIX_EPOCH)?.as_secs_f64(),
+        history: &*harness.history.lock(),
+    };
+    let mut file = BufWriter::new(File::create(path)?);
+    serde_json::to_writer(&mut file, &saved)?;
+    Ok(file.flush()?)
 }
 
 /// A history as it is stored in a file.
