@@ -1,6 +1,6 @@
 //! An operator's proof that its disk works again after a round of faults, with no restart.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::{sync::atomic::Ordering, thread, time::Duration};
 
 use anyhow::{Error, Result, bail, ensure};
 use tidewater_rig::{Disk, MoveState, StandbyState, wait_for};
@@ -103,20 +103,39 @@ impl Operator<'_> {
         {
             bail!("the standby is stuck: {view:?}");
         }
-        for host in self.harness.hosts.keys() {
-            let mut guest =
-                rivals::open_for_writing(self.harness, self.subject, view, host, TIMEOUT)?;
-            guest.submit(vec![
-                session::write(self.subject, 0..1, false),
-                Action::Flush,
-            ])?;
-            // Only one host can write to a disk that is attached, but all can read it.
-            Session::open(self.harness, self.subject, host, Export::Follow, TIMEOUT)?
-                .submit(vec![session::read(0..1)])?;
-        }
+        self.ensure_every_host_serves(view)?;
         let command = waits::alerted_command(self.harness, &view.name)?;
         ensure!(command.is_none(), "an alert still asks for {command:?}");
         self.audit()
+    }
+
+    /// Writes and reads through every host. The hosts are tried at the same time, so that the time
+    /// this takes is that of the slowest one, and does not grow with their number.
+    fn ensure_every_host_serves(&self, view: &Disk) -> Result<()> {
+        let (harness, subject) = (self.harness, self.subject);
+        let write = |host: &str| {
+            rivals::open_for_writing(harness, subject, view, host, TIMEOUT)?
+                .submit(vec![session::write(subject, 0..1, false), Action::Flush])
+        };
+        // Only one host can write to a disk that is attached, but all can read it.
+        let is_attached = rivals::is_attached(view);
+        if is_attached {
+            write(&view.owner)?;
+        }
+        let probe = |host: &str| {
+            if !is_attached {
+                write(host)?;
+            }
+            Session::open(harness, subject, host, Export::Follow, TIMEOUT)?
+                .submit(vec![session::read(0..1)])
+        };
+        thread::scope(|scope| {
+            let hosts = harness.hosts.keys();
+            let probes: Vec<_> = hosts.map(|host| scope.spawn(|| probe(host))).collect();
+            probes
+                .into_iter()
+                .try_for_each(|probe| probe.join().expect("a probe panicked"))
+        })
     }
 
     /// Whether `error` says that the move does not exist, and a roll call was right to forget it.
