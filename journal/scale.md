@@ -175,3 +175,17 @@ The link stays full meanwhile, so the silence costs the evacuation nothing.
 | wait 60 s and not 10, if the destination is up and the source's other moves use over half of its link | kept |
 
 A destination that is down, or that a source with an idle link cannot reach, is still given up after 10 s.
+
+## Proving a recovery on 36 hosts
+
+**Problem.** Torture runs on 36 machines with TLS reported disks that recovered after more than 30 s. A repeat that timed each step showed every disk settled within 7.7 s.
+The rig's proof then took 14 to 40 s, although none of its connections failed, because it tried the hosts one after another ([the figures](../docs/scale.md#on-separate-machines)).
+
+| option | |
+| --- | --- |
+| allow more than 30 s, or stop the clock when the proof begins | no longer checks the promise |
+| try only some of the hosts | would miss one host that cannot reach the owner |
+| remember which hosts have succeeded | weaker, because they need never all work in the same attempt |
+| try all hosts at once, and write to an attached disk once | kept |
+
+We had guessed that the proof lost its time by starting again after a failed connection. In this run it never did. The largest cost was 36 identical `disk attach` commands.
