@@ -38,7 +38,7 @@ pub enum Claim {
     SyncStandbyCanBePromoted,
     /// A failover promotes all of a VM's disks or none, and lists them truthfully.
     FailoverTakesWholeVms,
-    /// A guest that a failover has fenced has no further write acknowledged.
+    /// A guest that a failover or `--force` has fenced has no further write acknowledged.
     FencedGuestCannotWrite,
     /// A prepared evacuation hands nothing over.
     PreparationMovesNothing,
@@ -50,7 +50,7 @@ pub enum Claim {
     BackupIsAnInstant,
     /// A backup's bitmap marks every block that was written since the earlier backup.
     BitmapMarksEveryChange,
-    /// The disks of a recovered VM together equal its disks at one instant.
+    /// A protected VM's standbys, and the disks that are recovered from them, together equal its disks at one instant.
     VmPointIsCommon,
     /// A disk that is made from a template equals it at one instant during the command.
     TemplateCopyIsAnInstant,

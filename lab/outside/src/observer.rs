@@ -58,6 +58,24 @@ pub(crate) fn watch_standby(trial: &Trial, disk: &str) {
 
 /// Records the standby's point, with the lag that was reported just before it was opened.
 pub(crate) fn read_standby(trial: &Trial, disk: &str) -> Result<()> {
+    let image = read_point(trial, disk)?;
+    trial.record().images.push(image);
+    Ok(())
+}
+
+/// Records the standbys of `disks` as one image. Those of a VM show one instant once their streams have stopped.
+pub(crate) fn read_stopped_standbys(trial: &Trial, disks: &[&str]) -> Result<()> {
+    let mut image = read_point(trial, disks[0])?;
+    for disk in &disks[1..] {
+        let other = read_point(trial, disk)?;
+        image.disks.extend(other.disks);
+        (image.claim, image.floor) = (Claim::VmPointIsCommon, Floor::None);
+    }
+    trial.record().images.push(image);
+    Ok(())
+}
+
+fn read_point(trial: &Trial, disk: &str) -> Result<Image> {
     let asked = trial.now();
     let view = trial.view(disk)?;
     let standby = view.standby.context("the disk has no standby")?;
@@ -75,7 +93,7 @@ pub(crate) fn read_standby(trial: &Trial, disk: &str) -> Result<()> {
     let has_lag = is_same
         && standby.state != StandbyState::Seeding
         && !trial.has_lost_storage_since(&standby.host, asked);
-    trial.record().images.push(Image {
+    Ok(Image {
         claim: Claim::StandbyIsAPoint,
         origin: format!("{uri}, opened at {opened:.3}, after {asked:.3} showed {standby:?}"),
         disks: [(disk.into(), stamps)].into(),
@@ -84,6 +102,5 @@ pub(crate) fn read_standby(trial: &Trial, disk: &str) -> Result<()> {
             false => Floor::None,
         },
         ceiling: opened,
-    });
-    Ok(())
+    })
 }

@@ -38,10 +38,25 @@ pub struct Record {
     pub(crate) safe_hosts: Vec<(Time, String)>,
     /// The URIs of attachments, and when a command said that they were fenced.
     pub(crate) fences: Vec<(Time, String)>,
-    /// Whether the run destroys standbys, or leaves a failed owner to be seeded as one.
-    pub(crate) may_lose_points: bool,
+    /// Whether the run replaces the devices that standbys are on.
+    pub(crate) destroys_standbys: bool,
     /// The claims that need no history, and so were tested during the run.
     pub(crate) verdict: Verdict,
+}
+
+impl Record {
+    /// The commands that may have taken a disk from an owner that did not answer.
+    pub(crate) fn promotions(&self) -> impl Iterator<Item = Span> {
+        let promotes =
+            |line: &str| line.starts_with("standby promote") || line.starts_with("failover");
+        (self.commands.iter().filter(move |it| promotes(&it.line))).map(|it| it.span)
+    }
+
+    /// The last time before `time` at which the cluster had recovered from all faults.
+    pub(crate) fn last_recovery(&self, time: Time) -> Time {
+        let recoveries = self.recoveries.iter().copied();
+        recoveries.filter(|&it| it < time).fold(0.0, Time::max)
+    }
 }
 
 /// One NBD connection to the live disk.

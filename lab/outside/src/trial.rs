@@ -250,6 +250,14 @@ impl Trial {
         disks.iter().try_for_each(|disk| self.audit(disk))
     }
 
+    pub(crate) fn await_moves(&self) -> Result<()> {
+        let moves = wait_for("the moves", self.recovery_limit, || {
+            Ok(self.quick_cli().moves()?)
+        })?;
+        let mut unfinished = moves.iter().filter(|job| !job.state.is_final());
+        unfinished.try_for_each(|job| self.await_move(&job.id).map(drop))
+    }
+
     /// Waits for a move to end, and returns its state.
     pub(crate) fn await_move(&self, id: &str) -> Result<MoveState> {
         wait_for(&format!("move {id} to end"), TIMEOUT, || {

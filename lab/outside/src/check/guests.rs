@@ -2,7 +2,7 @@
 
 use crate::{
     Claim, Record, Verdict,
-    record::{Connection, Span, Time},
+    record::{Connection, Span},
 };
 
 /// A host cannot count a guest that has only just connected, so a guest must be this old to make it unsafe.
@@ -11,25 +11,23 @@ const COUNTED_GUEST_SECONDS: f64 = 3.0;
 /// Checks that a `follow/` connection failed only for a documented reason: a power cut, a promotion, or the
 /// crash of its own agent. That must have come after the last recovery that preceded the connection.
 pub(super) fn check_errors(record: &Record, verdict: &mut Verdict) {
-    let promotions = record.commands.iter().filter(|command| {
-        command.line.starts_with("standby promote") || command.line.starts_with("failover")
-    });
-    let promotions = promotions.map(|command| command.span);
-    for connection in record.connections.iter().filter(|it| !it.is_own_copy) {
+    let is_fenced = |uri| record.fences.iter().any(|(_, fenced)| fenced == uri);
+    for connection in record
+        .connections
+        .iter()
+        .filter(|it| !it.is_own_copy && !is_fenced(&it.uri))
+    {
         let Some(first) = connection.requests.first() else {
             continue;
         };
-        let recoveries = record.recoveries.iter().copied();
-        let calm = recoveries
-            .filter(|&it| it < first.span.start)
-            .fold(0.0, Time::max);
+        let calm = record.last_recovery(first.span.start);
         let kills = record
             .kills
             .iter()
             .filter(|(_, node)| *node == connection.host);
         let mut causes = (kills.map(|(span, _)| *span))
             .chain(record.power_cuts.iter().copied())
-            .chain(promotions.clone());
+            .chain(record.promotions());
         let is_explained = connection.failure.is_none_or(|(failed, _)| {
             causes.any(|Span { start, end }| start < failed && end > calm)
         });

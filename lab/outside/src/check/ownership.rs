@@ -59,21 +59,28 @@ pub(super) fn check_writers(record: &Record, verdict: &mut Verdict) {
     }
 }
 
-/// Checks that a disk whose standby has had a point is never shown without one.
+/// Checks that a disk whose standby has had a point is never shown without one. After a promotion, the
+/// failed owner may have to be seeded until the cluster has recovered.
 pub(super) fn check_protection(record: &Record, verdict: &mut Verdict) {
     let has_point =
         |disk: &Disk| (disk.standby.as_ref()).is_some_and(|it| it.state != StandbyState::Seeding);
     for (name, views) in views_by_disk(record)
         .iter()
-        .filter(|_| !record.may_lose_points)
+        .filter(|_| !record.destroys_standbys)
     {
         let Some((first, _)) = views.iter().find(|(_, view)| has_point(view)) else {
             continue;
         };
         for (span, view) in views.iter().filter(|(span, _)| span.start > first.end) {
-            verdict.test(Claim::StandbyKeepsItsPoint, has_point(view), || {
-                format!("{name} had {:?} at {span:?}", view.standby)
-            });
+            let calm = record.last_recovery(span.start);
+            let was_promoted = record
+                .promotions()
+                .any(|it| it.start < span.end && it.end > calm);
+            verdict.test(
+                Claim::StandbyKeepsItsPoint,
+                has_point(view) || was_promoted,
+                || format!("{name} had {:?} at {span:?}", view.standby),
+            );
         }
     }
 }

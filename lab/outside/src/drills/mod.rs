@@ -7,6 +7,7 @@
 mod backups;
 mod copies;
 mod evacuations;
+mod fences;
 mod moves;
 mod promotions;
 mod standbys;
@@ -36,6 +37,8 @@ pub enum Drill {
     Promotions,
     /// `failover --host` of a VM with two disks and an attached guest.
     Failovers,
+    /// `disk attach --force` while the old guest's host hears no controller.
+    Fences,
     /// Prepared evacuations of plain and protected disks, `host wait --safe`, and returns.
     Evacuations,
     /// The same for a protected VM.
@@ -80,8 +83,7 @@ impl Drill {
             Ok(())
         })?;
         let mut record = mem::take(&mut *trial.record());
-        record.may_lose_points =
-            matches!(self, Self::Promotions | Self::Failovers | Self::OldDevices);
+        record.destroys_standbys = self == Self::OldDevices;
         Ok((record, trial.cluster))
     }
 
@@ -112,7 +114,7 @@ impl Drill {
     /// The disks that guests use. All begin on ash.
     fn disks(self) -> &'static [&'static str] {
         match self {
-            Self::Moves | Self::Promotions | Self::Standbys => &["db"],
+            Self::Moves | Self::Promotions | Self::Fences | Self::Standbys => &["db"],
             Self::Failovers | Self::VmEvacuations | Self::VmStandbys => VM_DISKS,
             Self::Evacuations => &["plain", "async", "sync"],
             Self::OldDevices => &["async", "sync"],
@@ -124,7 +126,7 @@ impl Drill {
         let mode = pick(&["", "--sync"]);
         match self {
             Self::Moves if fastrand::bool() => vec![],
-            Self::Moves | Self::Standbys => vec![format!("standby add db {mode}")],
+            Self::Moves | Self::Fences | Self::Standbys => vec![format!("standby add db {mode}")],
             Self::Promotions => vec!["standby add db --sync".into()],
             Self::Failovers => vec!["vm protect web --sync".into()],
             Self::VmEvacuations | Self::VmStandbys => vec![format!("vm protect web {mode}")],
@@ -142,6 +144,7 @@ impl Drill {
             Self::Failovers => promotions::fail_over(trial, disks),
             Self::Evacuations | Self::VmEvacuations => evacuations::round(trial, disks),
             Self::Standbys | Self::VmStandbys => standbys::round(trial, disks),
+            Self::Fences => fences::round(trial),
             Self::OldDevices => storage::round(trial, disks),
         }
     }

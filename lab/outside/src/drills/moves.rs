@@ -9,7 +9,6 @@ use crate::{
     Claim,
     faults::Fault,
     record::{Command, Floor},
-    sector::{DISK_SECTORS, SECTOR_BYTES},
     trial::{Trial, host_besides, pick, sleep_ms},
 };
 
@@ -22,10 +21,7 @@ pub(super) fn round(trial: &Trial) -> Result<()> {
     if fastrand::bool() {
         trial.under_faults(&hosts, 1000, || ())?;
     }
-    let ready = trial.cluster.cli().wait_for_move(id, MoveState::Ready)?;
-    if ready.bytes_sent < (DISK_SECTORS * SECTOR_BYTES * 3 / 4) as u64 {
-        trial.count("moves that sent less than three quarters of the disk");
-    }
+    trial.cluster.cli().wait_for_move(id, MoveState::Ready)?;
     let [held_on, _] = trial.hosts_of("db")?;
     trial.test(Claim::MovesAreHonest, held_on == from, || {
         format!("move {id} was held, and yet the disk is on {held_on}")

@@ -1,16 +1,13 @@
 //! Sync standbys that take over from a failed owner, one disk at a time or a whole host at once.
 
-use std::{
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
-    thread,
-};
+use std::thread;
 
 use anyhow::Result;
 
+use super::fences::with_attached_guest;
 use crate::{
     Claim,
     faults::{FATAL_FAULTS, Fault},
-    guest,
     record::Command,
     trial::{Trial, host_besides, pick, sleep_ms},
 };
@@ -119,45 +116,15 @@ pub(super) fn promote(trial: &Trial) -> Result<()> {
 /// Attaches the VM's disks to their owner, and fails that host over while the attached guest writes.
 pub(super) fn fail_over(trial: &Trial, disks: &[&str]) -> Result<()> {
     let hosts = trial.hosts_of(disks[0])?;
-    let owner = &hosts[0];
-    let mut uris = Vec::new();
-    for disk in disks {
-        let attachment = trial.insist(&format!("disk attach {disk} --host {owner}"))?;
-        uris.push(attachment.text("nbd_uri").to_owned());
-    }
-    let is_attached = &AtomicBool::new(true);
-    let failover = thread::scope(|scope| {
-        for (disk, uri) in disks.iter().zip(&uris) {
-            for writer in 0..guest::WRITERS {
-                scope.spawn(move || {
-                    while is_attached.load(SeqCst) {
-                        guest::work(trial, disk, writer, (owner, uri), || {
-                            is_attached.load(SeqCst)
-                        });
-                    }
-                });
-            }
-        }
-        let failover = fail_over_attached(trial, disks, &hosts);
-        is_attached.store(false, SeqCst);
-        failover
+    with_attached_guest(trial, disks, &hosts[0], || {
+        let failover = fail_over_attached(trial, disks, &hosts)?;
+        Ok(failover.is_done().then_some(failover.span.end))
     })?;
-    if failover.is_done() {
-        let fences = uris.into_iter().map(|uri| (failover.span.end, uri));
-        trial.record().fences.extend(fences);
-    }
-    // A disk is not detached from a host through which any guest uses it.
-    *trial.closed_host.lock() = Some(owner.clone());
-    for disk in disks {
-        trial.insist(&format!("disk detach {disk} --host {owner}"))?;
-    }
-    *trial.closed_host.lock() = None;
     trial.await_recovery(disks)?;
     reunite(trial, disks)
 }
 
 fn fail_over_attached(trial: &Trial, disks: &[&str], hosts: &[String; 2]) -> Result<Command> {
-    sleep_ms(500..1500);
     let faults = trial.record().faults.len();
     let failover = take_over(
         trial,
@@ -190,8 +157,6 @@ fn fail_over_attached(trial: &Trial, disks: &[&str], hosts: &[String; 2]) -> Res
             )
         });
     }
-    // The old guest gets some time with its host back.
-    sleep_ms(1500..2500);
     Ok(failover)
 }
 

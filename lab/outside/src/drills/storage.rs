@@ -12,7 +12,7 @@ use crate::{
 pub(super) fn round(trial: &Trial, disks: &[&str]) -> Result<()> {
     let [sync_owner, sync_standby] = trial.hosts_of("sync")?;
     let [async_owner, async_standby] = trial.hosts_of("async")?;
-    let victim = pick(&[&sync_owner, &sync_standby, &async_standby]);
+    let victim = pick(&[&sync_owner, &sync_owner, &sync_standby, &async_standby]);
     if *victim == async_owner {
         let to = host_besides(&[victim, &async_standby]);
         trial.insist(&format!("move start async --to {to} --wait"))?;
@@ -24,18 +24,20 @@ pub(super) fn round(trial: &Trial, disks: &[&str]) -> Result<()> {
     trial.await_recovery(disks)?;
 
     trial.replace_device(victim, snapshot.as_ref())?;
-    let others: [&str; 4] = [&sync_owner, &sync_standby, &async_owner, &async_standby];
-    if fastrand::bool() {
-        trial.inflict(
-            pick(&[Fault::Kill, Fault::Pause, Fault::Isolate]),
-            pick(&others),
-        )?;
+    // The host that could contradict the victim is usually silent when the victim returns.
+    let witness = match victim {
+        _ if *victim == sync_owner => &sync_standby,
+        _ if *victim == sync_standby => &sync_owner,
+        _ => &async_owner,
+    };
+    if fastrand::u8(..4) > 0 && witness != victim {
+        trial.inflict(pick(&[Fault::Kill, Fault::Pause, Fault::Isolate]), witness)?;
     }
     if fastrand::u8(..3) == 0 {
         trial.harm_control_plane()?;
     }
     // The victim returns first, and must answer nothing until those who know better are back.
     trial.cluster.node(victim).start()?;
-    sleep_ms(1000..4000);
+    sleep_ms(2000..9000);
     trial.heal()
 }
