@@ -49,7 +49,7 @@ These ran at 8a026bc too:
 | mutants | all four were caught |
 | the simulation, seeds 0 to 49,999 | no violation |
 | fuzzers, five minutes each | nothing, in 201,150 runs of `inbound`, 217,335 of `outbound`, 334,616 of `volume_files` and 15,037,540 of `frames` |
-| [the outside check](../docs/outside-check.md): 7.4 million requests, with TLS and etcd | the five promises held in all six runs. Eleven guests' connections were dropped in two documented cases, and one report was most likely a false alarm |
+| [the outside check](first-outside-check.md): 7.4 million requests, with TLS and etcd | the five promises held in all six runs. Eleven guests' connections were dropped in two documented cases, and one report was most likely a false alarm |
 
 The model's race between a rebuilding and a promotion also holds with a crash (`TIDEWATER_MODEL_DEPTH=1`, 8,189,564 states).
 
