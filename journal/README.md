@@ -143,6 +143,7 @@ An entry describes the code of its day, so its paths and words may have changed 
 | [campaigns](campaigns.md) | every long torture run and what it reported; which checks catch which mutants; the handoff's pause |
 | [outside-check](outside-check.md) | a check from the documents alone, in drills that aim their faults; what the mutants showed it to miss |
 | [first-outside-check](first-outside-check.md) | the earlier check from outside, and its twelve findings |
+| [earlier-performance](earlier-performance.md) | the benchmarks of earlier versions |
 | [earlier-runs](earlier-runs.md) | the long runs from before roll calls and direct I/O |
 | [bugs](bugs.md) | the bugs that the checks found, and the cases in which a check was wrong |
 

@@ -7,7 +7,7 @@ Date: 2027-01-05. Status: in force. It replaces the choices of cached or direct 
 The page cache helps only a disk that fits in it. On a disk ten times the memory, nearly every random write is a request of its own
 all the same, and only the costs remain. Those were gigabytes of dirty pages in memory that belongs to VMs, stalls that no meter saw, sectors that
 could tear during write-back, and some 900 lines that guessed at a queue which the kernel hides. A flush of a tracked disk also waited for two
-syncs in series. [docs/performance.md](../docs/performance.md) has the figures before and after.
+syncs in series. [earlier-performance](earlier-performance.md) has the figures before and after.
 
 ## The decision
 
