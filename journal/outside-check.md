@@ -29,5 +29,6 @@ The first drills passed at once, which showed little. Builds with flaws from `la
 ## Where the check itself was wrong
 
 - It expected `disk detach` to succeed while its own unattached guests used the disk through that host. The manual says that this is refused. Those guests now leave first.
-- It called `seeding` a breach after a promotion over a dead owner, in a drill that promotes only now and then. That owner's copy must be seeded. The excuse now lasts from a
-  promotion to the next recovery, and the drills of promotions and failovers, which had been exempt as a whole, are held to the same rule.
+- It called `seeding` a breach after a promotion over a dead owner, in a drill that promotes only now and then. That owner's copy must be seeded. A first correction excused everything from a
+  promotion to the next recovery, which a second reader found too wide. The excuse now covers only the former owner, and only until its first point. The drills of promotions and failovers,
+  which had been exempt as a whole, are held to the same rule.

@@ -59,8 +59,8 @@ pub(super) fn check_writers(record: &Record, verdict: &mut Verdict) {
     }
 }
 
-/// Checks that a disk whose standby has had a point is never shown without one. After a promotion, the
-/// failed owner may have to be seeded until the cluster has recovered.
+/// Checks that a disk whose standby has had a point is never shown without one. The one exception is an
+/// owner that a promotion has just replaced, which may be seeded until it has its first point.
 pub(super) fn check_protection(record: &Record, verdict: &mut Verdict) {
     let has_point =
         |disk: &Disk| (disk.standby.as_ref()).is_some_and(|it| it.state != StandbyState::Seeding);
@@ -68,17 +68,23 @@ pub(super) fn check_protection(record: &Record, verdict: &mut Verdict) {
         .iter()
         .filter(|_| !record.destroys_standbys)
     {
-        let Some((first, _)) = views.iter().find(|(_, view)| has_point(view)) else {
-            continue;
-        };
-        for (span, view) in views.iter().filter(|(span, _)| span.start > first.end) {
-            let calm = record.last_recovery(span.start);
-            let was_promoted = record
-                .promotions()
-                .any(|it| it.start < span.end && it.end > calm);
+        let mut protected = Vec::from_iter(views.iter().filter(|(_, view)| has_point(view)));
+        protected.sort_by(|a, b| a.0.end.total_cmp(&b.0.end));
+        for (span, view) in views {
+            let earlier = protected.partition_point(|(it, _)| it.end < span.start);
+            let Some((_, last_protected)) = protected[..earlier].last() else {
+                continue;
+            };
+            let former_owner = &last_protected.owner;
+            let is_former_owner = view.owner != *former_owner
+                && (view.standby.as_ref()).is_some_and(|it| it.host == *former_owner);
+            let was_promoted = || {
+                let calm = record.last_recovery(span.start);
+                (record.promotions()).any(|it| it.start < span.end && it.end > calm)
+            };
             verdict.test(
                 Claim::StandbyKeepsItsPoint,
-                has_point(view) || was_promoted,
+                has_point(view) || (is_former_owner && was_promoted()),
                 || format!("{name} had {:?} at {span:?}", view.standby),
             );
         }

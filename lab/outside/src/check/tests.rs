@@ -5,7 +5,7 @@ use serde_json::json;
 use crate::{
     Claim::{self, *},
     Record, check,
-    record::{Action, Answer, Bitmap, Connection, Floor, Image, Request, Span},
+    record::{Action, Answer, Bitmap, Command, Connection, Floor, Image, Request, Span},
     sector::Stamp,
 };
 
@@ -229,6 +229,38 @@ fn no_guest_outlasts_a_fence_or_a_safe_host() {
         write_after(0),
         [FencedGuestCannotWrite, SafeHostCanBePoweredOff]
     );
+}
+
+#[test]
+fn only_a_promotions_former_owner_is_seeded_and_only_once() {
+    // Ash owns the disk until birch is asked to take it. Each view then names an owner and a standby.
+    let show = |views: &[(&str, Option<(&str, &str)>)]| {
+        broken(|story| {
+            let command = Command {
+                line: "standby promote db".into(),
+                span: story.tick(),
+                code: None,
+                output: json!(null),
+                message: String::new(),
+            };
+            story.record.commands.push(command);
+            for (owner, standby) in [("ash", Some(("birch", "current")))].iter().chain(views) {
+                let standby = standby.map(|(host, state)| {
+                    json!({"host": host, "mode": "sync", "state": state, "lag_seconds": 0})
+                });
+                let disk = json!({"name": "db", "size_bytes": 0, "owner": owner, "attach_uri": "",
+                    "epoch": if *owner == "ash" { 1 } else { 2 }, "copies": [], "standby": standby});
+                let view = (story.tick(), serde_json::from_value(disk).unwrap());
+                story.record.views.push(view);
+            }
+        })
+        .contains(&StandbyKeepsItsPoint)
+    };
+    let [seeding, current] = ["seeding", "current"].map(|state| ("birch", Some(("ash", state))));
+    assert!(!show(&[seeding, seeding, current]));
+    assert!(show(&[seeding, current, seeding]));
+    assert!(show(&[("ash", Some(("birch", "seeding")))]));
+    assert!(show(&[("birch", None)]));
 }
 
 #[test]
