@@ -70,5 +70,7 @@ Torture does not destroy or roll back storage under VMs, and promotes none of th
   copies before it has opened them, and the controller read the empty field as "no common point". It then showed the time since the leader's election, as it does for a first seeding.
   The missing rule was that what has not been reported is unknown. "No common point" and "first seeding" now each need evidence. Replacements also took over on the owner's word, before
   their own host had reported the point. Letting the newer of the two reports decide would have needed more state, so the change-over now waits for both, which costs one report.
+- **A cut from before a disk grew was shown with the new size.** Seed 67730 of the simulation showed it. Growth usually leaves new blocks to copy, and that drops any cut that is waiting.
+  A disk that grew within its last block left none. Growth now drops the waiting cuts itself.
 - **The model's first property was too strong.** It said that the newest cut in all the lists never goes back. A standby can pin a cut just as another releases it, so that it is in all the
   lists for a moment. Readers and the owner learn of a common point only under the group's lock, and the property now speaks of those.

@@ -53,6 +53,13 @@ fn incremental_backups_restore_the_disk_through_random_faults() {
     seeds(0..1500, explore_backups);
 }
 
+/// In this history a disk grows by less than a block while a cut waits to be sent.
+#[test]
+fn a_cut_from_before_a_disk_grew_is_not_shown_with_the_new_size() {
+    fastrand::seed(67730);
+    explore_common_points();
+}
+
 #[test]
 fn the_standbys_of_a_vm_keep_a_point_in_common() {
     let (histories, images) = (AtomicU64::new(0), AtomicU64::new(0));

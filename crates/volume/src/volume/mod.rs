@@ -460,14 +460,14 @@ impl Volume {
         self.image.lengthen(size_bytes)?;
         self.replica.grow(size_bytes, || {
             self.state.update(|state| state.size_bytes = size_bytes)?;
-            for peer_tracker in self
-                .tracker()
-                .iter()
-                .flat_map(|tracker| tracker.peer_trackers())
-            {
+            let peer_trackers = (self.tracker()).map_or(Vec::new(), |it| it.peer_trackers());
+            for peer_tracker in &peer_trackers {
                 peer_tracker.backlog().grow(block_count(size_bytes));
             }
             self.image.grow(size_bytes);
+            for peer_tracker in &peer_trackers {
+                peer_tracker.backlog().drop_cuts();
+            }
             Ok(())
         })
     }

@@ -29,6 +29,16 @@ impl Backlog {
         self.mirror_queue.as_mut()?.take_cut()
     }
 
+    /// Drops every cut that has not been sent. Call this once the disk has grown, because the standby
+    /// would show such a cut with a size that the disk did not have then.
+    pub(crate) fn drop_cuts(&mut self) {
+        self.receive_cut();
+        self.next_cut = None;
+        if let Some(queue) = &mut self.mirror_queue {
+            queue.take_cut();
+        }
+    }
+
     /// Looks for a new cut. Call this after taking writes from the pipeline and before queueing them,
     /// so that no cut among them is overlooked.
     pub(super) fn receive_cut(&mut self) {
