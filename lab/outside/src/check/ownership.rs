@@ -70,6 +70,8 @@ pub(super) fn check_protection(record: &Record, verdict: &mut Verdict) {
     {
         let mut protected = Vec::from_iter(views.iter().filter(|(_, view)| has_point(view)));
         protected.sort_by(|a, b| a.0.end.total_cmp(&b.0.end));
+        // A slow reply may show an older epoch than one that came before it.
+        protected.dedup_by(|later, earlier| later.1.epoch < earlier.1.epoch);
         for (span, view) in views {
             let earlier = protected.partition_point(|(it, _)| it.end < span.start);
             let Some((_, last_protected)) = protected[..earlier].last() else {
