@@ -32,3 +32,5 @@ The first drills passed at once, which showed little. Builds with flaws from `la
 - It called `seeding` a breach after a promotion over a dead owner, in a drill that promotes only now and then. That owner's copy must be seeded. A first correction excused everything from a
   promotion to the next recovery, which a second reader found too wide. The excuse now covers only the former owner, and only until its first point. The drills of promotions and failovers,
   which had been exempt as a whole, are held to the same rule.
+- That stricter rule then failed a run of `failovers`. One disk of a protected VM was shown as `seeding` for 50 ms during the failover, just before its own promotion.
+  [The manual](../docs/protected-vms.md) says that a VM has no common point from its first disk's promotion on, so the rule was wrong. It now allows that, but only while a failover that succeeds is running.

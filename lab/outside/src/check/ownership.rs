@@ -59,8 +59,9 @@ pub(super) fn check_writers(record: &Record, verdict: &mut Verdict) {
     }
 }
 
-/// Checks that a disk whose standby has had a point is never shown without one. The one exception is an
-/// owner that a promotion has just replaced, which may be seeded until it has its first point.
+/// Checks that a disk whose standby has had a point is never shown without one. There are two exceptions.
+/// An owner that a promotion has just replaced may be seeded until it has its first point, and a VM has no
+/// common point while a failover takes its disks.
 pub(super) fn check_protection(record: &Record, verdict: &mut Verdict) {
     let has_point =
         |disk: &Disk| (disk.standby.as_ref()).is_some_and(|it| it.state != StandbyState::Seeding);
@@ -86,11 +87,27 @@ pub(super) fn check_protection(record: &Record, verdict: &mut Verdict) {
             };
             verdict.test(
                 Claim::StandbyKeepsItsPoint,
-                has_point(view) || (is_former_owner && was_promoted()),
+                has_point(view)
+                    || (is_former_owner && was_promoted())
+                    || is_failing_over_with_its_vm(record, *span, view),
                 || format!("{name} had {:?} at {span:?}", view.standby),
             );
         }
     }
+}
+
+/// Returns whether `view` shows the standby of a VM that is protected as a unit, during a failover of the
+/// disk's owner that went on to succeed.
+fn is_failing_over_with_its_vm(record: &Record, span: Span, view: &Disk) -> bool {
+    let succeeded = |words: [&str; 3]| {
+        let commands = record.commands.iter().filter(|it| it.is_done());
+        Vec::from_iter(commands.filter(|it| it.line.split(' ').take(3).eq(words)))
+    };
+    let vm = view.other.get("vm").and_then(|vm| vm.as_str());
+    view.standby.is_some()
+        && vm.is_some_and(|vm| !succeeded(["vm", "protect", vm]).is_empty())
+        && (succeeded(["failover", "--host", &view.owner]).iter())
+            .any(|it| it.span.start < span.end && span.start < it.span.end)
 }
 
 /// Checks that no move has failed, and that none has changed after it had ended.

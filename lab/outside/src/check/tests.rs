@@ -264,6 +264,39 @@ fn only_a_promotions_former_owner_is_seeded_and_only_once() {
 }
 
 #[test]
+fn a_protected_vm_loses_its_point_only_during_a_failover_that_succeeds() {
+    let show = |protection: &str, code: i32, failover_end: f64| {
+        broken(|story| {
+            for (line, code) in [(protection, 0), ("failover --host ash --wait", code)] {
+                story.record.commands.push(Command {
+                    line: line.into(),
+                    span: Span {
+                        start: 0.0,
+                        end: failover_end,
+                    },
+                    code: Some(code),
+                    output: json!(null),
+                    message: String::new(),
+                });
+            }
+            for state in ["current", "seeding"] {
+                let standby =
+                    json!({"host": "birch", "mode": "sync", "state": state, "lag_seconds": 0});
+                let disk = json!({"name": "db", "vm": "web", "size_bytes": 0, "owner": "ash",
+                    "attach_uri": "", "epoch": 1, "copies": [], "standby": standby});
+                let view = (story.tick(), serde_json::from_value(disk).unwrap());
+                story.record.views.push(view);
+            }
+        })
+        .contains(&StandbyKeepsItsPoint)
+    };
+    assert!(!show("vm protect web", 0, 9.0));
+    assert!(show("vm protect web", 0, 0.5));
+    assert!(show("vm protect web", 1, 9.0));
+    assert!(show("standby add db", 0, 9.0));
+}
+
+#[test]
 fn a_move_keeps_its_ending_and_does_not_fail() {
     let show = |states: &[&str]| {
         broken(|story| {
