@@ -33,4 +33,4 @@ The first drills passed at once, which showed little. Builds with flaws from `la
   promotion to the next recovery, which a second reader found too wide. The excuse now covers only the former owner, and only until its first point. The drills of promotions and failovers,
   which had been exempt as a whole, are held to the same rule.
 - That stricter rule then failed a run of `failovers`. One disk of a protected VM was shown as `seeding` for 50 ms during the failover, just before its own promotion.
-  [The manual](../docs/protected-vms.md) says that a VM has no common point from its first disk's promotion on, so the rule was wrong. It now allows that, but only while a failover that succeeds is running.
+  [The manual](../docs/protected-vms.md) says that a VM has no common point from its first disk's promotion on, so the rule was wrong. It now allows that, but only once a failover that goes on to succeed has promoted another of its disks.

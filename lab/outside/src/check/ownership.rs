@@ -96,18 +96,31 @@ pub(super) fn check_protection(record: &Record, verdict: &mut Verdict) {
     }
 }
 
-/// Returns whether `view` shows the standby of a VM that is protected as a unit, during a failover of the
-/// disk's owner that went on to succeed.
+/// Returns whether `view` shows the standby of a VM that is protected as a unit, while a failover that went
+/// on to succeed had already given another of the VM's disks to that standby's host.
 fn is_failing_over_with_its_vm(record: &Record, span: Span, view: &Disk) -> bool {
     let succeeded = |words: [&str; 3]| {
         let commands = record.commands.iter().filter(|it| it.is_done());
         Vec::from_iter(commands.filter(|it| it.line.split(' ').take(3).eq(words)))
     };
     let vm = view.other.get("vm").and_then(|vm| vm.as_str());
-    view.standby.is_some()
-        && vm.is_some_and(|vm| !succeeded(["vm", "protect", vm]).is_empty())
-        && (succeeded(["failover", "--host", &view.owner]).iter())
-            .any(|it| it.span.start < span.end && span.start < it.span.end)
+    let (Some(vm), Some(standby)) = (vm, &view.standby) else {
+        return false;
+    };
+    let is_promoted_sibling = |other: &Disk| {
+        other.name != view.name
+            && other.other.get("vm").is_some_and(|it| it == vm)
+            && other.owner == standby.host
+    };
+    let has_begun = |failover: &&Command| {
+        let mut views = record.views.iter();
+        span.start < failover.span.end
+            && views.any(|(seen, other)| {
+                failover.span.start < seen.end && seen.end <= span.end && is_promoted_sibling(other)
+            })
+    };
+    (succeeded(["vm", "protect", vm]).iter()).any(|it| it.span.end < span.start)
+        && (succeeded(["failover", "--host", &view.owner]).iter()).any(has_begun)
 }
 
 /// Checks that no move has failed, and that none has changed after it had ended.

@@ -264,25 +264,30 @@ fn only_a_promotions_former_owner_is_seeded_and_only_once() {
 }
 
 #[test]
-fn a_protected_vm_loses_its_point_only_during_a_failover_that_succeeds() {
-    let show = |protection: &str, code: i32, failover_end: f64| {
+fn a_protected_vm_loses_its_point_only_once_a_failover_has_promoted_one_of_its_disks() {
+    // The arguments say when the two commands ended, how the failover exited, and who owns `log`.
+    let show = |protected: f64, failed_over: f64, code: i32, log_owner: &str| {
         broken(|story| {
-            for (line, code) in [(protection, 0), ("failover --host ash --wait", code)] {
+            for (line, end, code) in [
+                ("vm protect web", protected, 0),
+                ("failover --host ash --wait", failed_over, code),
+            ] {
                 story.record.commands.push(Command {
                     line: line.into(),
-                    span: Span {
-                        start: 0.0,
-                        end: failover_end,
-                    },
+                    span: Span { start: 0.0, end },
                     code: Some(code),
                     output: json!(null),
                     message: String::new(),
                 });
             }
-            for state in ["current", "seeding"] {
+            for (name, owner, state) in [
+                ("db", "ash", "current"),
+                ("log", log_owner, "seeding"),
+                ("db", "ash", "seeding"),
+            ] {
                 let standby =
                     json!({"host": "birch", "mode": "sync", "state": state, "lag_seconds": 0});
-                let disk = json!({"name": "db", "vm": "web", "size_bytes": 0, "owner": "ash",
+                let disk = json!({"name": name, "vm": "web", "size_bytes": 0, "owner": owner,
                     "attach_uri": "", "epoch": 1, "copies": [], "standby": standby});
                 let view = (story.tick(), serde_json::from_value(disk).unwrap());
                 story.record.views.push(view);
@@ -290,10 +295,11 @@ fn a_protected_vm_loses_its_point_only_during_a_failover_that_succeeds() {
         })
         .contains(&StandbyKeepsItsPoint)
     };
-    assert!(!show("vm protect web", 0, 9.0));
-    assert!(show("vm protect web", 0, 0.5));
-    assert!(show("vm protect web", 1, 9.0));
-    assert!(show("standby add db", 0, 9.0));
+    assert!(!show(0.0, 9.0, 0, "birch"));
+    assert!(show(9.0, 9.0, 0, "birch"));
+    assert!(show(0.0, 0.5, 0, "birch"));
+    assert!(show(0.0, 9.0, 1, "birch"));
+    assert!(show(0.0, 9.0, 0, "ash"));
 }
 
 #[test]
