@@ -6,7 +6,7 @@ use tidewater_rig::{Disk, Move, MoveState, StandbyState};
 
 use crate::{
     Claim, Record, Verdict,
-    record::{Request, Span},
+    record::{Command, Request, Span},
 };
 
 fn views_by_disk(record: &Record) -> BTreeMap<&str, Vec<(Span, &Disk)>> {
