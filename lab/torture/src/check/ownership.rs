@@ -87,24 +87,6 @@ impl<'a> Owners<'a> {
         }) {
             return true;
         }
-        // Between two views, the owner may have exchanged roles with its standby and then been
-        // replaced.
-        if let Some(Seen {
-            span: shown,
-            value: before,
-        }) = self.before(opening)
-            && before.owner == connection.host
-            && let Some(standby) = &before.standby
-            && self.may_be(&standby.host, opening)
-        {
-            let between = Span {
-                start: shown.start,
-                end: opening.end,
-            };
-            if handoffs.may_have_exchanged(between, &before.owner, &standby.host) {
-                return true;
-            }
-        }
         // One evacuation may have sent the standby there, and another sent it on. It takes a stale
         // copy's bytes for its seed, and leaves none behind.
         if let Some(Seen {
@@ -139,37 +121,47 @@ impl<'a> Owners<'a> {
             .rev()
             .filter(|view| view.span.start <= after.span.end)
         {
-            let role = view.value.copy_on(&connection.host).map(|copy| copy.role);
-            let is_named = view
-                .value
-                .standby
-                .as_ref()
-                .is_some_and(|standby| standby.host == connection.host);
-            if is_named || role == Some(CopyRole::Standby) {
+            if standby_hosts(&view.value).any(|host| host == connection.host) {
                 return true;
             } else if view.value.owner == connection.host && view.span.end < opening.start {
-                // A standby that has been replaced serves its point until its host hears of that.
-                let is_listed = |view: &Seen<Disk>| view.value.copy_on(&connection.host).is_some();
-                return !self.before(opening).is_some_and(is_listed)
-                    && self.was_exchanged(view, opening, handoffs);
+                return self.may_have_become_standby(view, opening, handoffs);
             }
         }
         false
     }
 
-    /// Whether the owner in `view` had exchanged roles with its standby by the next view, and that
-    /// view came before `opening`.
-    fn was_exchanged(&self, view: &Seen<Disk>, opening: Span, handoffs: &Handoffs) -> bool {
-        let Some((standby, next)) = view.value.standby.as_ref().zip(self.after(view.span)) else {
+    /// Whether the owner in `owned`, the last view that shows it as such, may serve a standby's
+    /// point during `opening`.
+    ///
+    /// An owner becomes the standby by handing the disk to a standby. No view need show that, since
+    /// it may be replaced at once, and it then serves its point until its host hears of that.
+    fn may_have_become_standby(
+        &self,
+        owned: &Seen<Disk>,
+        opening: Span,
+        handoffs: &Handoffs,
+    ) -> bool {
+        let host = &owned.value.owner;
+        let may_have_exchanged = |view: &Seen<Disk>, end, standby: &str| {
+            let between = Span { end, ..view.span };
+            handoffs.may_have_exchanged(between, host, standby)
+        };
+        let Some(last) = self.before(opening) else {
             return false;
         };
-        let between = Span {
-            start: view.span.start,
-            end: next.span.end,
-        };
-        next.span.end < opening.start
-            && next.value.owner == standby.host
-            && handoffs.may_have_exchanged(between, &view.value.owner, &standby.host)
+        if last.value.owner == *host {
+            return standby_hosts(&last.value).any(|standby| {
+                self.may_be(standby, opening) && may_have_exchanged(last, opening.end, standby)
+            });
+        }
+        // The handoff has been shown, so its destination is known. A copy that is still listed is
+        // listed as something other than a standby.
+        last.value.copy_on(host).is_none()
+            && self.after(owned.span).is_some_and(|next| {
+                next.span.end < opening.start
+                    && standby_hosts(&owned.value).any(|standby| standby == next.value.owner)
+                    && may_have_exchanged(owned, next.span.end, &next.value.owner)
+            })
     }
 
     pub(super) fn describe(&self, span: Span) -> String {
@@ -177,6 +169,14 @@ impl<'a> Owners<'a> {
             .map(|view| view.map(|view| (view.value.epoch, &view.value.owner, view.span)));
         format!("the epoch and owner before were {before:?}, and after {after:?}")
     }
+}
+
+/// The hosts on which `disk` has a standby. There are two while the standby is being moved, and the
+/// new one may take the old one's place before the next view.
+fn standby_hosts(disk: &Disk) -> impl Iterator<Item = &str> {
+    let named = disk.standby.iter().map(|standby| &*standby.host);
+    let listed = (disk.copies.iter()).filter(|copy| copy.role == CopyRole::Standby);
+    named.chain(listed.map(|copy| &*copy.host))
 }
 
 pub(super) fn check(

@@ -166,6 +166,32 @@ fn a_former_owner_that_was_the_standby_between_two_views_may_still_serve_its_poi
 }
 
 #[test]
+fn a_handoff_to_the_standbys_replacement_also_makes_a_standby_of_the_owner() {
+    let read_ash = |role_on_birch, to, is_handoff_shown| {
+        breaches(|scenario| {
+            scenario.with_copy("birch", role_on_birch);
+            scenario.show_move_to(to, "copying", None);
+            scenario.show_move_to(to, "completed", None);
+            if is_handoff_shown {
+                scenario.show(2, to, 0.0);
+            }
+            scenario.read_afresh("ash", Frozen, &[Zero]);
+            scenario.show(2, to, 0.0);
+        })
+    };
+    for is_shown in [false, true] {
+        assert_eq!(read_ash("standby", "birch", is_shown), []);
+        for (role, to) in [
+            ("standby", "dogwood"),
+            ("incoming", "birch"),
+            ("stale", "birch"),
+        ] {
+            assert_eq!(read_ash(role, to, is_shown), [StaleCopyRead]);
+        }
+    }
+}
+
+#[test]
 fn an_unseen_epoch_makes_a_standby_of_the_owner_only_after_a_promotion_or_a_move_to_the_standby() {
     let read_ash = |before: fn(&mut Scenario), after: fn(&mut Scenario)| {
         breaches(|scenario| {
