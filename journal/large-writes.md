@@ -50,6 +50,21 @@ The last row is still slow, because one write takes 3.4 s on that link and each 
 - **Counting the image's extents again** to correct the estimate. That takes seconds on a fragmented image of 2 TB. The estimate instead rises
   by the smaller of two cheap figures: the growth of the file, and what the guest wrote ahead of the pass.
 
+## The same starvation of a new standby, found on 2027-01-05
+
+The outside check saw an async standby of 32 MiB that was still seeding after 30 s, with no fault at all. Its guest wrote about 23 MB/s over an uplink
+of 18.75 MB/s, and new disks were being made from the same disk. Those copies rank first, so they took the whole eighth that the link guarantees to copying:
+the first needed 13 s for about 29 MB. Meanwhile the standby's stream sent 15 MB/s of writes, and what it had left to copy rose from 21 to 23 MB.
+
+Only a converging move saved up its share. The missing rule is that every stream which goes on mirroring on a full link must also copy, so standbys now save
+up their share too, unless they are in the background. The share is paid for in the class of the stream's writes, so the first-ranked copy keeps its eighth.
+Ranking standbys first would only have starved the other copies instead.
+
+The drill's first seeding was repeated with its fastest guest and without compression, for which a busy host has no CPU time. It missed the 30 s in 3 of 5 runs
+before the change, and in 2 of 25 after it. **Those two misses are not fixed.** Their first passes ended, but the guest wrote 13 to 24 MB/s while the stream
+carried 6 to 17 MB/s, and dirty blocks reappeared before a point had arrived. The likely cause is that each round takes the whole mirror queue, so rounds grow until
+the queue overflows. An async standby never slows its guest, so it may stay without a point for as long as the guest outruns the link.
+
 ## The trip back to an imported image
 
 A disk that returns to the host where it was imported takes unchanged blocks from the operator's image. The new copy knew of that image

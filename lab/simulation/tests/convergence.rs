@@ -1,4 +1,5 @@
-//! Checks when a move begins to apply backpressure, and that it makes progress once it does.
+//! Checks when a move begins to apply backpressure, and that a move or a new standby makes progress
+//! however much its guest writes.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -36,6 +37,15 @@ fn write(volume: &Arc<Volume>, bytes: ByteRange) {
 
 impl Move {
     fn of(size_bytes: u64, data: ByteRange) -> Self {
+        Self::open(size_bytes, data, false)
+    }
+
+    /// Makes the same stream, but to a new standby.
+    fn to_standby(size_bytes: u64, data: ByteRange) -> Self {
+        Self::open(size_bytes, data, true)
+    }
+
+    fn open(size_bytes: u64, data: ByteRange, is_standby: bool) -> Self {
         let copy = |id| {
             let identity = new_identity(CopyId(id));
             Arc::new(Volume::create(Arc::new(Disk::default()), &identity, size_bytes).unwrap())
@@ -44,7 +54,7 @@ impl Move {
         write(&source, data);
         let now = Instant::now();
         let (_, hello) = Inbound::open(&copy(2), 0).unwrap();
-        let outbound = Outbound::open(&source, CopyId(2), false, &hello, now).unwrap();
+        let outbound = Outbound::open(&source, CopyId(2), is_standby, &hello, now).unwrap();
         let allowance = SendAllowance {
             frame_bytes: FRAME_BYTES,
             may_copy: true,
@@ -140,6 +150,22 @@ fn copying_keeps_its_share_though_the_link_is_never_free_when_a_write_is_planned
         job.exchange();
     }
     assert_eq!(job.outbound.bytes_remaining(), 0);
+}
+
+#[test]
+fn a_standby_is_seeded_though_another_copy_takes_all_the_tokens_for_copying() {
+    let mut job = Move::to_standby(4 * MIB, 0..4 * MIB);
+    while job.outbound.bytes_remaining() > 3 * MIB {
+        job.exchange();
+    }
+    job.allowance.may_copy = false;
+    // A seventh of these writes is more than the whole disk.
+    for _ in 0..32 {
+        write(&job.source, 0..MIB);
+        job.exchange_after(Duration::from_millis(200));
+    }
+    assert_eq!(job.outbound.bytes_remaining(), 0);
+    assert!(job.outbound.is_caught_up());
 }
 
 #[test]

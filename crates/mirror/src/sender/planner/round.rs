@@ -187,10 +187,10 @@ impl Outbound {
         // However much the guest writes, copying gets a share of the stream.
         let share = queued_write_bytes / BULK_GUARANTEE;
         let mut wanted = copy_bytes.map_or(0, |bytes| bytes.max(share));
-        if self.convergence.mode() == Mode::Converging && backlog.has_blocks_to_copy() {
-            // A guest under backpressure keeps the link full, so there may never be tokens and room
-            // in flight at the same moment. The share is therefore saved up, and used without
-            // waiting for tokens (`journal/large-writes.md`).
+        if self.always_mirrors(allowance) && backlog.has_blocks_to_copy() {
+            // The guest's writes may keep the link full, and an earlier copy may take all the tokens
+            // that are guaranteed to copying. The share is therefore saved up, and used without
+            // waiting for those tokens (`journal/large-writes.md`).
             self.copy_share_bytes = COPY_SHARE_BYTES_MAX.min(self.copy_share_bytes + share);
             if !is_forced && self.checkpoints.may_copy() {
                 wanted = wanted
@@ -224,6 +224,13 @@ impl Outbound {
         }
         self.plan_checkpoint(backlog, now, is_forced && !self.is_prepared());
         Ok(())
+    }
+
+    /// Returns whether the stream goes on mirroring however full its link is, and must advance all
+    /// the same.
+    fn always_mirrors(&self, allowance: &SendAllowance) -> bool {
+        let is_foreground_standby = self.standby.is_some() && !allowance.is_background;
+        is_foreground_standby || self.convergence.mode() == Mode::Converging
     }
 
     /// Announces the owner's position, if it has changed and no recovery point will carry it.
