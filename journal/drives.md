@@ -26,6 +26,10 @@ creates the disk anew while some copy of it is unreadable.
 The index can be lost too. So while any drive is missing, a copy that a record names and the host cannot find is unreadable as well, and a replica that a controller has seen
 with data is not made again. The controller applies the same rule itself, because a host is not shown the records that are being settled.
 
+A drive can also hang after it has been attached, while its copies are being opened. The first report used to wait for every copy, so the host stayed silent and none of its disks
+started. A test found this when its fault happened to begin a moment early. A host with several drives now waits at most 10 s, and then reports the remaining copies as still being opened.
+Only their own disks wait for them. A host with only `--data` still waits for all of its copies.
+
 ## How a drive is known to be missing
 
 Each drive has a label with the host's name, the drive's id, and a list of all the host's drives. The registry has that list too. Lists are only merged, and retirement is final, so no

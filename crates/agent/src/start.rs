@@ -163,11 +163,7 @@ pub async fn run(
     services.spawn(async move { client.keep_spread().await });
     services.spawn(orders::follow(Arc::clone(&host), revocations));
     let reporting = async {
-        // A roll call assumes that a report lists every copy on the host, so the first
-        // report waits until all of them have been opened.
-        for disk in opening {
-            disk.opened.cancelled().await;
-        }
+        drive_watch::await_opened(&host.context, &opening).await;
         report::keep_reporting(Arc::clone(&host), registration).await
     };
     let result = tokio::select! {

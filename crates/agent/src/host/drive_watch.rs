@@ -13,6 +13,7 @@ use tidewater_volume::storage::{LocalDirectory, RESERVE_FILE};
 use tidewater_volume::{Identity, unblock};
 use tokio::time::{sleep, timeout};
 
+use super::disk::Disk;
 use super::{Host, reserve};
 use crate::context::Context;
 use crate::drives::Drive;
@@ -53,6 +54,20 @@ pub(crate) async fn attach_all(context: &Arc<Context>) -> io::Result<Vec<Identit
     }
     found.extend(context.drives.copies_on_missing_drives());
     Ok(found)
+}
+
+/// Waits for the copies that were found at start-up to be opened, so that the first report describes them.
+///
+/// A host with several drives waits only for a limited time, because one drive that hangs would keep it
+/// silent, and so stop the disks on the others. A copy that is still being opened is then reported as
+/// unreadable, and only the roll call of its own disk waits for it.
+pub(crate) async fn await_opened(context: &Context, disks: &[Arc<Disk>]) {
+    let opened = join_all(disks.iter().map(|disk| disk.opened.cancelled()));
+    if context.drives.list().in_use.is_empty() {
+        opened.await;
+    } else if timeout(HUNG_AFTER, opened).await.is_err() {
+        tracing::warn!("some copies are still being opened; the other disks start without them");
+    }
 }
 
 /// Watches one path for as long as the agent runs.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
@@ -89,6 +90,29 @@ fn the_disks_on_another_drive_start_while_those_on_the_hung_one_cannot() -> Resu
             MIB,
         )?;
         write_mark(cluster, "new", "ash", 2)
+    })
+}
+
+/// The drive is slow at first, so that it can be made to hang after it has been attached and before
+/// all of its copies are open. The controller restarts too, so that every disk needs the host's report.
+#[test]
+fn the_disks_on_another_drive_start_while_those_on_the_hung_one_are_being_opened() -> Result<()> {
+    with_disks(|cluster, drive| {
+        let (ash, controller) = (cluster.node("ash"), cluster.node("controller-0"));
+        controller.kill();
+        ash.kill();
+        let slow = DeviceFault::Slow(Operation::Flush, Duration::from_millis(100));
+        ash.set_import_volume_fault(Some(slow))?;
+        restart_with(cluster, "ash", &[drive])?;
+        wait_until("the slow drive's copies to begin opening", TIMEOUT, || {
+            Ok(count_open_states(ash)? > ON_SOUND_DRIVE.len())
+        })?;
+        hang_drive(cluster)?;
+        controller.start()?;
+        (ON_SOUND_DRIVE.iter()).try_for_each(|disk| write_mark(cluster, disk, "ash", 2))?;
+
+        ash.set_import_volume_fault(None)?;
+        (ON_HUNG_DRIVE.iter()).try_for_each(|disk| write_mark(cluster, disk, "ash", 2))
     })
 }
 
