@@ -57,3 +57,13 @@ the disk's present owner. A prepared move could keep a standby from returning fo
 
 `lab/acceptance/tests/acceptance/returns.rs` has a story for most of the cases above, and counts how many records were used. The simulation returns copies at random
 under power cuts, and torture returns evacuations under all its faults. `tidewater-bench return` measures the time and the bytes read.
+
+## An evacuation ended while guests still waited for a replaced standby
+
+The test that patches the rack of the only controller once left a guest's write unanswered. The logs show a sync standby being replaced, the
+evacuation ending 28 ms later, and the controller stopping 25 ms after that. The owner had not won the new epoch that releases its guests from the
+old standby, and could not win it without a controller. It was probably still in the 100 ms pause that followed its in-sync mark.
+
+An owner now reports the standby that its guests wait for. While that is a retired copy, the copy's host is not safe to power off, and its evacuation
+does not end. Shortening the pause would only have narrowed the race. Waiting for the new standby's in-sync mark would have made one host's safety
+depend on the health of another.

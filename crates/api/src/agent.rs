@@ -226,6 +226,11 @@ pub struct CopyReport {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub common_point_taken_at: Option<u64>,
+    /// For an owner: the sync standby that its guests wait for, or may begin to wait for. It can be
+    /// one that the record has retired, because the owner needs a new epoch to stop waiting.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub awaited_standby: Option<CopyId>,
     /// The epoch since which the disk has lost no writes, as the record had it when this copy last
     /// opened. Only a restored registry needs to be told.
     pub no_loss_since: Option<Epoch>,

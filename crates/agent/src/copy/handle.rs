@@ -76,6 +76,8 @@ pub(super) struct CopyStatus {
     pub backups: Vec<BackupId>,
     /// Whether the copy has stopped serving for good, and has yet to store its final checkpoint.
     pub is_retiring: bool,
+    /// The sync standby that guests wait for, or may begin to wait for.
+    pub awaited_standby: Option<CopyId>,
 }
 
 /// What a replica has received from its owner's streams.

@@ -72,6 +72,7 @@ impl LocalCopy {
             bytes_received: point.map_or(self.received.borrow().bytes, |_| 0),
             point_taken_at: point.map(|point| point.taken_at),
             common_point_taken_at: self.common_point_taken_at(),
+            awaited_standby: status.awaited_standby,
             no_loss_since: match status.local_role {
                 LocalRole::Owner { no_loss_since } => Some(no_loss_since),
                 _ => None,

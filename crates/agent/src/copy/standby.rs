@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ownership::{
-    CopyId, EnrollmentEvent, EnrollmentOperation, FailoverEvent, FailoverOperation, Position,
+    CopyId, EnrollmentEvent, EnrollmentOperation, FailoverEvent, FailoverOperation, Mode, Position,
 };
 use tidewater_volume::unblock;
 use tokio::time::{sleep, timeout};
@@ -42,6 +42,20 @@ impl CopyTask {
                     EnrollmentEvent::Finished
                 }
             }
+        });
+    }
+
+    /// Publishes which standby guests wait for. If they wait for none, it is the sync standby of the
+    /// record that this task acts on, because they may begin to wait before the next report.
+    pub(super) fn publish_awaited_standby(&self) {
+        let owned = (self.record.as_ref()).filter(|record| record.owner.copy == self.copy.id());
+        let awaited = owned.and_then(|record| {
+            let listed = record.standby.as_ref().filter(|it| it.mode == Mode::Sync);
+            let engaged = self.copy.volume.sync_acks().standby();
+            engaged.or(listed.map(|standby| standby.location.copy))
+        });
+        self.copy.status.send_if_modified(|status| {
+            std::mem::replace(&mut status.awaited_standby, awaited) != awaited
         });
     }
 

@@ -339,6 +339,7 @@ impl CopyTask {
         let holder = self.machine.may_slow_guest(&situation);
         self.copy.volume.backpressure().grant(holder);
         self.apply(effects, None).await;
+        self.publish_awaited_standby();
     }
 
     /// Carries out `effects` in order. `no_loss_since` is from the record that led to them.

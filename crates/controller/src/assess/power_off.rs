@@ -1,6 +1,6 @@
 //! What keeps a host from being powered off.
 
-use tidewater_ownership::{HostName, Role};
+use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Role};
 
 use super::returns::has_retiring_copies;
 use crate::cluster::Cluster;
@@ -14,6 +14,9 @@ pub(crate) enum Obstacle {
     Unsettled,
     Owner,
     Standby,
+    /// A disk's guests still wait for the sync standby that it had on the host. Its owner cannot
+    /// release them without a controller, which may be powered off together with the host.
+    AwaitedStandby,
     Incoming,
     Guest,
     /// libvirt runs a domain on the host, whose disks need not be Tidewater's.
@@ -32,11 +35,13 @@ pub(crate) fn power_off_obstacles<'a>(
     let status = cluster.host_status(host);
     let copies = cluster.catalog.on_host(host).flat_map(move |record| {
         let here = record.copies().filter(|(at, _)| at.host == *host);
-        let obstacles = here.filter_map(|(_, role)| match role {
+        let obstacles = here.filter_map(|(at, role)| match role {
             Role::Owner => Some(Obstacle::Owner),
             Role::Standby => Some(Obstacle::Standby),
             Role::Incoming => Some(Obstacle::Incoming),
-            Role::Retired | Role::Discarded => None,
+            Role::Retired | Role::Discarded => {
+                is_awaited(cluster, record, at).then_some(Obstacle::AwaitedStandby)
+            }
         });
         let is_listening = status.is_some_and(|status| status.sockets.contains_key(&record.name));
         let is_unknown = record.attached.contains(host) && !is_listening;
@@ -56,4 +61,19 @@ pub(crate) fn power_off_obstacles<'a>(
         .chain(copies)
         .chain(guests.map(|(disk, _)| (Obstacle::Guest, Some(disk.as_str()))))
         .chain(active.map(|(name, _)| (Obstacle::Domain, Some(name.as_str()))))
+}
+
+/// Whether the guests of any disk may still wait for a retired standby on `host`.
+pub(crate) fn has_awaited_retired_standby(cluster: &Cluster, host: &HostName) -> bool {
+    cluster.catalog.on_host(host).any(|record| {
+        let mut retired = record.retired.iter().map(|retired| &retired.location);
+        retired.any(|at| at.host == *host && is_awaited(cluster, record, at))
+    })
+}
+
+/// Whether the disk's owner is up, and has reported that its guests may wait for `copy`.
+fn is_awaited(cluster: &Cluster, record: &DiskRecord, copy: &CopyLocation) -> bool {
+    let owner = cluster.copy_report(&record.owner);
+    owner.is_some_and(|owner| owner.awaited_standby == Some(copy.copy))
+        && cluster.is_up(&record.owner.host)
 }

@@ -81,6 +81,9 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
             Obstacle::Retiring => "it is syncing the copies that stay behind".to_owned(),
             Obstacle::Owner => format!("it owns {disks}"),
             Obstacle::Standby => format!("it keeps the standby of {disks}"),
+            Obstacle::AwaitedStandby => {
+                format!("writes to {disks} still wait for the former standby there")
+            }
             Obstacle::Incoming => format!("it is receiving {disks}"),
             Obstacle::Guest => format!("guests there are connected to {disks}"),
             Obstacle::Domain => format!("libvirt runs {disks} there"),

@@ -247,9 +247,12 @@ fn conclusion(
         record.moving.is_none() && assess::is_spared(cluster, id, record.id)
     };
     // A record that was rolled back may not show that its disk is on one of these hosts. And a host
-    // that is powered off before its retired copies are synced makes a return slow.
+    // that is powered off before its retired copies are synced makes a return slow. Guests that
+    // still wait for a replaced standby would stall if the controllers were powered off too.
     let is_certain = evacuation.hosts.iter().all(|host| {
-        !cluster.has_unsettled_disks(host) && !assess::has_retiring_copies(cluster, host)
+        !cluster.has_unsettled_disks(host)
+            && !assess::has_retiring_copies(cluster, host)
+            && !assess::has_awaited_retired_standby(cluster, host)
     });
     let mut homes = cluster.catalog.records(evacuation.homes.keys());
     let is_certain = is_certain

@@ -538,6 +538,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         proof: None,
         kept: None,
         common_point_taken_at: None,
+        awaited_standby: None,
         point_taken_at: (role == Role::Standby)
             .then(|| jiff::Timestamp::now().as_millisecond().unsigned_abs()),
         error: None,

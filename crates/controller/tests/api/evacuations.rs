@@ -13,6 +13,7 @@ on_both_registries! {
     a_disk_whose_standby_must_leave_too_is_blocked_once,
     cancelling_again_leaves_a_later_evacuation_alone,
     a_silent_destination_is_replaced,
+    a_host_is_not_empty_while_guests_wait_for_its_replaced_standby,
     a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does,
 }
 
@@ -320,4 +321,31 @@ async fn a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does(cluster: Cluste
         (ended.state, count(&ended, MoveState::Aborted)),
         (EvacuationState::Failed, 2)
     );
+}
+
+async fn a_host_is_not_empty_while_guests_wait_for_its_replaced_standby(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    let old = cluster.record("db").await.standby.unwrap().location;
+    cluster.agent("ash").script(move |report| {
+        for copy in &mut report.copies {
+            copy.awaited_standby = Some(old.copy);
+        }
+    });
+    let ordered = cluster.client.evacuate(&of("birch")).await.unwrap();
+    cluster
+        .standby_until("db", |standby| standby.host.as_str() != "birch")
+        .await;
+    // The evacuation would end within this time, if it did not wait for the owner.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert!(!cluster.host("birch").await.safe_to_power_off);
+    let waiting = cluster.client.evacuation(&ordered.id).await.unwrap();
+    assert!(!waiting.state.is_final());
+
+    cluster.agent("ash").script(|_| {});
+    evacuation_until(&cluster, &ordered.id, |it| {
+        it.state == EvacuationState::Completed
+    })
+    .await;
+    assert!(cluster.host("birch").await.safe_to_power_off);
 }
