@@ -65,6 +65,12 @@ That test failed once more, on a machine whose disk was very busy. The run was a
 stream was slow to open, since its destination syncs first. The link then stood idle, so the next move started, and with twenty moves each would have followed in turn.
 Pausing the destination for 3 s has the same effect. A move that resumes now keeps its turn until its stream has opened, for up to 10 s.
 
+That was a guess, and the new test for it failed too. A trace of the queue showed that the first move did not resume at all. It compared its whole disk by hash
+for 3 s, which left the link idle, so the second move rightly started. Recovery discards every checkpoint unless the image has been synced since tracking began,
+and the first sync used to wait for the usual interval of 2.2 s. The test kills the owner after about 1.3 s. The first sync now starts with the tracking.
+The order in which copies open played no part. Waiting in the test for the first checkpoint did not help either: 24 of 24 runs still failed.
+A move that is interrupted before both that sync and its first checkpoint have ended still compares its disk by hash.
+
 A move that has tracking already, because it has sent something, never waits. It resumes from its checkpoint as before. Moves of one rank, which is
 what `--all-at-once` gives, share the link and so start together. A new standby still opens its stream at once, because its owner cannot know
 without asking whether the standby has a point that is getting old.

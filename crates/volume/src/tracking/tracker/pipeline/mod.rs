@@ -510,7 +510,9 @@ impl Pipeline {
                 _ => Due::Never,
             },
             Stage::Sync => {
-                (self.unsynced_since).map_or(Due::Never, |since| Due::At(since + SYNC_INTERVAL))
+                // A crash before the first sync voids every checkpoint, so that sync does not wait.
+                let delay = self.synced.map_or(Duration::ZERO, |_| SYNC_INTERVAL);
+                (self.unsynced_since).map_or(Due::Never, |since| Due::At(since + delay))
             }
         };
         due.max(schedule.not_before[stage as usize])

@@ -86,3 +86,12 @@ fn logging_a_batch_does_not_clear_the_fault_of_the_image() {
     pipeline.note_applied(Sequence(2), now);
     assert!(pipeline.fault().is_none());
 }
+
+#[test]
+fn an_image_that_was_never_synced_is_synced_at_once() {
+    let now = Instant::now();
+    let mut fresh = Pipeline::new(Sequence::ZERO, 0, false, 4 * MIB, now);
+    fresh.attach_task();
+    assert_eq!(fresh.start_stage(now), Some((Stage::Sync, Sequence::ZERO)));
+    assert_eq!(with_task(now).start_stage(now), None);
+}
