@@ -54,6 +54,12 @@ These ran `scripts/torture` with both mixes on 16 machines. Between 35% and 45% 
 Torture's disks are too small to open [lanes](lanes.md). For the run that forced them open, the thresholds in `sender/driver/lanes.rs` were
 lowered to payloads of 512 bytes, 8 KiB in 50 ms, and closing after 300 ms. Each machine then had about 40 threads for lanes at a time.
 
+## The runs with VMs, backups and failovers
+
+Two rounds at 19f49f1 made 14,504 faults over the four mixes. One cluster reported `StaleCopyRead`. The logs showed that the host had been the disk's standby for 0.2 s, between two views.
+It had handed the disk to a standby's replacement, and the checker knew only of handoffs to the standby that `disk show` names. It now allows a handoff to any copy that is listed as a standby (cd9ae83),
+and the saved history passes. The reviewer of that change noted a gap that was there before: once a replaced standby is no longer listed, the checker sets no limit on how long it may serve frozen reads.
+
 ## Whether the checks find the worst bugs without a script aimed at them
 
 | flaw that was put back | mutant | caught by |
