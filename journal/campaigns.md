@@ -60,6 +60,24 @@ Two rounds at 19f49f1 made 14,504 faults over the four mixes. One cluster report
 It had handed the disk to a standby's replacement, and the checker knew only of handoffs to the standby that `disk show` names. It now allows a handoff to any copy that is listed as a standby (cd9ae83),
 and the saved history passes. The reviewer of that change noted a gap that was there before: once a replaced standby is no longer listed, the checker sets no limit on how long it may serve frozen reads.
 
+### Two reports that are still open
+
+A shorter round at 7ecaf36 made 2,891 faults, and had two reports. Neither has been explained, and the checker has not been changed for them.
+
+- **`PlainWriteWhileAttached`,** in the mix of rollbacks with seed 705202204, TLS and an embedded registry. Plain `follow/` exports accepted writes to a disk that the checker held to be attached, from 29.3 s on.
+  The standby's host had lost power from 15.6 to 24.6 s, and the registry had been restored from an early backup at 28.1 s. The restored registry then made these changes to the disk. The last four came within 0.8 s.
+
+  | revision | change |
+  | --- | --- |
+  | 11, 13 | A roll call leaves the disk on its owner, which claims epoch 7. |
+  | 20 | The disk is attached exclusively to birch, where it had been attached before the restore. |
+  | 31 | A move to birch commits. |
+  | 42, 52 | An evacuation hands the disk to its standby on cedar. |
+  | 53 | The disk is attached to cedar with `--migrating`. The first plain write is acknowledged at about this time. |
+
+  The first suspect is how a restored record and the copies merge their attachments. If that is the cause, a second guest could write a disk after a restore of the registry.
+- **`AlertMissing`,** in the mix of failovers with seed 3828322128. An async standby's lag was shown as 5.4 s at 30.6 s, and no alert had been seen by 33.3 s.
+
 ## Whether the checks find the worst bugs without a script aimed at them
 
 | flaw that was put back | mutant | caught by |
