@@ -1,0 +1,1 @@
+../volume/faulty_drive.c

@@ -1,0 +1,1 @@
+../ownership/loopback.py

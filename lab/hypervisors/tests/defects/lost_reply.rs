@@ -1,0 +1,156 @@
+//! A migration whose last reply is lost, so that libvirt runs the VM on both hosts.
+
+use anyhow::{Result, ensure};
+use tidewater_guests::make_boot_files;
+use tidewater_hypervisors::Site;
+
+use crate::tools::*;
+
+/// The only fault is that the source, which also owns the disk, is cut off in the migration's last step. The
+/// verdict gives the disk to the new guest, which can reach nothing. libvirt resumes the old guest after
+/// 30 s, and its agent has not heard of the verdict, so that guest goes on syncing files. When the network
+/// heals, the old guest is destroyed, and the new one writes from the cache that it had before all that.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_source_that_is_cut_off_in_the_last_step_loses_no_synced_file() -> Result<()> {
+    Site::run(|site| {
+        let (ash, birch) = (site.host("ash"), site.host("birch"));
+        site.start_vm("web", "ash", &["web"])?;
+        limit_links(site, 30)?;
+        operate(site, "vm move web --to birch")?;
+        await_migrating(site, "ash")?;
+        // The pause of libvirtd only aims the cut.
+        birch.shell("systemctl kill --kill-whom=main --signal=STOP libvirtd")?;
+        limit_links(site, 100_000)?;
+        ensure!(within(20, || state(ash, "web").starts_with("paused")));
+        pause(1);
+        cut_off(site, "ash")?;
+        birch.shell("systemctl kill --kill-whom=main --signal=CONT libvirtd")?;
+        ensure!(within(15, || state(birch, "web").starts_with("running")));
+        let at_switch = last_synced(site, "web", "vda");
+        within(65, || last_synced(site, "web", "vda") > at_switch + 50);
+
+        site.containers().network().heal()?;
+        // Both guests print to one log. With one writer the versions never fall.
+        let fall = || {
+            let text = console(site, "web");
+            let versions = (text.lines()).filter_map(|it| it.trim().strip_prefix("synced vda "));
+            let versions = Vec::from_iter(versions.filter_map(|it| it.parse::<u64>().ok()));
+            let fall = versions.windows(2).find(|it| it[1] < it[0]);
+            fall.map(|it| (it[0], it[1]))
+        };
+        within(30, || fall().is_some());
+        let Some((synced, next)) = fall() else {
+            ensure!(writes_within(site, "web", "vda", 30), "no guest writes");
+            return Ok(());
+        };
+        // The rest only shows what that has done to the file system.
+        pause(7);
+        birch.shell("virsh destroy web")?;
+        let disk = site.cli().disk("web")?;
+        let image = disk
+            .copy_on(&disk.owner)
+            .map(|it| it.path.display().to_string());
+        let checked = site.host(&disk.owner).shell(&format!(
+            "cp {} /tmp/image; e2fsck -fy /tmp/image 2>&1 | grep -v '^Pass\\|^$' | head -n 12",
+            image.unwrap_or_default()
+        ));
+        eprintln!("{}", checked.unwrap_or_default());
+        let text = console(site, "web");
+        let last = text.lines().rfind(|it| it.starts_with("synced vda"));
+        birch.shell("virsh start web")?;
+        within(60, || {
+            console(site, "web").matches("found vda").count() == 2
+        });
+        let after = console(site, "web");
+        let boot = after.rsplit("booted").next().unwrap_or_default().lines();
+        let boot = boot.map(str::trim).filter(|it| !it.is_empty()).take(3);
+        anyhow::bail!(
+            "DEFECT: the old guest synced version {synced}. The new one then wrote from its stale cache, \
+             from version {next} up to {:?}. The next boot says {:?}",
+            last.unwrap_or_default().trim(),
+            Vec::from_iter(boot)
+        )
+    })
+}
+
+/// Each disk has a fence of its own. The new guest takes vda, and has not touched vdb. The old guest
+/// resumes, gets an error from vda, and logs that to vdb, which it may still write. The verdict then gives
+/// vdb to the new guest, whose cache is from before that write.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn two_guests_do_not_write_one_disk_each() -> Result<()> {
+    Site::run(|site| {
+        let (ash, birch) = (site.host("ash"), site.host("birch"));
+        let boot = site.containers().shared_directory().join("boot");
+        std::fs::remove_dir_all(&boot)?;
+        make_boot_files(&boot, include_str!("two-disks.sh"))?;
+        let has_said = |text: &str| console(site, "web").contains(text);
+        let mut disks = Vec::new();
+        for disk in ["root", "logs"] {
+            let path = site.make_image("ash", disk, "raw")?;
+            ash.shell(&format!("chown tidewater {path}"))?;
+            let import = format!("disk import {disk} --path {path} --host ash --vm web");
+            operate(site, &import)?;
+            let socket = format!("/var/lib/tidewater/vhost/{disk}.sock");
+            disks.push(tidewater_hypervisors::Storage::Socket(socket));
+        }
+        // The rig's own check waits for versions on every disk, so the second one is added afterwards.
+        site.start_domain("web", "ash", &disks[..1])?;
+        ash.shell(
+            "virsh destroy web
+             echo \"<disk type='vhostuser' device='disk'><driver name='qemu' type='raw'/><source \
+             type='unix' path='/var/lib/tidewater/vhost/logs.sock'><reconnect enabled='yes' \
+             timeout='1'/></source><target dev='vdb' bus='virtio'/></disk>\" |
+             virsh attach-device web /dev/stdin --config
+             : >/var/log/sandbox/vm-web.log; virsh start web",
+        )?;
+        ensure!(within(60, || has_said("vdb has synced ready")));
+        pause(8);
+
+        // The only fault is that the ssh connection dies with the last reply in it. The pauses aim it.
+        limit_links(site, 30)?;
+        operate(site, "vm move web --to birch")?;
+        await_migrating(site, "ash")?;
+        birch.shell("systemctl kill --kill-whom=main --signal=STOP libvirtd")?;
+        limit_links(site, 100_000)?;
+        ensure!(within(20, || state(ash, "web").starts_with("paused")));
+        pause(1);
+        let ssh =
+            ash.shell("pgrep --parent $(systemctl show --value -p MainPID libvirtd) -x ssh")?;
+        ash.shell(&format!("kill -STOP {ssh}"))?;
+        birch.shell("systemctl kill --kill-whom=main --signal=CONT libvirtd")?;
+        ensure!(writes_within(site, "web", "vda", 15));
+        ash.shell(&format!("kill -KILL {ssh}"))?;
+        ensure!(within(60, || state(ash, "web") == "absent"));
+
+        birch.shell(
+            "qemu-img create -q -f raw /srv/images/signal.raw 1M
+             virsh attach-disk web /srv/images/signal.raw vdc --subdriver raw --live",
+        )?;
+        ensure!(within(30, || has_said("the last write has ended")));
+        let text = console(site, "web");
+        let said = text.lines().filter(|it| !it.starts_with("synced vda"));
+        eprintln!("the guests say: {:#?}", Vec::from_iter(said.map(str::trim)));
+        // If the new guest touches vdb while the old one runs, it is fenced there as a second boot.
+        ensure!(
+            !has_said("vdb gives errors"),
+            "DEFECT: each guest was fenced from one disk, and the one that was kept gets errors from vdb"
+        );
+        let have_both_written =
+            has_said("vdb has synced vda-has-failed") && has_said("vdb has synced plugged");
+        birch.shell("virsh destroy web; virsh start web")?;
+        ensure!(within(60, || {
+            console(site, "web").matches("vdb has synced ready").count() == 2
+        }));
+        let text = console(site, "web");
+        let files = text.lines().rfind(|it| it.starts_with("vdb has:"));
+        let files = files.unwrap_or_default().trim();
+        ensure!(
+            !have_both_written || (files.contains("vda-has-failed") && files.contains("plugged")),
+            "DEFECT: the old guest synced the file vda-has-failed to vdb, and the new guest then wrote \
+             there from its stale cache. After a reboot {files}"
+        );
+        Ok(())
+    })
+}

@@ -1,0 +1,13 @@
+//! Scenarios that show known defects under libvirt. Each fails with a message that begins with
+//! `DEFECT:` while its defect is there. Any other failure is one of the set-up.
+//!
+//!     cargo test -p tidewater-hypervisors --test defects -- --test-threads 2
+
+mod adoption;
+mod failovers;
+mod lost_reply;
+mod migrations;
+mod names;
+mod old_qemu;
+mod power_off;
+mod tools;

@@ -1,0 +1,64 @@
+//! Run these with `TIDEWATER_LIBVIRT_ROOT=libvirt-stock`, which has Debian 12's own libvirt and QEMU. They
+//! pass with the backports.
+
+use anyhow::{Result, ensure};
+use tidewater_hypervisors::Site;
+
+use crate::tools::*;
+
+/// The runbook's upgrade restarts each agent.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_paused_vm_outlives_a_restart_of_its_agent() -> Result<()> {
+    Site::run(|site| {
+        let ash = site.host("ash");
+        let web = site.start_vm("web", "ash", &["web"])?;
+        ash.shell(
+            "virsh suspend web; systemctl restart tidewater-agent; sleep 5; virsh resume web",
+        )?;
+        ensure!(
+            writes_within(site, "web", "vda", 45),
+            "DEFECT: the guest has completed no write for 45 s, with {} alerts",
+            site.cli().alerts()?.len()
+        );
+        web.wait_for_boot(1)
+    })
+}
+
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_migration_outlives_a_crash_of_the_destinations_agent() -> Result<()> {
+    Site::run(|site| {
+        let birch = site.host("birch");
+        let web = site.start_vm("web", "ash", &["web"])?;
+        limit_links(site, 30)?;
+        operate(site, "vm move web --to birch")?;
+        await_migrating(site, "ash")?;
+        birch.shell("systemctl kill --signal=KILL tidewater-agent")?;
+        pause(4);
+        limit_links(site, 100_000)?;
+        let code = attempt(site, "vm move web --to birch --wait", 60);
+        let is_writing = writes_within(site, "web", "vda", 45);
+        ensure!(
+            is_writing,
+            "DEFECT: the move exited {code}, and the guest has completed no write for 45 s, with {} \
+             alerts. `vm show` calls it {}",
+            site.cli().alerts()?.len(),
+            operate(site, "vm show web")?["machine"]["state"]
+        );
+        web.wait_for_boot(1)
+    })
+}
+
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn an_adopted_vm_outlives_a_restart_of_its_agent() -> Result<()> {
+    Site::run(|site| {
+        let web = start_on_qcow2(site, 1)?;
+        if attempt(site, "vm adopt web --host ash --wait", 60) == 0 {
+            site.host("ash")
+                .shell("systemctl restart tidewater-agent")?;
+        }
+        or_defect(web.wait_for_boot(1), "the adopted guest gets errors")
+    })
+}
