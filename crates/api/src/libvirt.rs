@@ -173,6 +173,8 @@ pub enum Task {
         /// The domain's name.
         vm: String,
     },
+    /// Does nothing. The report that shows it as done lists the domains as they were after it was given.
+    Survey,
 }
 
 /// A disk that a domain has in a file or on a block device.

@@ -20,7 +20,9 @@ pub(crate) use moves::{
     bytes_remaining, have_sources_reported, is_copied, is_move_reported, is_unheard, move_state,
     move_stats, silent_seconds, source_problem,
 };
-pub(crate) use power_off::{Obstacle, has_awaited_retired_standby, power_off_obstacles};
+pub(crate) use power_off::{
+    Obstacle, has_awaited_retired_standby, has_libvirt, power_off_obstacles,
+};
 pub(crate) use protection::{
     is_unit_seeding, lacks_common_point, may_replace_standby, standbys_host, standbys_on, unit,
 };

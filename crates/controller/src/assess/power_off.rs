@@ -21,6 +21,8 @@ pub(crate) enum Obstacle {
     Guest,
     /// libvirt runs a domain on the host, whose disks need not be Tidewater's.
     Domain,
+    /// The host has a libvirt service, which does not say what runs there.
+    UnknownDomains,
     /// The agent has just started, and does not know yet whether a disk's guest will reconnect.
     UnknownGuest,
     /// A copy that has just been retired is storing what a return needs. This only saves time later.
@@ -55,12 +57,20 @@ pub(crate) fn power_off_obstacles<'a>(
     let general = [
         (!cluster.is_up(host)).then_some(Obstacle::Silent),
         (cluster.has_unsettled_disks(host)).then_some(Obstacle::Unsettled),
+        (has_libvirt(cluster, host) && cluster.libvirt(host).is_none())
+            .then_some(Obstacle::UnknownDomains),
         has_retiring_copies(cluster, host).then_some(Obstacle::Retiring),
     ];
     (general.into_iter().flatten().map(|it| (it, None)))
         .chain(copies)
         .chain(guests.map(|(disk, _)| (Obstacle::Guest, Some(disk.as_str()))))
         .chain(active.map(|(name, _)| (Obstacle::Domain, Some(name.as_str()))))
+}
+
+/// Whether `host` is known to have a libvirt service, even if that does not report now.
+pub(crate) fn has_libvirt(cluster: &Cluster, host: &HostName) -> bool {
+    (cluster.catalog.hosts.get(host)).is_some_and(|entry| entry.has_libvirt)
+        || cluster.fleet.libvirt.contains_key(host)
 }
 
 /// Whether the guests of any disk may still wait for a retired standby on `host`.

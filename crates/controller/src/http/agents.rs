@@ -160,6 +160,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         registration: new.clone(),
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
+        has_libvirt: known.is_some_and(|entry| entry.has_libvirt),
     };
     let edit = cluster
         .new_update()

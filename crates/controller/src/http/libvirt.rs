@@ -66,7 +66,10 @@ async fn report_domains(
         }
         controller.replan.notify_one();
     }
-    let updates = controller.read(|cluster| machines::observe(cluster, &host));
+    let updates = controller.read(|cluster| {
+        let noted = machines::note_service(cluster, &host).into_iter();
+        Vec::from_iter(noted.chain(machines::observe(cluster, &host)))
+    });
     controller.commit_all(updates, &caller.name).await.map(Json)
 }
 

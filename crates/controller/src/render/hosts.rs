@@ -87,6 +87,10 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
             Obstacle::Incoming => format!("it is receiving {disks}"),
             Obstacle::Guest => format!("guests there are connected to {disks}"),
             Obstacle::Domain => format!("libvirt runs {disks} there"),
+            Obstacle::UnknownDomains => format!(
+                "{}, so domains may be running there",
+                assess::libvirt_problem(cluster, host)
+            ),
             Obstacle::UnknownGuest => {
                 format!("its agent has yet to say whether guests there use {disks}")
             }

@@ -263,6 +263,11 @@ pub(crate) struct HostEntry {
     /// an agent that has forgotten its drives.
     #[serde(default, skip_serializing_if = "DriveList::is_empty")]
     pub drives: DriveList,
+    /// Whether a libvirt service has ever reported from the host. If so, its silence does not show that
+    /// no domain runs there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub has_libvirt: bool,
 }
 
 /// The cap on what a rack's hosts together may send to other racks. A rack without a cap has no

@@ -112,6 +112,7 @@ impl Run {
                 let restart = restart::restart(&self.service, vm, *start, *autostart, exports);
                 self.unless_cancelled(restart).await
             }
+            Task::Survey => Ok(String::new()),
             Task::Inspect { vm } => {
                 adoption::inspect(virsh, vm, &self.service.config.host.vhost_dir).await
             }

@@ -27,7 +27,7 @@ pub(crate) use adoption::{
 pub(crate) use input::MachineInput;
 pub(super) use input::{add_machines, memory};
 pub(crate) use migration::start_migration;
-pub(crate) use observation::{forget_machine, observe};
+pub(crate) use observation::{forget_machine, note_service, observe};
 pub(crate) use restart::order_restart;
 pub(super) use restart::restart_machine;
 use tidewater_ownership::{Change, HostName};

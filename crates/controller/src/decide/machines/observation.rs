@@ -9,7 +9,7 @@ use crate::assess;
 use crate::cluster::Cluster;
 use crate::decide::revise;
 use crate::fleet::LibvirtStatus;
-use crate::store::{RegistryUpdate, Versioned, VmEntry};
+use crate::store::{HostEntry, RegistryUpdate, Versioned, VmEntry};
 
 /// The updates that the latest report of `host` calls for.
 pub(crate) fn observe(cluster: &Cluster, host: &HostName) -> Vec<RegistryUpdate> {
@@ -25,6 +25,16 @@ pub(crate) fn observe(cluster: &Cluster, host: &HostName) -> Vec<RegistryUpdate>
     let found = domains().filter_map(|(vm, domain)| discover(cluster, host, vm, domain));
     let labelled = domains().flat_map(|(vm, domain)| label(cluster, host, vm, domain));
     changed.chain(found).chain(labelled).collect()
+}
+
+/// The update that notes that `host` has a libvirt service, unless the registry knows that.
+pub(crate) fn note_service(cluster: &Cluster, host: &HostName) -> Option<RegistryUpdate> {
+    let entry = (cluster.catalog.hosts.get(host)).filter(|entry| !entry.has_libvirt)?;
+    let noted = HostEntry {
+        has_libvirt: true,
+        ..entry.value.clone()
+    };
+    Some(cluster.new_update().replace(host, Some(entry), &noted))
 }
 
 /// Makes the disks that a running domain uses part of its VM, if they belong to none. The hook does that

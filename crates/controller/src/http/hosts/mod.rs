@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
+use tidewater_api::libvirt::Task;
 use tidewater_api::{Host, HostFilter, Page, Paging};
 use tidewater_ownership::HostName;
+use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use crate::assess;
@@ -18,7 +20,7 @@ use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::decide;
 use crate::failure::ApiError;
-use crate::http::reply::{Reply, Routes, Shared, after, page};
+use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared, after, page};
 use crate::render;
 use crate::store::HostEntry;
 
@@ -64,21 +66,31 @@ async fn list_hosts(
 }
 
 /// One host, with whatever keeps it from being powered off. It is called safe only on the evidence of
-/// a report that it made after this request arrived.
+/// reports that its agent, and its libvirt service if it has one, made after this request arrived.
 #[utoipa::path(get, path = "/v1/hosts/{host}", tag = "hosts", params(("host" = String, Path)),
     responses((status = OK, body = Host)))]
 async fn show_host(State(controller): Shared, Path(host): Path<HostName>) -> Reply<Host> {
     controller.await_hosts().await;
     let asked_at = controller.read(|cluster| cluster.now);
-    let is_known = |cluster: &Cluster| {
-        cluster.has_reported_since(&host, asked_at)
-            || assess::power_off_obstacles(cluster, &host).next().is_some()
+    let is_unsafe =
+        |cluster: &Cluster| assess::power_off_obstacles(cluster, &host).next().is_some();
+    let has_reported = |cluster: &Cluster| cluster.has_reported_since(&host, asked_at);
+    let report =
+        controller.wait_at_most(NEXT_REPORT_TIMEOUT, |it| has_reported(it) || is_unsafe(it));
+    let survey = async {
+        controller.read(|cluster| assess::has_libvirt(cluster, &host) && !is_unsafe(cluster))
+            && matches!(
+                timeout(REPORT_TIMEOUT, controller.ask_libvirt(&host, Task::Survey)).await,
+                Ok(Ok(_))
+            )
     };
-    controller.wait_at_most(NEXT_REPORT_TIMEOUT, is_known).await;
+    let (_, is_surveyed) = tokio::join!(report, survey);
     let shown = controller.read_current(|cluster| {
         let listed = render::host(cluster, &host, cluster.host_entry(&host)?);
         let mut unsafe_reasons = render::unsafe_reasons(cluster, &host);
-        if !is_known(cluster) {
+        let is_current =
+            has_reported(cluster) && (is_surveyed || !assess::has_libvirt(cluster, &host));
+        if unsafe_reasons.is_empty() && !is_current {
             unsafe_reasons.push("its next report is late".to_owned());
         }
         Ok(Host {

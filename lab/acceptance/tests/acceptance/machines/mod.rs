@@ -4,6 +4,7 @@
 mod evacuations;
 mod failovers;
 mod faults;
+mod power_off;
 mod random;
 mod starts;
 
