@@ -174,6 +174,7 @@ pub enum Task {
         vm: String,
     },
     /// Does nothing. The report that shows it as done lists the domains as they were after it was given.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     Survey,
 }
 
