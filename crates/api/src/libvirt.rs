@@ -51,6 +51,43 @@ pub struct Domain {
     pub is_saved: bool,
     /// The disks that the domain's definition uses through an attachment.
     pub disks: Vec<DiskName>,
+    /// The domain's UUID.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uuid: Option<String>,
+    /// Whether libvirt has yet to show the domain's definition, so that its memory and disks are unknown.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unread: bool,
+}
+
+/// What tells a VM's domain from a *namesake*, which is another domain of the same name. libvirt's names are
+/// unique only on one host.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Identity {
+    /// The UUID that the VM's domain had when it was last seen.
+    pub uuid: Option<String>,
+    /// The VM's disks that this domain used.
+    pub disks: Vec<DiskName>,
+    /// Whether the domain was last seen on the host in question.
+    pub is_resident: bool,
+}
+
+impl Identity {
+    /// Whether a domain of the VM's name, with this `uuid` and these `disks`, is the VM's own.
+    ///
+    /// A domain that has the VM's disks is the VM under any UUID, because libvirt makes up a new one each
+    /// time that it is given XML without one. Conversely, XML that was copied to make another VM may still
+    /// have the original's UUID, so on another host that counts only if no disks contradict it.
+    pub fn matches(&self, uuid: Option<&str>, disks: &[DiskName]) -> bool {
+        if disks.iter().any(|disk| self.disks.contains(disk)) {
+            return true;
+        }
+        match self.uuid.as_deref().zip(uuid) {
+            Some((known, found)) => {
+                known == found && (self.is_resident || disks.is_empty() || self.disks.is_empty())
+            }
+            None => self.is_resident,
+        }
+    }
 }
 
 /// Whether a domain runs.
@@ -91,6 +128,9 @@ pub struct Orders {
     pub tasks: BTreeMap<TaskId, Task>,
     /// The VMs that the registry places on this host, and that are not being moved.
     pub residents: BTreeMap<String, Resident>,
+    /// How to recognise the domain of each VM that concerns this host. The service leaves namesakes alone.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub identities: BTreeMap<String, Identity>,
 }
 
 /// What the service needs in order to keep one VM's definition current.
@@ -178,6 +218,22 @@ pub enum Task {
     Survey,
 }
 
+impl Task {
+    /// The name of the domain that the task concerns, if there is one.
+    pub fn vm(&self) -> Option<&str> {
+        match self {
+            Self::Migrate { vm, .. }
+            | Self::AwaitIdle { vm, .. }
+            | Self::Receive { vm, .. }
+            | Self::Restart { vm, .. }
+            | Self::Inspect { vm, .. }
+            | Self::Adopt { vm, .. }
+            | Self::Remove { vm, .. } => Some(vm),
+            Self::Survey => None,
+        }
+    }
+}
+
 /// A disk that a domain has in a file or on a block device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LocalDisk {
@@ -222,4 +278,7 @@ pub struct Admission {
     /// Whether the domain is known to be migrating here. Otherwise libvirt is about to start a
     /// hypervisor, which it does both for a boot and for a migration that was announced before.
     pub is_migration: bool,
+    /// The domain's UUID.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uuid: Option<String>,
 }

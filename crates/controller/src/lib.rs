@@ -29,6 +29,7 @@ mod cluster;
 mod config;
 mod controller;
 mod decide;
+mod domains;
 mod failure;
 mod fleet;
 mod followers;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidewater_api::libvirt::{Definition, Exports};
+use tidewater_api::libvirt::{Definition, Exports, Identity, Orders};
 use tokio::time::timeout;
 
 use crate::service::Service;
@@ -21,10 +21,18 @@ pub(crate) async fn keep_current(service: &Service) {
     let mut orders = service.orders.subscribe();
     let mut definitions = service.definitions.subscribe();
     loop {
-        let residents = orders.borrow_and_update().residents.clone();
+        let Orders {
+            residents,
+            identities,
+            ..
+        } = orders.borrow_and_update().clone();
         let known = definitions.borrow_and_update().clone();
         for (vm, resident) in &residents {
             let Some(xml) = known.get(vm) else { continue };
+            let is_own = |it: &Identity| it.matches(xml.uuid.as_deref(), &xml.disk_names());
+            if !identities.get(vm).is_none_or(is_own) {
+                continue;
+            }
             let definition = Definition {
                 xml: xml.text.clone(),
             };

@@ -59,6 +59,7 @@ pub async fn run_hook<E: ToString>(
         vm: vm.clone(),
         disks: xml.disk_names(),
         memory_bytes: xml.memory_bytes,
+        uuid: xml.uuid.clone(),
         is_migration: operation == "migrate",
     };
 

@@ -53,10 +53,7 @@ pub(crate) struct Service {
 pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = ()>) {
     tracing::info!(host = %config.host.name, uri = config.connect, "the libvirt service is starting");
     let service = Arc::new(Service {
-        virsh: Virsh {
-            program: config.virsh.clone(),
-            uri: config.connect.clone(),
-        },
+        virsh: Virsh::new(config.virsh.clone(), config.connect.clone()),
         config,
         client,
         orders: watch::Sender::default(),

@@ -17,12 +17,13 @@ pub(crate) struct Survey(BTreeMap<String, Known>);
 #[derive(Debug)]
 struct Known {
     listed: Listed,
-    xml: DomainXml,
+    /// There is none if libvirt has never shown it.
+    xml: Option<DomainXml>,
     read_at: Instant,
 }
 
 impl Survey {
-    /// Asks libvirt for its domains.
+    /// Asks libvirt for its domains. One whose definition cannot be read does not hide the others.
     pub(crate) async fn take(
         &mut self,
         virsh: &Virsh,
@@ -34,7 +35,11 @@ impl Survey {
             true => BTreeSet::new(),
             false => virsh.names("--with-managed-save").await?,
         };
-        self.0.retain(|vm, _| listing.contains_key(vm));
+        (self.0).retain(|vm, known| {
+            listing
+                .get(vm)
+                .is_some_and(|it| it.uuid == known.listed.uuid)
+        });
         let oldest = self.0.iter().min_by_key(|(_, known)| known.read_at);
         let oldest = oldest.map(|(vm, _)| vm.clone());
         for (vm, listed) in listing {
@@ -42,31 +47,41 @@ impl Survey {
             if is_known && oldest.as_ref() != Some(&vm) {
                 continue;
             }
-            match virsh.definition(&vm).await {
-                Ok(text) => {
-                    let xml = DomainXml::parse(&text, vhost_dir)?;
-                    let read_at = Instant::now();
-                    self.0.insert(
-                        vm,
-                        Known {
-                            listed,
-                            xml,
-                            read_at,
-                        },
-                    );
-                }
+            let virsh = virsh.about(&vm, Some(&listed.uuid));
+            let text = virsh.definition(&vm).await;
+            let xml = match text.and_then(|text| DomainXml::parse(&text, vhost_dir)) {
+                Ok(xml) => Some(xml),
                 // The domain may have migrated away since it was listed.
-                Err(_) if virsh.state(&vm).await?.is_none() => drop(self.0.remove(&vm)),
-                Err(error) => return Err(error),
-            }
+                Err(_) if virsh.state(&vm).await?.is_none() => {
+                    self.0.remove(&vm);
+                    continue;
+                }
+                Err(error) => {
+                    if !is_known {
+                        tracing::warn!(vm, error, "cannot read a domain's definition");
+                    }
+                    self.0.remove(&vm).and_then(|known| known.xml)
+                }
+            };
+            let read_at = Instant::now();
+            self.0.insert(
+                vm,
+                Known {
+                    listed,
+                    xml,
+                    read_at,
+                },
+            );
         }
         let describe = |(vm, known): (&String, &Known)| {
             let domain = Domain {
                 state: known.listed.state,
-                memory_bytes: known.xml.memory_bytes,
+                memory_bytes: known.xml.as_ref().map_or(0, |xml| xml.memory_bytes),
+                uuid: Some(known.listed.uuid.clone()),
+                is_unread: known.xml.is_none(),
                 autostart: autostarted.contains(vm),
                 is_saved: saved.contains(vm),
-                disks: known.xml.disk_names(),
+                disks: known.xml.iter().flat_map(DomainXml::disk_names).collect(),
             };
             (vm.clone(), domain)
         };
@@ -75,10 +90,8 @@ impl Survey {
 
     /// The stored XML of each domain that has any of Tidewater's disks, as it was last read.
     pub(crate) fn definitions(&self) -> BTreeMap<String, DomainXml> {
-        let ours = self
-            .0
-            .iter()
-            .filter(|(_, known)| !known.xml.disks.is_empty());
-        (ours.map(|(vm, known)| (vm.clone(), known.xml.clone()))).collect()
+        let read = (self.0.iter()).filter_map(|(vm, known)| Some((vm, known.xml.as_ref()?)));
+        let ours = read.filter(|(_, xml)| !xml.disks.is_empty());
+        ours.map(|(vm, xml)| (vm.clone(), xml.clone())).collect()
     }
 }

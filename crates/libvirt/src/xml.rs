@@ -15,6 +15,7 @@ use tidewater_ownership::DiskName;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct DomainXml {
     pub text: String,
+    pub uuid: Option<String>,
     pub memory_bytes: u64,
     pub disks: Vec<(DiskName, Source)>,
     /// Something that the domain keeps on its host. A live migration carries that over or is refused, but
@@ -47,6 +48,7 @@ impl DomainXml {
         let kib = children(domain, "memory").find_map(|it| it.text()?.trim().parse::<u64>().ok());
         Ok(Self {
             text: text.to_owned(),
+            uuid: children(domain, "uuid").find_map(|it| Some(it.text()?.trim().to_owned())),
             memory_bytes: kib.unwrap_or(0).saturating_mul(1024),
             disks: disks().filter_map(|disk| source(disk, vhost_dir)).collect(),
             local_state: (disks()

@@ -1,7 +1,7 @@
 //! What the hosts' libvirt services have reported.
 
 use parking_lot::Mutex;
-use tidewater_api::libvirt::{Domain, DomainState, Report, TaskId, TaskState};
+use tidewater_api::libvirt::{Report, TaskId, TaskState};
 
 use super::host_status::Seconds;
 
@@ -37,20 +37,6 @@ impl LibvirtStatus {
     /// Whether the service has reported recently.
     pub(crate) fn is_heard(&self, now: Seconds) -> bool {
         now - *self.received.lock() < LIBVIRT_UP_SECONDS
-    }
-
-    pub(crate) fn domain(&self, vm: &str) -> Option<&Domain> {
-        self.report.domains.get(vm)
-    }
-
-    /// The state of the domain, or `None` if the host has none of that name.
-    pub(crate) fn state(&self, vm: &str) -> Option<DomainState> {
-        self.domain(vm).map(|domain| domain.state)
-    }
-
-    /// Whether the host has a hypervisor's process for the domain.
-    pub(crate) fn is_active(&self, vm: &str) -> bool {
-        self.state(vm).is_some_and(DomainState::is_active)
     }
 
     /// The result of a task that has ended.

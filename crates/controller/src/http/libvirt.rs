@@ -43,6 +43,12 @@ fn expect_ready(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
     cluster.host_entry(host).map(drop).map_err(not_joined)
 }
 
+/// Whether `text` may be stored as a UUID, and passed to `virsh` on other hosts, which takes a number for an id.
+fn is_uuid(text: &str) -> bool {
+    let groups = text.split('-').map(str::len);
+    groups.eq([8, 4, 4, 4, 12]) && text.chars().all(|c| c == '-' || c.is_ascii_hexdigit())
+}
+
 /// The heartbeat of a host's libvirt service.
 #[utoipa::path(put, path = "/v1/agents/{host}/libvirt/domains", tag = "agents", params(("host" = String, Path)),
     request_body = Object, responses((status = OK)))]
@@ -52,6 +58,9 @@ async fn report_domains(
     Path(host): Path<HostName>,
     Json(report): Json<Report>,
 ) -> Reply<()> {
+    if !(report.domains.values()).all(|it| it.uuid.as_deref().is_none_or(is_uuid)) {
+        return Err(ApiError::invalid("a domain's UUID is malformed"));
+    }
     controller.reach(Default::default()).await?;
     let is_old = controller.read_briefly(|cluster| {
         expect_ready(cluster, &host)?;
@@ -110,6 +119,9 @@ async fn admit_domain(
     Json(mut request): Json<Admission>,
 ) -> Reply<Vec<Attachment>> {
     request.vm.parse::<DiskName>().map_err(ApiError::invalid)?;
+    if !request.uuid.as_deref().is_none_or(is_uuid) {
+        return Err(ApiError::invalid("the domain's UUID is malformed"));
+    }
     request.disks.sort();
     request.disks.dedup();
     if !(1..=DISKS_MAX).contains(&request.disks.len()) {
@@ -164,7 +176,7 @@ async fn admit_domain(
 /// started or stopped is in no report yet.
 async fn ask_again(controller: &Controller, host: &HostName, request: &Admission) -> ApiResult<()> {
     let (vm, asked_at) = (&request.vm, controller.read(|cluster| cluster.now));
-    let is_running = |cluster: &Cluster| cluster.libvirt(host).is_some_and(|it| it.is_active(vm));
+    let is_running = |cluster: &Cluster| cluster.is_domain_active(host, vm);
     if controller.read(|cluster| cluster.libvirt(host).is_some()) {
         let look = controller.ask_libvirt(host, Task::AwaitIdle { vm: vm.clone() });
         let is_answered = matches!(timeout(REPORT_TIMEOUT, look).await, Ok(Ok(_)));

@@ -4,7 +4,7 @@
 //! migration fails, the whole VM is then still where it was. Any other machine goes to its disks if it
 //! can. journal/machines.md has the reasons.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tidewater_ownership::HostName;
 
@@ -26,6 +26,8 @@ pub struct Memory {
     pub free_bytes: u64,
     /// What is promised to each VM that is yet to come.
     pub promised: BTreeMap<String, u64>,
+    /// The VMs that cannot come, because another domain here has their name.
+    pub namesakes: BTreeSet<String>,
 }
 
 /// A machine that an evacuation wants on another host, and that is not migrating yet.
@@ -79,17 +81,21 @@ pub enum MachineWait {
     #[error("other migrations go first")]
     Link,
     /// The only host that it may go to cannot take it.
-    #[error("{0} is down or closed, or lacks the memory or the libvirt service for it")]
+    #[error(
+        "{0} is down or closed, has another domain of its name, or lacks the memory or the libvirt service for it"
+    )]
     Unfit(HostName),
     /// No host can take it.
-    #[error("no open host has the memory and the libvirt service for it")]
+    #[error(
+        "no open host has the memory and the libvirt service for it, and no other domain of its name"
+    )]
     NoDestination,
 }
 
 impl Memory {
     /// Whether `vm` can be given `bytes`, beside what is promised to other VMs.
     pub fn fits(&self, vm: &str, bytes: u64) -> bool {
-        bytes <= self.room_for(vm)
+        bytes <= self.room_for(vm) && !self.namesakes.contains(vm)
     }
 
     /// The memory that `vm` can be given, beside what is promised to other VMs.
@@ -164,7 +170,9 @@ fn destination(sites: &Sites, machine: &Machine, disks: &[&Disk]) -> Result<Host
     let room = |site: &Site| Some(site.memory.as_ref()?.room_for(&machine.vm));
     let can_take = |host: &HostName, site: &Site| {
         let is_closed = site.evacuating || (site.cordoned && !machine.order.ignores_cordon);
-        *host != machine.host && site.up && !is_closed && room(site) >= Some(machine.memory_bytes)
+        let fits =
+            (site.memory.as_ref()).is_some_and(|it| it.fits(&machine.vm, machine.memory_bytes));
+        *host != machine.host && site.up && !is_closed && fits
     };
     let mut fixed = machine.home.as_ref();
     for disk in disks {

@@ -22,6 +22,10 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
     };
     for (vm, entry) in cluster.catalog.machines.concerning(host) {
         (vm, entry.version.0).hash(&mut hasher);
+        let identity = cluster.identity(host, vm);
+        orders
+            .identities
+            .extend(identity.map(|it| (vm.clone(), it)));
         orders.tasks.extend(task(cluster, host, vm, entry));
         orders.tasks.extend(adoption_task(cluster, host, vm, entry));
         if entry.host == *host && !entry.is_in_transit() {
@@ -33,6 +37,7 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
         }
     }
     (orders.mark.generation, &orders.tasks, &orders.residents).hash(&mut hasher);
+    orders.identities.hash(&mut hasher);
     orders.token = hasher.finish();
     orders
 }

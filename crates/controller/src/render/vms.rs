@@ -48,7 +48,7 @@ fn adoption(cluster: &Cluster, vm: &str) -> Option<Adoption> {
 
 fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Machine {
     let status = cluster.libvirt(&entry.host);
-    let state = match status.and_then(|status| status.state(vm)) {
+    let state = match cluster.domain_state(&entry.host, vm) {
         _ if entry.migration.is_some() => MachineState::Migrating,
         _ if entry.restart.is_some() => MachineState::Restarting,
         Some(DomainState::Running) => MachineState::Running,

@@ -38,6 +38,11 @@ pub(crate) struct VmEntry {
     /// The latest `vm adopt`. One that has completed is forgotten when the machine next boots.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub adoption: Option<Adoption>,
+    /// The domain's UUID, and the disks that it was last seen to use. They tell it from its namesakes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uuid: Option<String>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub disks: BTreeSet<DiskId>,
 }
 
 /// The taking over of the disks that the domain on `host` has in files or on block devices.
@@ -113,6 +118,8 @@ impl VmEntry {
             moved_by: None,
             leftovers: BTreeMap::new(),
             adoption: None,
+            uuid: None,
+            disks: BTreeSet::new(),
         }
     }
 

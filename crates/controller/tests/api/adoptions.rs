@@ -26,6 +26,8 @@ async fn adopt(cluster: &Cluster, targets: &[&str]) -> Result<Vm, ClientError> {
         autostart: false,
         is_saved: false,
         disks: Vec::new(),
+        uuid: None,
+        is_unread: false,
     };
     let (client, host) = (&cluster.client, name("ash"));
     let report = async || {

@@ -34,6 +34,7 @@ mod hostile;
 mod lost_owners;
 mod monitoring;
 mod moves;
+mod namesakes;
 mod protected_vms;
 mod restores;
 mod standbys;

@@ -14,6 +14,7 @@ fn with_memory(hosts: &[(&str, u64)]) -> Sites {
     let mut sites = sites(hosts.iter().map(|(name, _)| *name).chain(["s1"]));
     for (name, gib) in hosts {
         sites.hosts.get_mut(&host(name)).unwrap().memory = Some(Memory {
+            namesakes: Default::default(),
             free_bytes: gib * GIB,
             ..Memory::default()
         });

@@ -61,7 +61,7 @@ pub(crate) async fn inspect(virsh: &Virsh, vm: &str, vhost_dir: &Path) -> Outcom
 
 /// Adopts the disks that the task names. Its output is a warning for the operator, or is empty.
 pub(crate) async fn adopt(run: &Run, vm: &str, targets: Vec<&String>) -> Outcome {
-    let virsh = &run.service.virsh;
+    let virsh = &run.virsh;
     for target in &targets {
         let mut attempts = 0;
         while let Err(error) = adopt_disk(run, vm, target).await {
@@ -88,7 +88,7 @@ pub(crate) async fn adopt(run: &Run, vm: &str, targets: Vec<&String>) -> Outcome
 
 /// Makes one attempt to take `target` from whichever stage it is in to the end.
 async fn adopt_disk(run: &Run, vm: &str, target: &str) -> Outcome<()> {
-    let (service, virsh) = (&run.service, &run.service.virsh);
+    let (service, virsh) = (&run.service, &run.virsh);
     let mut has_begun = false;
     loop {
         let disk = ordered_disk(run, target)?;
@@ -168,7 +168,7 @@ async fn start_copy(
 
 /// Ends the copy of `target` if one is under way, so that the guest no longer waits for Tidewater.
 async fn abandon_copy(run: &Run, vm: &str, target: &str) {
-    let virsh = &run.service.virsh;
+    let virsh = &run.virsh;
     let _editing = run.service.editing.lock().await;
     let xml = running_xml(virsh, vm).await.unwrap_or_default();
     if Definition::parse(&xml).is_ok_and(|running| running.copy_export(target).is_some())

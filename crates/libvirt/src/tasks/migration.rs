@@ -36,7 +36,7 @@ pub(super) async fn migrate(
     address: &str,
     bytes_per_second: Option<u64>,
 ) -> Outcome {
-    let (config, virsh) = (&run.service.config, &run.service.virsh);
+    let (config, virsh) = (&run.service.config, &run.virsh);
     // An agent chooses its own address, and a URI's parameters can make libvirt run any command as root.
     if !address
         .chars()
@@ -86,7 +86,7 @@ async fn expect_nothing_local(virsh: &Virsh, vm: &str, xml: &DomainXml) -> Outco
 
 /// Runs the migration's command to its end, reports its progress, and aborts it if there is a reason to.
 async fn supervise(run: &Run, vm: &str, args: &[&str], limit: Duration) -> Outcome {
-    let virsh = &run.service.virsh;
+    let virsh = &run.virsh;
     let started = Instant::now();
     let mut abort_reason = None;
     let mut command = pin!(virsh.run_for_long(args, ""));

@@ -13,14 +13,17 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::adoption;
 use crate::service::Service;
-use crate::virsh::Outcome;
+use crate::virsh::{Outcome, Virsh};
 
 /// How long a task that must succeed in the end waits after a failure. It is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// One task that is under way.
+#[derive(Clone)]
 pub(crate) struct Run {
     pub service: Arc<Service>,
+    /// The way to libvirt, in which the name in the task stands for no namesake of its VM.
+    pub virsh: Virsh,
     id: TaskId,
     /// Fires once the task has left the orders.
     pub cancelled: CancellationToken,
@@ -39,6 +42,7 @@ pub(crate) async fn keep_running(service: &Arc<Service>) {
                 let cancelled = CancellationToken::new();
                 let run = Run {
                     service: Arc::clone(service),
+                    virsh: service.virsh.clone(),
                     id,
                     cancelled: cancelled.clone(),
                 };
@@ -70,7 +74,7 @@ impl Run {
     async fn until_done(self) {
         // A task that is tried again is read again, because its details may have changed.
         while let Some(task) = self.task() {
-            let outcome = self.carry_out(&task).await;
+            let outcome = async { self.about(task.vm()).await?.carry_out(&task).await }.await;
             match &outcome {
                 Ok(_) => tracing::info!(?task, "a task is done"),
                 Err(error) => tracing::warn!(?task, error, "a task has failed"),
@@ -86,8 +90,24 @@ impl Run {
         }
     }
 
+    /// This run, once it knows which domain `vm` stands for.
+    async fn about(&self, vm: Option<&str>) -> Outcome<Self> {
+        let Some(vm) = vm else {
+            return Ok(self.clone());
+        };
+        let identity = self.service.orders.borrow().identities.get(vm).cloned();
+        // Orders that no longer have the identity have dropped the task too.
+        let is_ordered = self.task().is_some();
+        let mut run = self.clone();
+        if let Some(identity) = identity {
+            let vhost_dir = &self.service.config.host.vhost_dir;
+            run.virsh = self.virsh.recognise(vm, &identity, vhost_dir).await?;
+        }
+        Ok(is_ordered.then_some(run).ok_or("it was called off")?)
+    }
+
     async fn carry_out(&self, task: &Task) -> Outcome {
-        let virsh = &self.service.virsh;
+        let virsh = &self.virsh;
         match task {
             // A migration is not simply dropped when it is cancelled, because libvirt must be told.
             Task::Migrate {
@@ -109,7 +129,7 @@ impl Run {
                 autostart,
                 exports,
             } => {
-                let restart = restart::restart(&self.service, vm, *start, *autostart, exports);
+                let restart = restart::restart(self, vm, *start, *autostart, exports);
                 self.unless_cancelled(restart).await
             }
             Task::Survey => Ok(String::new()),

@@ -2,19 +2,20 @@
 
 use tidewater_api::libvirt::{DomainState, Exports};
 
-use crate::service::Service;
+use super::Run;
 use crate::virsh::{Outcome, Virsh};
 use crate::xml::DomainXml;
 
 /// Defines `vm` as the registry has it, and starts it if `start` is set.
 pub(super) async fn restart(
-    service: &Service,
+    run: &Run,
     vm: &str,
     start: bool,
     autostart: bool,
     exports: &Exports,
 ) -> Outcome<()> {
-    let (host, virsh) = (&service.config.host, &service.virsh);
+    let (service, virsh) = (&run.service, &run.virsh);
+    let host = &service.config.host;
     let state = virsh.state(vm).await?;
     if state.is_some_and(DomainState::is_active) {
         return Ok(());

@@ -67,7 +67,7 @@ pub(super) fn decide(
 /// Prefers a host on which a migration has already left the machine running, then the host that has most
 /// of its data, and then any open host with the most free memory. The disks follow the machine later.
 fn choose_host<'a>(cluster: &Cluster<'a>, vm: &str, machine: &'a VmEntry) -> Option<&'a HostName> {
-    let state = |host| cluster.libvirt(host)?.state(vm);
+    let state = |host| cluster.domain_state(host, vm);
     let destination = machine.migration.as_ref().map(|migration| &migration.to);
     if let Some(to) = destination.filter(|to| state(to) == Some(DomainState::Running)) {
         return Some(to);

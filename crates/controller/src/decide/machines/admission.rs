@@ -29,6 +29,7 @@ pub(crate) fn hosts_to_ask(
     let records = records(cluster, host, request)?;
     let entry = cluster.catalog.machines.get(&request.vm);
     if let Some(entry) = entry {
+        expect_no_namesake(cluster, host, request, entry)?;
         check_entry(cluster, host, request, entry)?;
     }
     if is_arriving(entry, request) {
@@ -70,6 +71,12 @@ pub(crate) fn admit(
         it.value.clone()
     });
     next.memory_bytes = request.memory_bytes;
+    // The domain on the entry's host remains the machine until a migration has ended.
+    if !is_arriving(entry, request) || entry.is_none() {
+        next.uuid.clone_from(&request.uuid);
+        next.disks.clear();
+    }
+    next.disks.extend(records.iter().map(|record| record.id));
     let mode = if is_arriving(entry, request) && next.host != *host {
         next.migration = Some(announced(next.migration.take(), host, &records));
         AttachMode::Migrating
@@ -121,7 +128,7 @@ fn announced(known: Option<Migration>, host: &HostName, records: &Records) -> Mi
 /// Notes in `entry` that the machine boots on `host`.
 fn boot(cluster: &Cluster, entry: &mut VmEntry, vm: &str, host: &HostName) {
     let former = std::mem::replace(&mut entry.host, host.clone());
-    let domain = cluster.libvirt(&former).and_then(|it| it.domain(vm));
+    let domain = cluster.domain(&former, vm);
     let may_have_memory = domain.is_some_and(|it| it.state.is_active() || it.is_saved)
         || cluster.is_libvirt_down(&former)
         || cluster.is_known_down(&former);
@@ -165,6 +172,31 @@ fn records<'a>(
         Ok(record)
     };
     request.disks.iter().map(check).collect()
+}
+
+/// Refuses a domain whose name belongs to the machine of another VM. Both would get the same label, and so
+/// be moved and fenced as one.
+fn expect_no_namesake(
+    cluster: &Cluster,
+    host: &HostName,
+    request: &Admission,
+    entry: &VmEntry,
+) -> ApiResult<()> {
+    let (vm, there) = (&request.vm, &entry.host);
+    let identity = cluster.identity(host, vm).unwrap_or_default();
+    // A host has only one domain of each name, so on the machine's own host this one has replaced it.
+    let is_replacement = !entry.is_in_transit()
+        && (there == host
+            || cluster
+                .catalog
+                .of_vm(vm)
+                .all(|it| request.disks.contains(&it.name)));
+    if is_replacement || identity.matches(request.uuid.as_deref(), &request.disks) {
+        return Ok(());
+    }
+    Err(ApiError::conflict(format!(
+        "another VM is named {vm}, and is on {there}. Give this domain another name with `virsh domrename`"
+    )))
 }
 
 /// Refuses a domain that a migration or a failover has made way for elsewhere.
@@ -222,7 +254,7 @@ fn expect_unused(
     let status = cluster.host_status(other);
     let has_guest = |disk: &&DiskName| status.is_some_and(|it| it.guests.contains_key(disk));
     let used = records.iter().map(|record| &record.name).find(has_guest);
-    let domain = cluster.libvirt(other).and_then(|status| status.domain(vm));
+    let domain = cluster.domain(other, vm);
     let was_there = (cluster.catalog.machines.get(vm)).is_some_and(|entry| entry.host == *other);
     if was_there && used.is_none() && cluster.libvirt(other).is_none() {
         return Err(ApiError::unavailable(format!(

@@ -79,6 +79,8 @@ pub(crate) fn begin_adoption(
         disks.insert(target.clone(), id);
     }
     entry.is_running = true;
+    let domain = (cluster.libvirt(host)).and_then(|status| status.report.domains.get(vm));
+    entry.uuid = domain.and_then(|domain| domain.uuid.clone());
     entry.adoption = Some(Adoption {
         host: host.clone(),
         task: random_id(),

@@ -34,9 +34,10 @@ pub(in crate::decide) fn memory(cluster: &Cluster, host: &HostName) -> Option<Me
         .in_transit(host)
         .filter(|(vm, entry)| {
             let destination = entry.migration.as_ref().map_or(&entry.host, |it| &it.to);
-            destination == host && !status.is_active(vm)
+            destination == host && !cluster.is_domain_active(host, vm)
         });
     Some(Memory {
+        namesakes: cluster.namesakes(host).cloned().collect(),
         free_bytes: status.free_memory_bytes(),
         promised: (coming.map(|(vm, entry)| (vm.clone(), entry.memory_needed()))).collect(),
     })

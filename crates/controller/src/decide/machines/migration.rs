@@ -127,7 +127,7 @@ fn conclude(
     let seen = |host, stage| {
         let result = stage_result(cluster, host, migration, stage)?;
         let status = cluster.libvirt(host).filter(|_| result.is_ok());
-        Some(status.map_or(Seen::Unknown, |status| status.state(vm).into()))
+        Some(status.map_or(Seen::Unknown, |_| cluster.domain_state(host, vm).into()))
     };
     let evidence = Evidence {
         source: seen(from, Stage::Confirming)?,

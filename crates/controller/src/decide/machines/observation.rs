@@ -7,7 +7,7 @@ use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
 use super::{detach, store};
 use crate::assess;
 use crate::cluster::Cluster;
-use crate::decide::revise;
+use crate::decide::revise_within;
 use crate::fleet::LibvirtStatus;
 use crate::store::{HostEntry, RegistryUpdate, Versioned, VmEntry};
 
@@ -21,7 +21,8 @@ pub(crate) fn observe(cluster: &Cluster, host: &HostName) -> Vec<RegistryUpdate>
         true => refresh(cluster, status, vm, entry),
         false => clear_leftover(cluster, host, status, vm, entry),
     });
-    let domains = || status.report.domains.iter();
+    let domains =
+        || (status.report.domains.iter()).filter(|(vm, _)| !cluster.has_namesake(host, vm));
     let found = domains().filter_map(|(vm, domain)| discover(cluster, host, vm, domain));
     let labelled = domains().flat_map(|(vm, domain)| label(cluster, host, vm, domain));
     changed.chain(found).chain(labelled).collect()
@@ -55,8 +56,15 @@ fn label<'a>(
             && domain.state.is_active()
             && vm.parse::<DiskName>().is_ok()
     });
-    unlabelled
-        .flat_map(move |record| revise(cluster, record, &[Change::SetVm(Some(vm.to_owned()))]))
+    unlabelled.filter_map(move |record| {
+        // Of two domains with one name, only the one that gets the entry may give its disks that label.
+        let update = match cluster.catalog.machines.get(vm) {
+            Some(entry) => cluster.new_update().expect(vm, Some(entry)),
+            None => store(cluster, vm, &described(cluster, &VmEntry::on(host), domain)),
+        };
+        let label = [Change::SetVm(Some(vm.to_owned()))];
+        revise_within(cluster, update, record, &label, None).ok()
+    })
 }
 
 /// The update that deletes the entry of a machine, and its definition.
@@ -69,8 +77,11 @@ pub(crate) fn forget_machine(cluster: &Cluster, vm: &str) -> RegistryUpdate {
 }
 
 /// `entry` with what the report says of its `domain`.
-fn described(entry: &VmEntry, domain: &Domain) -> VmEntry {
+fn described(cluster: &Cluster, entry: &VmEntry, domain: &Domain) -> VmEntry {
+    let disks = (domain.disks.iter()).filter_map(|disk| cluster.catalog.named(disk));
     VmEntry {
+        uuid: domain.uuid.clone(),
+        disks: disks.map(|record| record.id).collect(),
         is_running: domain.state.is_active(),
         memory_bytes: domain.memory_bytes,
         autostart: domain.autostart,
@@ -92,9 +103,16 @@ fn refresh(
     if entry.is_in_transit() || status.report.surveyed_after < written {
         return None;
     }
-    match status.domain(vm) {
+    match cluster.domain(&entry.host, vm) {
+        Some(domain) if domain.is_unread => {
+            let current = VmEntry {
+                is_running: domain.state.is_active(),
+                ..entry.value.clone()
+            };
+            (current != entry.value).then(|| store(cluster, vm, &current))
+        }
         Some(domain) if uses_disks(cluster, vm, entry, domain) => {
-            let current = described(entry, domain);
+            let current = described(cluster, entry, domain);
             (current != entry.value).then(|| store(cluster, vm, &current))
         }
         _ if cluster.may_have_forgotten_disks() => None,
@@ -157,7 +175,7 @@ fn discover(
         let former = entry.map_or(VmEntry::on(host), |entry| entry.value.clone());
         let found = VmEntry {
             host: host.clone(),
-            ..described(&former, domain)
+            ..described(cluster, &former, domain)
         };
         store(cluster, vm, &found).note(format!("{vm} is found on {host}"))
     })

@@ -8,6 +8,7 @@ use crate::assess;
 use crate::changes::random_id;
 use crate::cluster::Cluster;
 use crate::decide::{expect_usable, revise_within};
+use crate::domains::namesake_problem;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{RegistryUpdate, VmEntry};
 
@@ -64,6 +65,8 @@ pub(crate) fn order_restart(
     expect_usable(cluster, to)?;
     if cluster.libvirt(to).is_none() {
         return refuse(assess::libvirt_problem(cluster, to));
+    } else if cluster.has_namesake(to, vm) {
+        return refuse(namesake_problem(to, vm));
     }
     let mut update = restart_machine(cluster, vm, to).unwrap_or_else(|| cluster.new_update());
     for record in cluster.catalog.of_vm(vm) {

@@ -14,6 +14,7 @@ use crate::assess;
 use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
 use crate::cluster::Cluster;
 use crate::decide::{expect_settled, expect_usable, planner_disk, sites};
+use crate::domains::namesake_problem;
 use crate::failure::{ApiError, ApiResult};
 use crate::planner::{self, Disk};
 use crate::store::{EvacuationEntry, Home, RegistryUpdate, VmEntry};
@@ -66,6 +67,7 @@ pub(crate) fn choose_host(
     let problem = match (memory, &site.memory) {
         (None, _) if disks.is_empty() => format!("it is already on {to}. Choose another host"),
         _ if !site.can_take(to, &disks) => format!("{to} has no room for its disks"),
+        (Some(_), _) if cluster.has_namesake(to, vm) => namesake_problem(to, vm),
         (Some(_), None) => assess::libvirt_problem(cluster, to),
         (Some(bytes), Some(free)) if !free.fits(vm, bytes) => {
             format!("{to} does not have the {bytes} bytes of memory that it needs")

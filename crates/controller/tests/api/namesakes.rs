@@ -1,0 +1,134 @@
+//! Domains on two hosts that are both named `web`. The tests play the part of the hosts' libvirt services.
+
+use tidewater_api::libvirt::{Admission, Domain, DomainState, Report, TaskState};
+use tidewater_api::{MachineState, MoveVm};
+
+use crate::cluster::{Cluster, assert_refused, name, until};
+
+on_both_registries!(
+    a_host_with_a_namesake_is_no_destination,
+    a_namesake_is_no_evidence_that_a_machine_has_arrived,
+    the_hook_refuses_a_namesake,
+    a_running_namesake_does_not_claim_the_machine,
+);
+
+fn uuid(number: u8) -> Option<String> {
+    Some(format!("00000000-0000-0000-0000-00000000000{number}"))
+}
+
+fn domain(number: u8, state: DomainState, disks: &[&str]) -> Domain {
+    Domain {
+        state,
+        memory_bytes: 1 << 30,
+        autostart: false,
+        is_saved: false,
+        disks: disks.iter().map(|disk| name(disk)).collect(),
+        uuid: uuid(number),
+        is_unread: false,
+    }
+}
+
+/// Reports that `host` has this domain named `web`, and has done all its tasks.
+async fn report(cluster: &Cluster, host: &str, web: &Domain) {
+    let (client, host) = (&cluster.client, name(host));
+    until(async || {
+        let orders = client.libvirt_orders(&host, None).await.ok()?;
+        let done = (orders.tasks.keys()).map(|id| (*id, TaskState::Done(Ok(String::new()))));
+        let report = Report {
+            incarnation: fastrand::u64(..),
+            surveyed_after: orders.mark,
+            memory_bytes: 1 << 40,
+            domains: [("web".to_owned(), web.clone())].into(),
+            tasks: done.collect(),
+            ..Report::default()
+        };
+        client.report_domains(&host, &report).await.ok()
+    })
+    .await;
+}
+
+/// Makes the VM `web`, whose domain is shut off on ash, and returns that domain.
+async fn make_vm(cluster: &Cluster) -> Domain {
+    cluster.create_for(Some("web"), "root", "ash").await;
+    let web = domain(1, DomainState::ShutOff, &["root"]);
+    until(async || {
+        report(cluster, "ash", &web).await;
+        cluster.client.vm("web").await.ok()?.machine
+    })
+    .await;
+    web
+}
+
+fn admission(domain: &Domain, is_migration: bool) -> Admission {
+    Admission {
+        vm: "web".to_owned(),
+        disks: domain.disks.clone(),
+        memory_bytes: domain.memory_bytes,
+        is_migration,
+        uuid: domain.uuid.clone(),
+    }
+}
+
+async fn a_host_with_a_namesake_is_no_destination(cluster: Cluster) {
+    make_vm(&cluster).await;
+    report(&cluster, "birch", &domain(2, DomainState::Running, &[])).await;
+    let request = MoveVm {
+        to: Some(name("birch")),
+        ..MoveVm::default()
+    };
+    assert_refused(
+        cluster.client.move_vm("web", &request).await,
+        "another domain",
+    );
+}
+
+async fn a_namesake_is_no_evidence_that_a_machine_has_arrived(cluster: Cluster) {
+    let web = make_vm(&cluster).await;
+    let (client, birch) = (&cluster.client, name("birch"));
+    let state = async || Some(client.vm("web").await.ok()?.machine?.state);
+    let migration = admission(&web, true);
+    let namesake = domain(2, DomainState::Running, &[]);
+    report(&cluster, "birch", &namesake).await;
+    // A scripted agent makes no socket, so the hook gets no answer.
+    tokio::select! {
+        _ = until(async || client.admit_domain(&birch, &migration).await.ok()) => {}
+        _ = until(async || state().await.filter(|it| *it == MachineState::Migrating)) => {}
+    }
+    until(async || {
+        report(&cluster, "ash", &web).await;
+        report(&cluster, "birch", &namesake).await;
+        state().await.filter(|it| *it != MachineState::Migrating)
+    })
+    .await;
+    assert_eq!(client.vm("web").await.unwrap().host, Some(name("ash")));
+}
+
+async fn the_hook_refuses_a_namesake(cluster: Cluster) {
+    make_vm(&cluster).await;
+    cluster.create("plain", "birch").await;
+    cluster.create_for(Some("web"), "labelled", "birch").await;
+    // The UUID is the VM's own if the namesake's XML was copied from it.
+    for (number, disk) in [(2, "plain"), (2, "labelled"), (1, "plain")] {
+        let boot = admission(&domain(number, DomainState::ShutOff, &[disk]), false);
+        let answer = cluster.client.admit_domain(&name("birch"), &boot).await;
+        assert_refused(answer, "another VM is named web");
+    }
+}
+
+async fn a_running_namesake_does_not_claim_the_machine(cluster: Cluster) {
+    make_vm(&cluster).await;
+    cluster.create("plain", "birch").await;
+    cluster.create_for(Some("web"), "labelled", "birch").await;
+    for disk in ["plain", "labelled"] {
+        let path = format!("/v1/disks/{disk}/attachments/birch");
+        tokio::spawn(cluster.request(reqwest::Method::PUT, &path).send());
+        until(async || cluster.record(disk).await.attached.first().cloned()).await;
+    }
+    let namesake = domain(2, DomainState::Running, &["plain", "labelled"]);
+    report(&cluster, "birch", &namesake).await;
+    assert_eq!(cluster.record("plain").await.vm, None);
+    assert_eq!(
+        cluster.client.vm("web").await.unwrap().host,
+        Some(name("ash"))
+    );
+}
