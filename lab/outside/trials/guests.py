@@ -1,0 +1,136 @@
+"""Attached guests, on vhost-user-blk and on NBD, live through moves, crashes, power cuts, migrations, second boots and fences."""
+from common import *
+use('exports'); use('promises')
+from hosts import ENV, BIN, Host, clean, hosts_up, signal, start_all, tw
+import vguest
+
+command = commander(BIN, ENV)
+ctl, agents = Host('ctl', 'controller', '64M'), {name: Host(name, size='320M') for name in ('ash', 'birch', 'cedar')}
+calm = Host('elm', size='320M')
+start_all(); tw('host cordon elm')
+tw(f'disk create load --size {SIZE} --host ash'); tw('standby add load --to birch')
+def open_load(): return Nbd(f'nbd://{calm.ip}:7600/follow/load')
+load = Guest('load', open_load(), reopen=open_load, may_lose=True)
+
+def other(*hosts): return draw.choice([name for name in agents if name not in hosts])
+def show(disk): return tw(f'disk show {disk}')
+def connect(attachment, is_vhost): return Vhost(attachment['socket']) if is_vhost else Nbd(attachment['nbd_uri'])
+
+def boot(disk, is_vhost=True, is_remote=False):
+    "A new disk with a sync standby, and a guest that is attached to any host."
+    owner = other(); host = other(owner) if is_remote else other()
+    tw(f'disk create {disk} --size {SIZE} --host {owner}'); tw(f'standby add {disk} --sync --to {other(owner)}')
+    attachment = tw(f'disk attach {disk} --host {host}')
+    guest = Guest(disk, connect(attachment, is_vhost), (1, 3, 62 if is_vhost else 61), reopen=None if is_vhost else lambda: Nbd(attachment['nbd_uri']))
+    assert eventually(lambda: show(disk)['standby']['state'] == 'current') and guest.goes_on(), guest.error
+    return guest, host, attachment
+
+def end(disk, *guests):
+    for guest in guests: guest.end()
+    tw(f'disk delete {disk} --force')
+
+def move(disk): return command(f'move start {disk} --to {other(show(disk)["owner"])} --wait')
+def crash(host): agents[host].kill(); time.sleep(draw.uniform(0, 1.5)); agents[host].start()
+
+def survive(disk, is_vhost):
+    guest, host, _ = boot(disk, is_vhost)
+    def crash_during_a_move():
+        source = show(disk)['owner']; target = other(source)
+        started = tw(f'move start {disk} --to {target}'); time.sleep(draw.uniform(0, 0.3))
+        crash(draw.choice((source, target))); command(f'move show {started["id"]} --wait')
+    events = {'a move': lambda: move(disk), 'a promotion': lambda: command(f'standby promote {disk}'), 'a crash of its agent': lambda: crash(host),
+              'a crash of the owner': lambda: crash(show(disk)['owner']), 'a crash during a move': crash_during_a_move}
+    for name in draw.sample(list(events), len(events)):
+        events[name]()
+        if not judge(62 if is_vhost else 61, guest.goes_on(), lambda: f'after {name} the guest has {guest.error or "no answer"}'): break
+        hosts_up(*agents.values())
+    else:
+        guest.audit((1, 3, 16))
+        if is_vhost:
+            with guest.idle():
+                machine = guest.link.machine
+                assert command(f'disk resize {disk} --size 5M').code == 0
+                judge(116, select.select([machine.channel], [], [], RECOVERY_SECONDS)[0] and machine.channel.recv(64) and machine.capacity() == 5 << 20, 'the guest was not told of its growth')
+    end(disk, guest)
+
+def vhost_guest_survives(disk): survive(disk, True)
+def nbd_guest_survives(disk): survive(disk, False)
+
+def migration(disk):
+    guest, host, old = boot(disk); target = other(host)
+    judge(57, command(f'disk attach {disk} --host {target}').code == 1, 'a second host was attached with no flag')
+    judge(57, command(f'disk delete {disk}').code == 1, 'an attached disk was deleted with no --force')
+    new = tw(f'disk attach {disk} --host {target} --migrating'); left_behind = Nbd(old['nbd_uri'])
+    if draw.random() < 0.5: move(disk)
+    with guest.idle(): guest.ledger.flush(guest.link); guest.link.machine.migrate(new['socket'])
+    if judge(59, guest.goes_on(), lambda: f'the migrated guest has {guest.error or "no answer"}'):
+        with guest.idle(): guest.ledger.write(guest.link, range(FIRST, FIRST + 8))
+        judge((58, 59), not can_write(left_behind), 'the old attachment wrote after the migrated guest'); guest.audit((1, 3, 59))
+    end(disk, guest)
+
+def second_boot(disk):
+    guest, host, _ = boot(disk, draw.random() < 0.5)
+    second = connect(tw(f'disk attach {disk} --host {other(host)} --migrating'), draw.random() < 0.5)
+    second.request('read', 64, count=8)
+    with guest.idle(): guest.ledger.write(guest.link, range(FIRST, FIRST + 8))
+    draw.choice((lambda: None, lambda: move(disk), lambda: command(f'standby promote {disk}')))()
+    judge(59, not can_write(second), 'a second boot wrote'); judge(59, guest.goes_on(), lambda: f'beside a second boot the first guest has {guest.error or "no answer"}')
+    second.close(); end(disk, guest)
+
+def fence(disk, is_busy):
+    old, host, _ = boot(disk); target = other(host)
+    if not is_busy: old.stop()
+    attachment = tw(f'disk attach {disk} --host {target} --force')
+    if is_busy: judge(58, eventually(lambda: old.error, 10), 'the fenced guest got no error'); old.stop()
+    new = Guest(disk, connect(attachment, True), (1, 3, 58), old.ledger)
+    judge(60, new.goes_on(), lambda: f'the guest of a forced attachment has {new.error or "no answer"}')
+    draw.choice((lambda: None, lambda: move(disk), lambda: command(f'standby promote {disk}'), lambda: crash(show(disk)['owner'])))()
+    new.goes_on(); new.audit((1, 3, 58)); new.stop(); new.link.machine.stop(); new.end(); hosts_up(*agents.values())
+    if not is_busy and (third := command(f'disk attach {disk} --host {other(host, target)} --migrating')).code == 0: old.link.machine.migrate(third.value['socket'])
+    judge(58, not can_write(old.link), 'a fenced guest wrote' + ', once it had been migrated' * (not is_busy))
+    end(disk, old)
+
+def busy_guest_is_fenced(disk): fence(disk, True)
+def idle_guest_is_fenced_and_migrated(disk): fence(disk, False)
+
+def guest_dies(disk):
+    "Its last writes are held up on their way to the owner, and its successor writes the same sectors."
+    guest, host, attachment = boot(disk, is_remote=True); guest.stop()
+    ledger, owner, places = guest.ledger, agents[show(disk)['owner']], [range(first, first + 8) for first in range(64, 320, 8)]
+    agents[host].drop(owner, chains=('out',))
+    for sectors in places: guest.link.machine.submit(vguest.WRITE, sectors.start * SECTOR, ledger.begin(sectors))
+    time.sleep(draw.uniform(0.05, 0.5)); guest.link.close()
+    if draw.random() < 0.5: crash(host)
+    threading.Timer(draw.uniform(0, 1), agents[host].reconnect).start()
+    is_vhost = draw.random() < 0.5
+    successor = eventually(lambda: connect(attachment, is_vhost))
+    for sectors in reversed(places): ledger.write(successor, sectors)
+    ledger.flush(successor); time.sleep(3)
+    ledger.check(9, read_whole(successor), 'the disk of a dead guest'); successor.close(); end(disk)
+
+def owner_loses_power(disk):
+    guest, host, attachment = boot(disk, is_remote=True); state = show(disk)
+    owner, standby = agents[state['owner']], agents[state['standby']['host']]
+    guest.flush_share = 0; time.sleep(0.3); guest.promises, guest.may_lose = (4,), True
+    owner.power_off(); guest.flush_share = 0.2
+    if standby.name != host: standby.signal(signal.SIGSTOP)
+    owner.power_on(); threading.Timer(2, standby.signal, [signal.SIGCONT]).start()
+    early = command(f'disk attach {disk} --host {host}')
+    if guest.goes_on(): guest.audit((4, 61))
+    elif judge(78, guest.error, 'the guest has neither an answer nor an error'):
+        judge(61, not eventually(lambda: can_write(Nbd(attachment['nbd_uri'], 2), 2), 1), 'an export writes although its guest was told of a loss')
+    guest.end(); guest.ledger.excuse(); assert eventually(lambda: show(disk)['serving'])
+    if early.code == 0: judge(60, eventually(lambda: can_write(Nbd(early.value['nbd_uri'])), 5), f'`disk attach` exited 0 and printed {early.value["nbd_uri"]}, which does not work')
+    rebooted = Vhost(tw(f'disk attach {disk} --host {host}')['socket'])
+    guest.ledger.check(1, read_whole(rebooted), 'the disk after a power cut'); rebooted.close(); end(disk)
+
+def shared_memory_faults(disk):
+    guest, host, _ = boot(disk); guest.stop(); machine, agent = guest.link.machine, agents[host].running['agent']
+    os.ftruncate(machine.file, 0); os.eventfd_write(machine.kicks[0], 1); time.sleep(1)
+    judge((98, 117), agent.poll() is None, 'the agent ended when a hypervisor shrank its memory'); end(disk, guest)
+
+def settle():
+    hosts_up(*agents.values()); judge(78, load.goes_on(), lambda: f'another disk\'s guest has {load.error or "no answer"}')
+    for host in ctl, calm, *agents.values(): judge(86, all(process.poll() is None for process in host.running.values()), f'a daemon of {host.name} has ended')
+
+play([vhost_guest_survives, nbd_guest_survives, migration, second_boot, busy_guest_is_fenced, idle_guest_is_fenced_and_migrated, guest_dies, owner_loses_power, shared_memory_faults], clean, settle)

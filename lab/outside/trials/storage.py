@@ -1,0 +1,109 @@
+"""Drives that fail a flush and drop their cache, blocks that are damaged under a busy guest, and chains of backups of which some fail."""
+from common import *
+use('volume')
+import drive, glob, rig
+from rig import ROOT, agents, tw, uri
+
+command = commander(rig.BIN, rig.ENV)
+rig.start(names=('ash', 'birch', 'elm')); tw('host cordon elm')
+def follow(disk): return Nbd(uri('elm', f'follow/{disk}'))
+def show(disk): return tw(f'disk show {disk}')
+def is_up(name): return any(host['name'] == name and host['up'] for host in tw('host list'))
+def kill(name): agents[name]['p'].kill(); agents[name]['p'].wait()
+def restart(name): kill(name); rig.agent(name); time.sleep(0.5); assert eventually(lambda: is_up(name))
+def alerts(disk): return {alert['kind'] for alert in tw('alerts') if alert['disk'] == disk}
+
+def busy(disk, host, standby=None):
+    "A guest on a disk that has been written all over."
+    tw(f'disk create {disk} --size {SIZE} --host {host}'); guest = Guest(disk, follow(disk))
+    with guest.idle():
+        for first in range(0, SECTORS, 1024): guest.ledger.write(guest.link, range(first, first + 1024))
+        guest.ledger.flush(guest.link)
+    if standby: tw(f'standby add {disk} --to {standby}'); assert eventually(lambda: show(disk)['standby']['state'] == 'current')
+    return guest
+
+def end(disk, *guests):
+    for guest in guests: guest.end()
+    command(f'disk delete {disk} --force')
+
+def flush_fails(disk):
+    "The drive fails a flush of whichever file asks next, and loses what its cache held. Its file system is not used again."
+    host = f'frail-{disk}'; device = drive.Drive(host, '256M'); rig.agent(host); assert eventually(lambda: is_up(host))
+    quiet, noisy = busy(disk, host, draw.choice((None, 'ash', 'ash --sync'))), busy(f'{disk}-noisy', host)
+    with noisy.idle():
+        time.sleep(2); drive.sh(f'sync -f {device.dir}'); quiet.promises, quiet.flush_share, noisy.promises = (3, 4), 0, (3, 4)
+        quiet.may_lose = noisy.may_lose = True
+        time.sleep(0.3); device['failing_flushes'] = 1
+    assert eventually(lambda: device['hits'], 10), 'no flush has failed'
+    time.sleep(1); quiet.flush_share = 0.2
+    for guest in quiet, noisy:
+        if guest.goes_on(10): guest.audit((3, 4)); continue
+        guest.end(); tests[4] += 1
+        if guest.error != 'a wrong read' and (image := eventually(lambda: read_whole(follow(guest.name)), 5)): guest.ledger.check(1, image, f'{guest.name} after a failed flush', only_flushed=True)
+    end(disk, quiet); end(noisy.name, noisy); kill(host); drive.drives.remove(device); device.remove(); os.remove(device.backing)
+
+def standby_is_damaged(disk):
+    "The guest keeps rewriting the first sector of the damaged block, which mends nothing."
+    guest, block = busy(disk, 'ash', 'birch --sync'), draw.randrange(4, SECTORS // 8)
+    judge(53, command(f'disk verify {disk}').code == 0, 'sound copies of a busy disk differ')
+    path, garbage = next(copy['path'] for copy in show(disk)['copies'] if copy['host'] == 'birch'), draw.randbytes(2048)
+    guest.pick, guest.flush_share = lambda: range(FIRST, FIRST + 8), 0.5; time.sleep(3)
+    def image():
+        with open(path, 'rb') as file: return file.read()
+    def is_folded(): return not guest.ledger.wrong(image()[block * 4096:][:4096], block * 8)
+    if not is_folded(): restart('birch'); eventually(lambda: show(disk)['standby']['state'] == 'current')
+    if not eventually(is_folded, 15): return end(disk, guest)  # The journal still hides this block of the image.
+    with open(path, 'r+b') as file: file.seek(block * 4096 + 2048); file.write(garbage); file.flush(); os.fsync(file.fileno())
+    def is_damaged():
+        with contextlib.suppress(Failed): return Nbd(uri('birch', disk)).request('read', block * 8 + 4, count=4) == garbage
+    if not is_damaged(): return end(disk, guest)
+    judge(54, command(f'disk verify {disk}').code == 1 and eventually(lambda: 'copy_differs' in alerts(disk), 5), 'a damaged block was not found, or raised no alert')
+    guest.pick = lambda: range(block * 8, block * 8 + 1)
+    for _ in range(10):
+        if not judge(54, command(f'disk verify {disk}').code != 0 or not is_damaged(), '`disk verify` exited 0 for a standby that is still damaged'): return end(disk, guest)
+    if is_damaged():
+        judge(54, command(f'standby promote {disk}').code == 1, 'a damaged standby was promoted')
+        guest.pick = lambda: range(FIRST, FIRST + 8); time.sleep(1); command(f'disk verify {disk} --repair')
+        kept = [open(file, 'rb').read()[block * 4096 + 2048:][:2048] for file in glob.glob(f'{os.path.dirname(path)}/replaced-*.raw')]
+        judge(55, garbage in kept, 'the repair did not keep the version of the standby')
+    guest.pick = None
+    judge(53, eventually(lambda: command(f'disk verify {disk}').code == 0, 10), 'the copies differ after a repair')
+    if command(f'standby promote {disk}').code == 0: guest.audit((1, 16, 54))
+    end(disk, guest)
+
+def marked(export, since):
+    extents = json.loads(sp.run(['nbdinfo', '--json', f'--map=qemu:dirty-bitmap:{since}', export], capture_output=True, timeout=20, check=True).stdout)
+    return {sector for extent in extents if extent['type'] for sector in range(extent['offset'] // SECTOR, (extent['offset'] + extent['length']) // SECTOR)}
+
+def backups_fail(disk):
+    "Names are used again. Whatever has become of the attempts in between, a bitmap must cover every change since the last good backup of that name."
+    guest, good = busy(disk, 'ash', draw.choice((None, 'birch', 'birch --sync'))), {}
+    def take(name, fate):
+        since = draw.choice([other for other in good if other != name] or [None])
+        begun = command(f'backup begin {disk} --name {name}' + f' --since {since}' * bool(since) + ' --max-space 64K' * (fate == 'outgrown'))
+        if begun.code: return
+        export = begun.value['disks'][0]
+        try: image = read_whole(Nbd(export['uri']))
+        except Failed: image = None
+        if image and since and fate != 'outgrown':
+            marks = marked(export['uri'], since)
+            missed = [sector for sector in range(SECTORS) if sector not in marks and image[sector * SECTOR:][:SECTOR] != good[since][sector * SECTOR:][:SECTOR]]
+            judge((71, 102), not missed, f'{name} leaves {len(missed)} sectors unmarked that have changed since the last good {since}')
+            if export['changed_bytes'] is None: judge(103, len(marks) == SECTORS, f'{name} knows no changes, and does not mark everything')
+        if fate == 'crashed': restart('ash'); restart('birch')
+        if fate == 'outgrown': time.sleep(1)
+        is_lost = not eventually(lambda: read_whole(Nbd(export['uri'], 2)), 0.1)
+        ended = command(f'backup end {disk} --name {name}' + ' --abandon' * (fate == 'abandoned'))
+        if is_lost and fate != 'abandoned':
+            for answer in ended, command(f'backup end {disk} --name {name}'): judge(72, answer.code != 0, f'`backup end` exited 0 for a backup that was {fate}')
+        elif fate != 'abandoned' and ended.code == 0: good[name] = image
+        guest.goes_on(); time.sleep(0.1)
+    take('full', 'good')
+    for fate in draw.sample(('outgrown', 'abandoned', 'crashed'), 3): take('full', fate); take('daily', 'good'); take('full', 'good')
+    guest.audit((1, 3)); end(disk, guest)
+
+def keep_logs_and_clean():
+    if os.environ.get('RIG_LOGS'): drive.sh(f'mkdir -p $RIG_LOGS; cp {ROOT}/*.log $RIG_LOGS')
+    drive.clean(); rig.clean()
+
+play([flush_fails, standby_is_damaged, backups_fail], keep_logs_and_clean)
