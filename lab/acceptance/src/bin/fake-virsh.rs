@@ -14,6 +14,7 @@
 //! The arguments of each migration are appended to `migrations`.
 
 use std::fs;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode, Stdio};
@@ -50,6 +51,7 @@ fn run(args: &[String]) -> Result<()> {
         ];
         return list(
             host,
+            has("--uuid"),
             filters
                 .into_iter()
                 .find(|(flag, _)| has(flag))
@@ -60,7 +62,9 @@ fn run(args: &[String]) -> Result<()> {
         let name = xml.split(['<', '>']).skip_while(|it| *it != "name").nth(1);
         return Domain::on(host, name.context("it has no name")?).put("stored", &xml);
     }
-    let domain = Domain::on(host, &after("--domain").context("give --domain")?[0]);
+    let wanted = &after("--domain").context("give --domain")?[0];
+    let domain = (domains(host)?.into_iter()).find(|domain| domain.uuid() == *wanted);
+    let domain = domain.unwrap_or_else(|| Domain::on(host, wanted));
     ensure!(domain.exists(), "failed to get domain '{}'", domain.name);
     match command.as_str() {
         "dumpxml" => print!("{}", domain.get("stored").or_else(|_| domain.get("live"))?),
@@ -103,18 +107,24 @@ fn run(args: &[String]) -> Result<()> {
     Ok(())
 }
 
-/// Prints the table of all domains, or the names of those that have the file `filter`.
-fn list(host: &Path, filter: Option<&str>) -> Result<()> {
+fn domains(host: &Path) -> Result<Vec<Domain>> {
+    let mut domains = Vec::new();
     for entry in fs::read_dir(host)? {
-        let domain = Domain::on(host, &entry?.file_name().to_string_lossy());
+        domains.push(Domain::on(host, &entry?.file_name().to_string_lossy()));
+    }
+    domains.retain(Domain::exists);
+    Ok(domains)
+}
+
+/// Prints the domains that have the file `filter`, `with_uuids`, or else the table of those that are active.
+fn list(host: &Path, with_uuids: bool, filter: Option<&str>) -> Result<()> {
+    for domain in domains(host)? {
         let (name, state) = (&domain.name, domain.state());
-        match filter {
-            Some(file) if domain.has(file) => println!("{name}"),
-            None if domain.exists() => {
-                let id = if state == "shut off" { "-" } else { "1" };
-                println!(" {id}   {name}   {state}");
-            }
-            _ => {}
+        let id = (state != "shut off").then(|| domain.number().to_string());
+        if with_uuids && filter.is_none_or(|file| domain.has(file)) {
+            println!("{} {} {name}", domain.uuid(), id.as_deref().unwrap_or("-"));
+        } else if let Some(id) = id.filter(|_| !with_uuids) {
+            println!(" {id}   {name}   {state}");
         }
     }
     Ok(())
@@ -168,6 +178,17 @@ impl Domain {
             host: host.to_owned(),
             name: name.to_owned(),
         }
+    }
+
+    /// A number that depends only on the domain's name. It is its id, and the end of its UUID.
+    fn number(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        self.name.hash(&mut hasher);
+        hasher.finish() >> 16
+    }
+
+    fn uuid(&self) -> String {
+        format!("00000000-0000-0000-0000-{:012x}", self.number())
     }
 
     fn path(&self, file: &str) -> PathBuf {
