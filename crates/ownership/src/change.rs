@@ -61,7 +61,7 @@ pub enum Change {
         /// The epoch that the standby had fenced, which the record must be at.
         from: Epoch,
     },
-    /// The owner marks its sync standby as in sync.
+    /// The owner marks its sync standby, or that standby's enrolled replacement, as in sync.
     MarkInSync {
         /// The owner's copy.
         copy: CopyId,
@@ -127,7 +127,8 @@ pub enum Change {
     RemoveStandby,
     /// Starts, changes or cancels the seeding of a replacement for the standby.
     RehomeStandby(Option<CopyLocation>),
-    /// Makes the replacement the standby, and discards the old standby.
+    /// Makes the replacement the standby, and retires the old standby. This is refused if the replacement
+    /// differs from the owner, or if only the old standby is in sync.
     ReplaceStandby {
         /// The replacement's copy.
         with: CopyId,
@@ -206,6 +207,25 @@ pub enum Change {
     /// Activates the standby's replacement, and records that an operator has asked for it.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     OrderReplacement,
+    /// Asks the owner to make guests wait for the replacement of its sync standby too.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    EnrollReplacement {
+        /// The replacement's copy.
+        copy: CopyId,
+    },
+    /// Makes the replacement the standby, whatever it lacks. This is for a standby whose host has been
+    /// removed, and for a cluster whose version cannot enroll a replacement.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    AbandonStandby {
+        /// The replacement's copy.
+        with: CopyId,
+    },
+    /// Ends the stream to a retired standby, because guests no longer wait for it.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Dismiss {
+        /// The retired standby.
+        copy: CopyId,
+    },
 }
 
 impl Change {

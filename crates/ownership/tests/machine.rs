@@ -32,6 +32,7 @@ struct Rig {
     failover: Option<FailoverOperation>,
     pending_cas: Option<Change>,
     are_guests_waiting: bool,
+    awaited: Vec<CopyId>,
     ended_streams: Vec<CopyId>,
     announced: Option<DiskRecord>,
     ended: Option<Result<(), HandoffAbort>>,
@@ -51,6 +52,7 @@ impl Rig {
             failover: None,
             pending_cas: None,
             are_guests_waiting: false,
+            awaited: Vec::new(),
             ended_streams: Vec::new(),
             announced: None,
             ended: None,
@@ -101,7 +103,11 @@ impl Rig {
                 Effect::Handoff(operation) => self.handoff = operation,
                 Effect::Enrollment(operation) => self.enrollment = operation,
                 Effect::Failover(operation) => self.failover = operation,
-                Effect::WaitForStandby(_) => self.are_guests_waiting = true,
+                Effect::WaitForStandby(standby) => {
+                    self.are_guests_waiting = true;
+                    self.awaited.push(standby);
+                }
+                Effect::StopWaitingFor(standby) => self.awaited.retain(|copy| *copy != standby),
                 Effect::Announce(record) => self.announced = Some(*record),
                 Effect::HandoffEnded { result, .. } => self.ended = Some(result),
                 Effect::Ownership(Action::CompareAndSwap(change)) => {
@@ -496,4 +502,26 @@ fn a_source_that_gives_up_during_another_claim_reclaims_the_disk_when_that_claim
     rig.win_cas();
     assert_eq!(rig.serving(), Some(Epoch(2)));
     assert_eq!(rig.ended, Some(Err(HandoffAbort::CommitTimedOut(timeout))));
+}
+
+#[test]
+fn guests_pass_from_a_standby_to_its_replacement_without_another_request_to_a_controller() {
+    let mut rig = Rig::owner(&add_standby(BIRCH, Mode::Sync));
+    rig.confirm(Epoch(1));
+    rig.win_cas();
+    rig.order(&Change::RehomeStandby(Some(common::location(CEDAR))));
+    rig.step(Input::Enrollment(EnrollmentEvent::Finished));
+    assert_eq!(rig.awaited, [BIRCH]);
+
+    rig.order(&Change::EnrollReplacement { copy: CEDAR });
+    assert_eq!(rig.awaited, [BIRCH, CEDAR]);
+    rig.confirm(Epoch(1));
+    rig.win_cas();
+    rig.step(Input::Enrollment(EnrollmentEvent::Finished));
+
+    rig.is_controller_in_touch = false;
+    rig.order(&Change::ReplaceStandby { with: CEDAR });
+    assert_eq!(rig.awaited, [CEDAR]);
+    assert_ne!(rig.enrollment, Some(EnrollmentOperation::CheckController));
+    assert_eq!(rig.pending_cas, None);
 }

@@ -274,7 +274,7 @@ fn a_replacement_does_not_inherit_being_in_sync() {
         add_standby(BIRCH, Mode::Sync),
         mark_in_sync(BIRCH, 1),
         Change::RehomeStandby(Some(location(CEDAR))),
-        Change::ReplaceStandby { with: CEDAR },
+        Change::AbandonStandby { with: CEDAR },
     ]);
     assert_eq!(
         refusal(&record, &mark_in_sync(BIRCH, 1)),
@@ -282,6 +282,57 @@ fn a_replacement_does_not_inherit_being_in_sync() {
     );
     assert_eq!(record.role(BIRCH), Some(Role::Retired));
     assert_eq!(record.standby.unwrap().in_sync_from, None);
+}
+
+/// The changes after which birch is in sync, and the owner is to enroll cedar as its replacement.
+fn enrolling() -> Vec<Change> {
+    vec![
+        add_standby(BIRCH, Mode::Sync),
+        mark_in_sync(BIRCH, 1),
+        Change::RehomeStandby(Some(location(CEDAR))),
+        Change::EnrollReplacement { copy: CEDAR },
+    ]
+}
+
+#[test]
+fn a_standby_that_is_in_sync_gives_way_only_to_a_replacement_that_its_owner_has_marked() {
+    let replace = Change::ReplaceStandby { with: CEDAR };
+    assert_eq!(refusal(&after(&enrolling()), &replace), Refusal::OutOfSync);
+
+    let marked = [enrolling(), vec![mark_in_sync(CEDAR, 1)]].concat();
+    let outdated = [&marked[..], &[claim(ASH, 1, false), mark_in_sync(BIRCH, 2)]].concat();
+    assert_eq!(refusal(&after(&outdated), &replace), Refusal::OutOfSync);
+
+    let replaced = after(&[marked, vec![replace]].concat());
+    assert_eq!(replaced.in_sync(), Some(&location(CEDAR)));
+}
+
+#[test]
+fn a_standby_that_guests_may_wait_for_keeps_its_stream_until_it_is_dismissed() {
+    let cases = [
+        (Change::ReplaceStandby { with: CEDAR }, BIRCH),
+        (Change::RehomeStandby(None), CEDAR),
+    ];
+    for (change, copy) in cases {
+        let mut changes = [enrolling(), vec![mark_in_sync(CEDAR, 1), change]].concat();
+        assert!(after(&changes).replicas().any(|at| at.copy == copy));
+        assert_eq!(after(&changes).role(copy), Some(Role::Retired));
+        changes.push(Change::Dismiss { copy });
+        assert!(after(&changes).replicas().all(|at| at.copy != copy));
+    }
+}
+
+#[test]
+fn a_replacement_that_differs_does_not_become_the_standby() {
+    let record = after(&[
+        add_standby(BIRCH, Mode::Async),
+        Change::RehomeStandby(Some(location(CEDAR))),
+        differs(CEDAR, None),
+    ]);
+    assert_eq!(
+        refusal(&record, &Change::ReplaceStandby { with: CEDAR }),
+        Refusal::Differs(location(CEDAR).host)
+    );
 }
 
 #[test]

@@ -99,6 +99,9 @@ impl Version {
     /// The first version that can protect a VM as a unit, with points in common.
     pub const COMMON_POINTS: Self = Self(9);
 
+    /// The first version whose owners make guests wait for both a sync standby and its replacement.
+    pub const ENROLLED_REPLACEMENTS: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

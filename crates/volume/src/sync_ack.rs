@@ -62,34 +62,60 @@ pub struct SyncAckWaiter {
 
 #[derive(Debug, Default)]
 struct State {
-    standby: Option<CopyId>,
+    /// The standbys that guests wait for, oldest first, and what each has confirmed. There are two while
+    /// one is being replaced.
+    standbys: Vec<(CopyId, StandbyProgress)>,
     /// Counts releases, so that a waiting request notices one even if a new engagement followed it.
     term: u64,
     wanted: StandbyProgress,
-    confirmed: StandbyProgress,
     /// Set once the copy refuses requests for good.
     abandoned: bool,
 }
 
+impl State {
+    fn awaits(&self, standby: CopyId) -> bool {
+        self.standbys.iter().any(|(copy, _)| *copy == standby)
+    }
+}
+
 impl SyncAckWaiter {
-    /// Returns the standby that guests wait for.
+    /// Returns the standby that guests have waited for longest.
     pub fn standby(&self) -> Option<CopyId> {
-        self.state.lock().standby
+        self.state.lock().standbys.first().map(|(copy, _)| *copy)
     }
 
-    /// Makes guests wait for `standby`. This does nothing while they wait for another standby,
-    /// because only a successful compare-and-swap in the registry may end that.
+    /// Returns whether guests wait for `standby`.
+    pub fn awaits(&self, standby: CopyId) -> bool {
+        self.state.lock().awaits(standby)
+    }
+
+    /// Makes guests wait for `standby`, as well as for any other that they wait for already. That
+    /// includes the requests that are waiting now.
     pub fn engage(&self, standby: CopyId) {
-        self.state.lock().standby.get_or_insert(standby);
+        let mut state = self.state.lock();
+        if !state.awaits(standby) {
+            state.standbys.push((standby, StandbyProgress::default()));
+            self.wanted.notify_waiters();
+        }
+    }
+
+    /// Stops waiting for one of two standbys. The disk record must have retired it.
+    pub fn disengage(&self, standby: CopyId) {
+        let mut state = self.state.lock();
+        state.standbys.retain(|(copy, _)| *copy != standby);
+        assert!(
+            !state.standbys.is_empty(),
+            "only a new epoch releases guests from their last standby"
+        );
+        self.confirmed.notify_waiters();
     }
 
     /// Stops waiting for the standby, and lets every waiting request succeed. The disk record must
     /// no longer list the standby as in sync.
     pub fn release(&self) {
         let mut state = self.state.lock();
-        state.standby = None;
+        state.standbys.clear();
         state.term += 1;
-        state.confirmed = StandbyProgress::default();
         self.confirmed.notify_waiters();
     }
 
@@ -102,7 +128,7 @@ impl SyncAckWaiter {
     /// Returns the progress that guests need from `standby`, if they wait for it at all.
     pub fn wanted(&self, standby: CopyId) -> Option<StandbyProgress> {
         let state = self.state.lock();
-        (state.standby == Some(standby)).then_some(state.wanted)
+        state.awaits(standby).then_some(state.wanted)
     }
 
     /// Ends once guests want more than they did when this was called.
@@ -113,8 +139,8 @@ impl SyncAckWaiter {
     /// Records that `standby` has acknowledged `progress`, and wakes the waiting requests.
     pub fn confirm(&self, standby: CopyId, progress: StandbyProgress) {
         let mut state = self.state.lock();
-        if state.standby == Some(standby) {
-            state.confirmed = state.confirmed.join(progress);
+        if let Some((_, confirmed)) = state.standbys.iter_mut().find(|(copy, _)| *copy == standby) {
+            *confirmed = confirmed.join(progress);
             self.confirmed.notify_waiters();
         }
     }
@@ -128,7 +154,7 @@ impl SyncAckWaiter {
     /// Asks the standby to sync the batches up to `sequence` once they are logged, without waiting.
     pub(crate) fn announce_flush(&self, sequence: Sequence) {
         let mut state = self.state.lock();
-        if state.standby.is_some() {
+        if !state.standbys.is_empty() {
             state.wanted.durable = state.wanted.durable.max(sequence);
         }
     }
@@ -142,7 +168,7 @@ impl SyncAckWaiter {
 
     fn ask(&self, needed: StandbyProgress, earlier: Option<Ticket>) -> Option<Ticket> {
         let mut state = self.state.lock();
-        state.standby?;
+        state.standbys.first()?;
         let ticket = (earlier.filter(|ticket| ticket.term == state.term)).unwrap_or(Ticket {
             term: state.term,
             number: state.wanted.ticket + 1,
@@ -175,7 +201,8 @@ impl SyncAckWaiter {
             let confirmed = self.confirmed.notified();
             {
                 let state = self.state.lock();
-                if ticket.term != state.term || state.confirmed.covers(needed) {
+                let mut progress = state.standbys.iter().map(|(_, confirmed)| confirmed);
+                if ticket.term != state.term || progress.all(|it| it.covers(needed)) {
                     return Ok(());
                 }
                 if state.abandoned {

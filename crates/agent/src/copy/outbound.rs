@@ -225,7 +225,7 @@ impl Streams {
 
     fn start(&mut self, to: &CopyLocation, record: &DiskRecord) {
         let copy = &self.copy;
-        let is_standby = record.role(to.copy) == Some(Role::Standby);
+        let is_standby = record.role(to.copy) == Some(Role::Standby) || record.is_awaited(to.copy);
         let purpose = if is_standby {
             Purpose::Standby
         } else {
@@ -314,7 +314,7 @@ impl Sender {
                 self.publish_error(error.to_string());
                 // Only a new epoch gets past a fence. Asking for one also finds out who has won. But
                 // the enrollment decides when to drop the standby that guests wait for.
-                let is_awaited = self.copy.volume.sync_acks().standby() == Some(self.to.copy);
+                let is_awaited = self.copy.volume.sync_acks().awaits(self.to.copy);
                 if matches!(error, Error::Fenced) && !is_awaited {
                     let raised = self.copy.raise(Event::StandbyLost);
                     self.stop.run_until_cancelled(raised).await;

@@ -54,9 +54,13 @@ impl CopyTask {
             let engaged = self.copy.volume.sync_acks().standby();
             engaged.or(listed.map(|standby| standby.location.copy))
         });
-        self.copy.status.send_if_modified(|status| {
+        let has_changed = self.copy.status.send_if_modified(|status| {
             std::mem::replace(&mut status.awaited_standby, awaited) != awaited
         });
+        // An evacuation may be waiting for this.
+        if has_changed && owned.is_some_and(|record| record.awaited_copies().next().is_some()) {
+            self.copy.context.report_due.notify_one();
+        }
     }
 
     /// Cancels the failover's operation, and starts `operation` if there is one.

@@ -174,7 +174,8 @@ impl PeerAuthorizer {
         let is_known = |record: &DiskRecord| is_owner(peer, from, record) && record.epoch >= epoch;
         let record = self.record(&disk, is_known).await?;
         let is_owner = is_owner(peer, from, &record);
-        let is_replica = matches!(record.role(copy.id()), Some(Role::Incoming | Role::Standby));
+        let is_replica = matches!(record.role(copy.id()), Some(Role::Incoming | Role::Standby))
+            || record.is_awaited(copy.id());
         match hello.request {
             _ if !is_owner && record.epoch > epoch => Err(PeerResponse::Fenced),
             _ if !is_owner => Err(PeerResponse::Forbidden(

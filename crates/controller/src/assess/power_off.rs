@@ -81,9 +81,9 @@ pub(crate) fn has_awaited_retired_standby(cluster: &Cluster, host: &HostName) ->
     })
 }
 
-/// Whether the disk's owner is up, and has reported that its guests may wait for `copy`.
+/// Whether guests may wait for `copy`. Either the record says so, or the disk's owner is up and says so.
 fn is_awaited(cluster: &Cluster, record: &DiskRecord, copy: &CopyLocation) -> bool {
     let owner = cluster.copy_report(&record.owner);
-    owner.is_some_and(|owner| owner.awaited_standby == Some(copy.copy))
-        && cluster.is_up(&record.owner.host)
+    let is_reported = owner.is_some_and(|owner| owner.awaited_standby == Some(copy.copy));
+    record.is_awaited(copy.copy) || (is_reported && cluster.is_up(&record.owner.host))
 }

@@ -82,13 +82,21 @@ pub(crate) fn is_unit_seeding(cluster: &Cluster, record: &DiskRecord) -> bool {
 /// In a unit, a standby's lag is that of the common point. So a replacement counts as caught up only once
 /// the new host has such a point. That host must have reported the point too, because its report decides
 /// what is shown afterwards. There is no need to wait for that if the old host is known to have none either.
+/// Only its own copies tell that, because it keeps its point while the unit gains a disk.
 pub(crate) fn may_replace_standby(
     cluster: &Cluster,
     record: &DiskRecord,
     replacement: &CopyLocation,
 ) -> bool {
-    let has_none_to_lose = (record.standby.as_ref())
-        .is_some_and(|standby| lacks_common_point(cluster, record, &standby.location));
+    if record.differs(replacement.copy) {
+        return false;
+    }
+    let has_none_to_lose = record.standby.as_ref().is_some_and(|standby| {
+        let old = &standby.location;
+        lacks_common_point(cluster, record, old)
+            && (reports_common_point(cluster, old) == Some(false)
+                || cluster.is_known_down(&old.host))
+    });
     let has_needed_point =
         !record.needs_common_point() || reports_common_point(cluster, replacement) == Some(true);
     (has_needed_point && is_caught_up(cluster, record, replacement))

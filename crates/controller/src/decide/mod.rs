@@ -46,7 +46,10 @@ pub(crate) use promotion::{
     OWNER_TIMEOUT, PROMOTED_INSTEAD, PromotionObstacle, check_failover, check_promotion,
     start_promotion,
 };
-pub(crate) use protection::{follow_unit, protect, prune_unit, replace_standbys, standby_changes};
+pub(crate) use protection::{
+    dismiss_standby, follow_unit, protect, prune_unit, replace_standbys,
+    reseed_differing_replacement, standby_changes,
+};
 pub(crate) use removal::{removal_steps, removed_hosts};
 pub(crate) use returns::{existing_return, order_return, returning_disks, uncordons};
 pub(crate) use revise::{revise, revise_within};

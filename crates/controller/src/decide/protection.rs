@@ -3,6 +3,7 @@
 use tidewater_ownership::{
     Change, CopyLocation, DiskRecord, HostName, Mode, Standby, UNIT_DISKS_MAX,
 };
+use tidewater_version::Version;
 
 use super::revise::{revise, revise_within};
 use crate::assess;
@@ -89,6 +90,9 @@ pub(crate) fn prune_unit(
 
 /// The update that makes the record's replacement its standby, if that is ready. The disks of a unit whose
 /// replacements are on one host change over together, in an update that is returned for the first of them.
+///
+/// A standby that is in sync takes two updates. The first has the owner enroll the replacement, and the
+/// record refuses the second until the owner has done so.
 pub(crate) fn replace_standbys(
     cluster: &Cluster,
     record: &Versioned<DiskRecord>,
@@ -103,14 +107,45 @@ pub(crate) fn replace_standbys(
     let members = assess::unit(cluster, record).filter(|member| member.id != record.id);
     let together =
         members.filter(|member| active_replacement(member).is_some_and(|at| at.host == *host));
-    let mut update = cluster.new_update();
+    let can_enroll = cluster.catalog.cluster_version() >= Version::ENROLLED_REPLACEMENTS;
+    let (mut enrollments, mut replacements) = (Vec::new(), Vec::new());
     for member in together.chain([record]) {
         let ready = active_replacement(member).filter(|_| member.id >= record.id)?;
         assess::may_replace_standby(cluster, member, ready).then_some(())?;
-        let change = Change::ReplaceStandby { with: ready.copy };
-        update = revise_within(cluster, update, member, &[change], None).ok()?;
+        let (standby, copy) = (member.standby.as_ref()?, ready.copy);
+        if can_enroll && standby.in_sync_from.is_some() && !standby.enrolls_replacement {
+            enrollments.push((member, Change::EnrollReplacement { copy }));
+        }
+        replacements.push(match can_enroll {
+            true => (member, Change::ReplaceStandby { with: copy }),
+            false => (member, Change::AbandonStandby { with: copy }),
+        });
     }
-    Some(update)
+    let changes = match enrollments.is_empty() {
+        true => replacements,
+        false => enrollments,
+    };
+    (changes.into_iter()).try_fold(cluster.new_update(), |update, (member, change)| {
+        revise_within(cluster, update, member, &[change], None).ok()
+    })
+}
+
+/// The changes that seed the record's replacement anew, if it was found to differ. The old one is kept.
+pub(crate) fn reseed_differing_replacement(record: &DiskRecord) -> Option<Vec<Change>> {
+    let damaged = active_replacement(record).filter(|at| record.differs(at.copy))?;
+    let rehome = Change::RehomeStandby(Some(new_copy_on(&damaged.host)));
+    let order = (record.standby.as_ref()?.ordered_replacement).then_some(Change::OrderReplacement);
+    Some([rehome].into_iter().chain(order).collect())
+}
+
+/// The change that ends the stream to a retired standby, if the owner serves without that standby.
+pub(crate) fn dismiss_standby(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
+    let owner = cluster.copy_report(&record.owner)?;
+    // An owner that has this record needs no controller to stop waiting for a replacement.
+    (cluster.is_serving(record) && owner.notes.seen >= record.mark()).then_some(())?;
+    let mut awaited = record.awaited_copies().map(|at| at.copy);
+    let copy = awaited.find(|copy| owner.awaited_standby != Some(*copy))?;
+    Some(Change::Dismiss { copy })
 }
 
 /// The update that gives the disk a replacement again, if an operator is moving its unit's standbys. A

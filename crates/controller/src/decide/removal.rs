@@ -69,6 +69,7 @@ fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName)
     if let Some(retired) = retired.find(|retired| retired.location.host == *host) {
         let copy = retired.location.copy;
         return vec![match retired.owned {
+            _ if retired.is_awaited => Change::Dismiss { copy },
             _ if retired.discard => Change::Release { copy },
             Some(owned) if may_be_newest => keep(&retired.location, owned, KeepReason::HostRemoved),
             None if has_lost_writes => {
@@ -93,7 +94,7 @@ fn next_removal_changes(cluster: &Cluster, record: &DiskRecord, host: &HostName)
         return Vec::new();
     }
     let mut changes = vec![match &standby.replacement {
-        Some(replacement) => Change::ReplaceStandby {
+        Some(replacement) => Change::AbandonStandby {
             with: replacement.copy,
         },
         None => Change::RemoveStandby,

@@ -100,6 +100,7 @@ pub(crate) fn record_unknown_disk(cluster: &Cluster, disk: DiskId) -> Option<Reg
             kept: Some(KeepReason::DeletedWhileAway),
             was_found: true,
             stopped_first: false,
+            is_awaited: false,
             is_tracked: false,
             successor: None,
         });

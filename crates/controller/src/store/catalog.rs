@@ -71,7 +71,7 @@ pub(crate) struct Index {
     pub protected: BTreeSet<DiskId>,
     /// Disks of the VMs that are protected as a unit.
     pub in_units: BTreeSet<DiskId>,
-    /// Disks whose standby is being replaced by one on another host.
+    /// Disks whose standby is being replaced by one on another host, or has been and is still awaited.
     pub rehoming: BTreeSet<DiskId>,
     /// Disks with a retired copy that is to expire, and is not discarded yet.
     pub retaining: BTreeSet<DiskId>,
@@ -448,7 +448,10 @@ impl Index {
             (&mut self.differing, !record.differences.is_empty()),
             (&mut self.protected, record.standby.is_some()),
             (&mut self.in_units, !record.protected_with.is_empty()),
-            (&mut self.rehoming, record.standby_locations().count() > 1),
+            (
+                &mut self.rehoming,
+                record.standby_locations().count() > 1 || record.awaited_copies().next().is_some(),
+            ),
             (
                 &mut self.retaining,
                 record.retired.iter().any(Retired::is_expendable),

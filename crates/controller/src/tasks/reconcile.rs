@@ -76,8 +76,11 @@ pub(super) fn reconcile(
         }
     }
     for record in catalog.records(&catalog.index.rehoming) {
-        if let Some(change) = decide::drop_needless_replacement(cluster, record) {
-            updates.extend(decide::revise(cluster, record, &[change]));
+        let change = decide::drop_needless_replacement(cluster, record)
+            .or_else(|| decide::dismiss_standby(cluster, record));
+        let changes = change.map(|change| vec![change]);
+        if let Some(changes) = changes.or_else(|| decide::reseed_differing_replacement(record)) {
+            updates.extend(decide::revise(cluster, record, &changes));
         }
         updates.extend(decide::replace_standbys(cluster, record));
     }

@@ -336,10 +336,12 @@ impl State {
                     .moving
                     .as_ref()
                     .filter(|job| job.to.copy == copy && !job.held);
-                let unlisted = record
-                    .standby
-                    .as_ref()
-                    .filter(|standby| standby.mode == Mode::Sync && standby.in_sync_from.is_none());
+                let sync = record.standby.as_ref().filter(|it| it.mode == Mode::Sync);
+                let unlisted = sync.and_then(|standby| match standby.in_sync_from {
+                    None => Some(&standby.location),
+                    Some(_) => (standby.enrolled_replacement())
+                        .filter(|_| standby.replacement_in_sync_from.is_none()),
+                });
                 let is_listed = record
                     .standby
                     .as_ref()
@@ -356,7 +358,7 @@ impl State {
                         };
                         Change::MarkInSync {
                             copy,
-                            standby: standby.location.copy,
+                            standby: standby.copy,
                             from,
                         }
                     }
@@ -483,7 +485,7 @@ fn follow_record(copy: &mut CopyReport, record: &DiskRecord, role: Role) {
         Role::Standby | Role::Incoming if gets_stream && copy.furthest.epoch < record.epoch => {
             enter_epoch(copy, record.epoch);
         }
-        Role::Retired if record.epoch >= copy.epochs.won => {
+        Role::Retired if record.epoch >= copy.epochs.won && !record.is_awaited(copy.copy) => {
             copy.state = CopyState::Stale;
             copy.epochs.validity = Validity::Stale;
         }

@@ -225,6 +225,8 @@ fn enlarge(backup: &mut Value, model: &DiskRecord) {
             replacement: None,
             background_replacement: false,
             ordered_replacement: false,
+            enrolls_replacement: false,
+            replacement_in_sync_from: None,
         });
         entries.insert(format!("name/{}", record.name), json!(record.id));
         entries.insert(format!("disk/{}", record.id), json!(record));

@@ -17,7 +17,7 @@ on_both_registries! {
     a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does,
 }
 
-fn of(host: &str) -> StartEvacuation {
+pub(crate) fn of(host: &str) -> StartEvacuation {
     StartEvacuation {
         hosts: vec![name(host)],
         ..Default::default()

@@ -9,6 +9,7 @@ on_both_registries! {
     standbys_that_their_host_has_not_opened_yet_are_behind_under_any_leader,
     standbys_that_have_lost_their_common_point_have_an_unknown_lag_under_any_leader,
     standbys_are_replaced_only_once_the_new_host_reports_a_common_point,
+    a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_move,
 }
 
 const DISKS: [&str; 2] = ["web-data", "web-log"];
@@ -100,4 +101,25 @@ async fn standbys_are_replaced_only_once_the_new_host_reports_a_common_point(clu
         (standby.host.as_str() == "beech").then_some(())
     })
     .await;
+}
+
+async fn a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_move(
+    cluster: Cluster,
+) {
+    protected_vm(&cluster).await;
+    cluster.create_for(Some("web"), "web-new", "ash").await;
+    protect(&cluster, "beech").await;
+    // The leader replaces the standby of this other disk no sooner than it could have replaced the VM's.
+    cluster.create("clock", "ash").await;
+    cluster.protect("clock", Some("aspen"), false).await;
+    let request = crate::evacuations::of("aspen");
+    cluster.client.evacuate(&request).await.unwrap();
+    let has_left = |standby: &Standby| standby.host.as_str() != "aspen";
+    cluster.standby_until("clock", has_left).await;
+    let standby = cluster.standby_until(DISKS[0], |_| true).await;
+    assert_eq!(standby.host.as_str(), "birch");
+
+    cluster.agents["beech"].script(with_common_point);
+    let has_arrived = |standby: &Standby| standby.host.as_str() == "beech";
+    cluster.standby_until(DISKS[0], has_arrived).await;
 }

@@ -3,13 +3,17 @@
 //! Invariant: while the record may list the standby as in sync, guests' requests wait for that
 //! standby's acknowledgement. So the owner makes guests wait *before* it asks for the in-sync mark.
 //! It stops waiting only when it has won a new epoch, because every new epoch clears the mark.
+//!
+//! A standby is replaced without a moment in which no copy is in sync. Guests wait for both the standby
+//! and its replacement, and the owner has both marked. They stop waiting for one of the two as soon as
+//! any record has retired it, because a retired copy never takes the disk.
 
 use std::time::Duration;
 
 use super::ownership::Event;
 use super::{Context, Effect, Situation, StreamState};
 use crate::ids::{CopyId, Epoch, Position};
-use crate::record::Mode;
+use crate::record::{DiskRecord, Mode};
 
 /// Work that the enrollment waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -52,6 +56,8 @@ pub(super) struct Enrollment {
     phase: Phase,
     /// The standby that guests wait for, and the epoch in which they began to.
     awaited: Option<(CopyId, Epoch)>,
+    /// That standby's replacement, if guests wait for it too.
+    replacement: Option<CopyId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -64,7 +70,7 @@ enum Phase {
 }
 
 impl Enrollment {
-    /// Returns the standby that guests wait for, if there is one.
+    /// Returns the standby that guests wait for, if there is one. They may wait for its replacement too.
     pub(super) fn awaited(&self) -> Option<CopyId> {
         self.awaited.map(|(standby, _)| standby)
     }
@@ -72,14 +78,19 @@ impl Enrollment {
     /// Starts to drop a standby that guests wait for in vain, or to mark one that has caught up.
     pub(super) fn observe(&mut self, situation: &Situation, context: &mut Context) {
         let record = situation.record;
+        self.stop_waiting_for_retired(record, context);
+        let is_lost = |copy| situation.stream(copy) == StreamState::Lost;
         let standby = record.standby.as_ref().filter(|standby| {
             record.owner.copy == context.ownership.copy()
                 && standby.mode == Mode::Sync
-                && situation.stream(standby.location.copy) != StreamState::Lost
+                && !is_lost(standby.location.copy)
         });
-        if let Some((awaited, _)) = self.awaited
-            && standby.is_none_or(|standby| standby.location.copy != awaited)
-        {
+        let replacement = standby.and_then(|standby| Some(standby.enrolled_replacement()?.copy));
+        let is_in_vain = |(awaited, _)| {
+            standby.is_none_or(|standby| standby.location.copy != awaited)
+                || (self.replacement).is_some_and(|copy| replacement != Some(copy) || is_lost(copy))
+        };
+        if self.awaited.is_some_and(is_in_vain) {
             let may_start = matches!(self.phase, Phase::Idle | Phase::Confirming(_));
             if may_start && !context.ownership.is_asking_for_epoch() {
                 let operation = EnrollmentOperation::CheckController;
@@ -92,12 +103,13 @@ impl Enrollment {
         let Some(epoch) = context.ownership.serving() else {
             return;
         };
-        let copy = standby.location.copy;
-        let is_listed = standby
-            .in_sync_from
-            .is_some_and(|position| position.epoch == epoch);
-        if self.phase != Phase::Idle || is_listed || situation.stream(copy) != StreamState::CaughtUp
-        {
+        let is_listed = |mark: Option<Position>| mark.is_some_and(|mark| mark.epoch == epoch);
+        let unlisted = match is_listed(standby.in_sync_from) {
+            false => Some(standby.location.copy),
+            true => replacement.filter(|_| !is_listed(standby.replacement_in_sync_from)),
+        };
+        let Some(copy) = unlisted else { return };
+        if self.phase != Phase::Idle || situation.stream(copy) != StreamState::CaughtUp {
             return;
         }
         // Guests can stop waiting only through a compare-and-swap. So they are not made to start
@@ -105,7 +117,10 @@ impl Enrollment {
         if !situation.is_controller_in_touch {
             return self.pause(context);
         }
-        self.awaited = Some((copy, epoch));
+        self.awaited = Some((standby.location.copy, epoch));
+        if copy != standby.location.copy {
+            self.replacement = Some(copy);
+        }
         context.effects.push(Effect::WaitForStandby(copy));
         let timeout = context.timing.confirmation;
         let operation = EnrollmentOperation::Confirm {
@@ -113,6 +128,27 @@ impl Enrollment {
             timeout,
         };
         self.enter(Phase::Confirming(copy), Some(operation), context);
+    }
+
+    /// If guests wait for a standby and its replacement, and `record` has retired one of the two in favour
+    /// of the other, lets them wait for that other alone. This needs no controller.
+    fn stop_waiting_for_retired(&mut self, record: &DiskRecord, context: &mut Context) {
+        let Some(((old, since), new)) = self.awaited.zip(self.replacement) else {
+            return;
+        };
+        let (remaining, retired) = match record.standby.as_ref().map(|it| it.location.copy) {
+            Some(standby) if standby == new => (new, old),
+            Some(standby) if standby == old && record.retired_copy(new).is_some() => (old, new),
+            _ => return,
+        };
+        if record.owner.copy != context.ownership.copy() || record.epoch != since {
+            return;
+        }
+        (self.awaited, self.replacement) = (Some((remaining, since)), None);
+        context.effects.push(Effect::StopWaitingFor(retired));
+        if self.phase == Phase::Confirming(retired) {
+            self.pause(context);
+        }
     }
 
     /// Acts on the result of the current operation, and then pauses before any other.
@@ -144,7 +180,7 @@ impl Enrollment {
             return;
         };
         if !context.ownership.is_live() || context.ownership.epochs().won > since {
-            self.awaited = None;
+            (self.awaited, self.replacement) = (None, None);
             self.enter(Phase::Idle, None, context);
         }
     }

@@ -79,8 +79,10 @@ pub enum Effect {
     /// Cancel the failover's operation, and start this one if there is one.
     Failover(Option<FailoverOperation>),
     /// Reply to no guest's request before this standby has confirmed it, until the next
-    /// [`Action::Open`].
+    /// [`Action::Open`]. Guests go on waiting for any other standby too.
     WaitForStandby(CopyId),
+    /// Stop waiting for this standby, which is retired. Guests still wait for another.
+    StopWaitingFor(CopyId),
     /// Tell the stream to this replica to end, and count it as lost from now on. Do not wait for
     /// it, because its thread may be stuck. A new stream may follow once it has ended.
     EndOutbound(CopyId),

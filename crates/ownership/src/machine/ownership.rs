@@ -458,7 +458,7 @@ impl OwnershipMachine {
     /// Makes the copy stale if `record` shows that it has no role in the disk any more.
     fn retire_if_replaced(&mut self, record: &DiskRecord) -> Vec<Action> {
         let replaced = match record.role(self.copy) {
-            Some(Role::Retired | Role::Discarded) => true,
+            Some(Role::Retired | Role::Discarded) => !record.is_awaited(self.copy),
             Some(Role::Owner | Role::Incoming | Role::Standby) => false,
             None => self.epochs.won > Epoch::UNINITIALIZED && record.epoch > self.epochs.won,
         };

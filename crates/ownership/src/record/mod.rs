@@ -184,6 +184,22 @@ pub struct Standby {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub ordered_replacement: bool,
+    /// Whether the owner is to make guests wait for the replacement too, and then mark it as in sync.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub enrolls_replacement: bool,
+    /// The replacement's in-sync mark. A standby that is in sync gives way only to a replacement that
+    /// has this mark. It is cleared together with the standby's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub replacement_in_sync_from: Option<Position>,
+}
+
+impl Standby {
+    /// Returns the replacement, if the owner is to make guests wait for it.
+    pub fn enrolled_replacement(&self) -> Option<&CopyLocation> {
+        (self.replacement.as_ref()).filter(|_| self.enrolls_replacement)
+    }
 }
 
 /// How closely a standby follows the owner.
@@ -277,7 +293,7 @@ impl DiskRecord {
         let retired = self.retired.iter().map(|retired| {
             (
                 &retired.location,
-                if retired.discard {
+                if retired.discard && !retired.is_awaited {
                     Role::Discarded
                 } else {
                     Role::Retired
@@ -382,7 +398,18 @@ impl DiskRecord {
             .moving
             .iter()
             .filter(|job| job.admitted && !self.is_promotion(job));
-        self.standby_locations().chain(job.map(|job| &job.to))
+        (self.standby_locations().chain(job.map(|job| &job.to))).chain(self.awaited_copies())
+    }
+
+    /// Returns the retired standbys that guests may still be waiting for.
+    pub fn awaited_copies(&self) -> impl Iterator<Item = &CopyLocation> {
+        let awaited = self.retired.iter().filter(|retired| retired.is_awaited);
+        awaited.map(|retired| &retired.location)
+    }
+
+    /// Returns whether `copy` is one of the [`DiskRecord::awaited_copies`].
+    pub fn is_awaited(&self, copy: CopyId) -> bool {
+        self.awaited_copies().any(|at| at.copy == copy)
     }
 
     /// Returns the disk's move, unless that is only a background move.

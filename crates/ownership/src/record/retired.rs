@@ -35,6 +35,11 @@ pub struct Retired {
     /// host, which takes over the image and so has a recovery point from the start.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub successor: Option<CopyId>,
+    /// Whether the copy was a sync standby that guests may still be waiting for. It keeps its stream
+    /// and its files until the owner has reported that they no longer do.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub is_awaited: bool,
 }
 
 impl Retired {
@@ -43,10 +48,10 @@ impl Retired {
         self.owned.is_none() && !self.is_tracked
     }
 
-    /// Returns whether the copy is neither discarded nor kept, so that it may expire or seed a new
+    /// Returns whether the copy is not discarded, kept or awaited, so that it may expire or seed a new
     /// copy.
     pub fn is_expendable(&self) -> bool {
-        !self.discard && self.kept.is_none()
+        !self.discard && self.kept.is_none() && !self.is_awaited
     }
 }
 

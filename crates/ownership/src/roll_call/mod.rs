@@ -218,10 +218,12 @@ impl Answer {
         self.epochs.asked > self.epochs.won && !self.is_serving
     }
 
-    /// Returns the replicas that could have taken the disk from this owner without its knowledge.
-    fn possible_successors(&self) -> impl Iterator<Item = &CopyLocation> {
-        self.notes.replicas.iter().filter(|noted| {
-            self.may_have_handed_over() || self.notes.in_sync == Some((noted.copy, self.epochs.won))
+    /// Returns the replicas that could have taken the disk from this owner without its knowledge. Two
+    /// are in sync while a standby is being replaced, and the notes then name only the newer.
+    fn possible_successors(&self, record: &DiskRecord) -> impl Iterator<Item = &CopyLocation> {
+        let may_be_any = self.may_have_handed_over() || record.has_other_standby_noted(self);
+        self.notes.replicas.iter().filter(move |noted| {
+            may_be_any || self.notes.in_sync == Some((noted.copy, self.epochs.won))
         })
     }
 }
@@ -276,6 +278,14 @@ impl DiskRecord {
     /// earlier state to which it could have gone back.
     fn doubts(&self, doubt: Option<u64>) -> bool {
         doubt.is_some() && doubt != self.approved && self.epoch > Epoch::UNINITIALIZED
+    }
+
+    /// Returns whether the last copy that `owner` has had marked as in sync, in its present epoch, is not
+    /// this record's standby.
+    fn has_other_standby_noted(&self, owner: &Answer) -> bool {
+        let standby = self.standby.as_ref().map(|standby| standby.location.copy);
+        let noted = owner.notes.in_sync;
+        noted.is_some_and(|(copy, epoch)| epoch == owner.epochs.won && Some(copy) != standby)
     }
 
     /// Returns whether this record may have been rolled back.

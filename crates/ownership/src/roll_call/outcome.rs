@@ -74,6 +74,7 @@ impl DiskRecord {
         next.version += 1;
         next.discard_pointless_rebuild(call.now);
         next.keep_differing_copies();
+        next.dismiss_needless_standbys(&self.owner);
         next
     }
 
@@ -130,6 +131,10 @@ impl DiskRecord {
         // forgotten. It enforces that fence once it owns the disk, so the record must show it.
         next.adopt_attachments(&owner.attachments);
         let is_outdated = self.is_outdated(call);
+        if is_outdated && self.has_other_standby_noted(owner) {
+            // A standby is replaced within an epoch, and guests then stop waiting for it.
+            next.clear_in_sync();
+        }
         // A destination that was not heard may have seen its move complete.
         let is_unheard = |job: &Move| !call.has_answered(&job.to.host);
         let may_have_completed =
@@ -258,7 +263,15 @@ impl DiskRecord {
         let positions = self.copies_in_use(call).map(|answer| answer.furthest);
         let later = positions.filter(|position| position.epoch > self.epoch);
         next.reached = later.fold(self.reached, Position::max);
-        if self.is_outdated(call) || call.unreadable.contains(&self.owner) {
+        // A standby that the record does not know may have replaced the one that it lists as in sync.
+        let is_unknown_standby = |answer: &Answer| {
+            let is_unknown = answer.has_point && self.role(answer.location.copy).is_none();
+            is_unknown && answer.furthest.epoch == self.epoch
+        };
+        if self.is_outdated(call)
+            || call.unreadable.contains(&self.owner)
+            || self.copies_in_use(call).any(is_unknown_standby)
+        {
             next.clear_in_sync();
         }
         let is_first = self.generation != call.generation;

@@ -111,7 +111,7 @@ impl DiskRecord {
             never_won(successor)
                 || (self.provisional.is_none() && self.has_dropped(owner, successor))
         };
-        self.is_in_doubt(call) && !owner.possible_successors().all(is_ruled_out)
+        self.is_in_doubt(call) && !owner.possible_successors(self).all(is_ruled_out)
     }
 
     /// Returns whether this record dropped a replica after `owner` had noted it.
@@ -191,7 +191,7 @@ impl DiskRecord {
         // the registry. An operator who has started this owner has accepted that already.
         let may_have_succeeded = self.is_in_doubt(call) && !self.was_approved(owner);
         owner
-            .possible_successors()
+            .possible_successors(self)
             .filter(|noted| may_have_succeeded && !self.has_dropped(owner, noted))
             .find(|noted| call.has_answered(&noted.host) && call.answer(noted).is_none())
             .map(|gone| Obstacle::SuccessorGone(gone.host.clone()))

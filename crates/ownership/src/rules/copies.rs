@@ -7,7 +7,7 @@
 //! operator's [`crate::Change::DiscardKept`] discards it, not even the deletion of its disk.
 
 use crate::ids::{CopyId, Epoch};
-use crate::record::{CopyLocation, DiskRecord, KeepReason, Origin, Retired, UnixSeconds};
+use crate::record::{CopyLocation, DiskRecord, KeepReason, Origin, Retired, Role, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
 impl DiskRecord {
@@ -41,6 +41,7 @@ impl DiskRecord {
             stopped_first: false,
             is_tracked: false,
             successor: None,
+            is_awaited: false,
         })
     }
 
@@ -112,7 +113,7 @@ impl DiskRecord {
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
         require(
-            self.replicas().any(|replica| replica == location),
+            self.replicas().any(|replica| replica == location) && !self.is_awaited(location.copy),
             Refusal::Copy(location.copy),
         )?;
         self.replace_copy(location, replacement)?;
@@ -133,6 +134,7 @@ impl DiskRecord {
             if standby.location == *old {
                 standby.location.copy = new;
                 standby.in_sync_from = None;
+                standby.replacement_in_sync_from = None;
             }
             if let Some(replacement) = standby
                 .replacement
@@ -140,6 +142,7 @@ impl DiskRecord {
                 .filter(|location| *location == old)
             {
                 replacement.copy = new;
+                standby.replacement_in_sync_from = None;
             }
         }
         if let Some(job) = &mut self.moving {
@@ -162,7 +165,10 @@ impl DiskRecord {
     }
 
     pub(super) fn release(&mut self, copy: CopyId) -> Result<(), Refusal> {
-        require(self.retired_mut(copy)?.discard, Refusal::Copy(copy))?;
+        require(
+            self.role(copy) == Some(Role::Discarded),
+            Refusal::Copy(copy),
+        )?;
         self.retired.retain(|retired| retired.location.copy != copy);
         Ok(())
     }

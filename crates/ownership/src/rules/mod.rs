@@ -56,6 +56,7 @@ impl DiskRecord {
         }
         record.discard_pointless_rebuild(now);
         record.keep_differing_copies();
+        record.dismiss_needless_standbys(&self.owner);
         Ok(Applied { record, ended })
     }
 
@@ -129,6 +130,9 @@ impl DiskRecord {
                 standby.ordered_replacement = standby.replacement.is_some();
             }
             Change::ReplaceStandby { with } => self.replace_standby(*with, now)?,
+            Change::EnrollReplacement { copy } => self.enroll_replacement(*copy)?,
+            Change::AbandonStandby { with } => self.abandon_standby(*with, now)?,
+            Change::Dismiss { copy } => self.retired_mut(*copy)?.is_awaited = false,
             Change::ProtectWith(disks) => self.protected_with.clone_from(disks),
 
             Change::Verified { equal, found } => self.store_verification(equal, found),

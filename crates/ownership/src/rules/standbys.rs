@@ -24,6 +24,8 @@ impl DiskRecord {
             replacement: None,
             background_replacement: false,
             ordered_replacement: false,
+            enrolls_replacement: false,
+            replacement_in_sync_from: None,
         });
         Ok(())
     }
@@ -37,6 +39,13 @@ impl DiskRecord {
         require(self.owner.copy == owner, Refusal::Copy(owner))?;
         self.expect_epoch(from.epoch)?;
         let listed = self.standby_mut()?;
+        if listed
+            .enrolled_replacement()
+            .is_some_and(|at| at.copy == standby)
+        {
+            listed.replacement_in_sync_from = listed.replacement_in_sync_from.max(Some(from));
+            return Ok(());
+        }
         let is_sync = listed.location.copy == standby && listed.mode == Mode::Sync;
         require(is_sync, Refusal::Copy(standby))?;
         listed.in_sync_from = listed.in_sync_from.max(Some(from));
@@ -55,38 +64,80 @@ impl DiskRecord {
         to: Option<&CopyLocation>,
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
-        if let Some(old) = self.standby_mut()?.replacement.take() {
-            self.retire(old, None, now).discard = true;
+        let standby = self.standby_mut()?;
+        let is_awaited = standby.enrolls_replacement;
+        if let Some(old) = standby.take_replacement() {
+            let retired = self.retire(old, None, now);
+            (retired.discard, retired.is_awaited) = (true, is_awaited);
         }
         if let Some(to) = to {
             self.expect_room_for(to)?;
             // A standby goes back into an imported file only if a standby has had that file before.
             self.offer_imported_file(to, |retired| retired.owned.is_none());
         }
-        let standby = self.standby_mut()?;
-        standby.replacement = to.cloned();
-        standby.background_replacement = false;
-        standby.ordered_replacement = false;
+        self.standby_mut()?.replacement = to.cloned();
         Ok(())
     }
 
+    pub(super) fn enroll_replacement(&mut self, copy: CopyId) -> Result<(), Refusal> {
+        let standby = self.standby_mut()?;
+        let is_listed = (standby.replacement.as_ref()).is_some_and(|at| at.copy == copy);
+        require(is_listed && standby.mode == Mode::Sync, Refusal::Copy(copy))?;
+        standby.background_replacement = false;
+        standby.enrolls_replacement = true;
+        Ok(())
+    }
+
+    /// Replaces the standby with a copy that protects the disk no less. If the standby is in sync, only
+    /// the owner's own mark shows that, because any report may be from an owner that has died since.
     pub(super) fn replace_standby(
+        &mut self,
+        with: CopyId,
+        now: UnixSeconds,
+    ) -> Result<(), Refusal> {
+        // A rebuild relies on the fence at the old standby, which guests would stop waiting for.
+        require(self.rebuilding.is_none(), Refusal::Copy(with))?;
+        let old = self.standby_mut()?.clone();
+        if let Some(replacement) = &old.replacement {
+            self.expect_no_difference(replacement)?;
+        }
+        let mark = old.replacement_in_sync_from;
+        require(
+            old.in_sync_from.is_none() || mark.is_some(),
+            Refusal::OutOfSync,
+        )?;
+        self.abandon_standby(with, now)?;
+        self.standby_mut()?.in_sync_from = mark;
+        // Guests begin to wait for a standby before it is marked.
+        self.retired_mut(old.location.copy)?.is_awaited = old.mode == Mode::Sync;
+        Ok(())
+    }
+
+    pub(super) fn abandon_standby(
         &mut self,
         with: CopyId,
         now: UnixSeconds,
     ) -> Result<(), Refusal> {
         self.expect_no_promotion()?;
         let standby = self.standby_mut()?;
-        let new = standby
-            .replacement
-            .take_if(|location| location.copy == with);
+        let new = standby.take_replacement().filter(|at| at.copy == with);
         let old = std::mem::replace(&mut standby.location, new.ok_or(Refusal::Copy(with))?);
         standby.in_sync_from = None;
-        standby.background_replacement = false;
-        standby.ordered_replacement = false;
         // Only an evacuation or its return replaces a standby, so this one may be wanted again.
         self.retire(old, None, now).is_tracked = true;
         Ok(())
+    }
+
+    /// Ends the stream to each retired standby that must not have one any more. That is so once the
+    /// disk has another owner than `owner`, or the standby's host has another copy of the disk.
+    pub(crate) fn dismiss_needless_standbys(&mut self, owner: &CopyLocation) {
+        let has_owner = self.owner == *owner && !self.deleted;
+        for awaited in Vec::from_iter(self.awaited_copies().cloned()) {
+            let is_alone = (self.replicas()).all(|at| *at == awaited || at.host != awaited.host);
+            if let Ok(retired) = self.retired_mut(awaited.copy) {
+                retired.is_awaited = has_owner && is_alone && retired.kept.is_none();
+            }
+        }
     }
 
     /// Returns whether the standby is listed as in sync, and is not known to differ from the owner.
@@ -117,6 +168,7 @@ impl DiskRecord {
     pub(crate) fn clear_in_sync(&mut self) {
         if let Some(standby) = &mut self.standby {
             standby.in_sync_from = None;
+            standby.replacement_in_sync_from = None;
         }
     }
 
@@ -129,5 +181,16 @@ impl DiskRecord {
 
     pub(super) fn standby_mut(&mut self) -> Result<&mut Standby, Refusal> {
         self.standby.as_mut().ok_or(Refusal::NoStandby)
+    }
+}
+
+impl Standby {
+    /// Removes the replacement, and all that is said about it.
+    fn take_replacement(&mut self) -> Option<CopyLocation> {
+        self.background_replacement = false;
+        self.ordered_replacement = false;
+        self.enrolls_replacement = false;
+        self.replacement_in_sync_from = None;
+        self.replacement.take()
     }
 }

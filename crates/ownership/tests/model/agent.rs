@@ -56,6 +56,8 @@ pub(crate) struct Agent {
     pub(crate) spent_stream: Option<CopyId>,
     /// The sync standby that guests wait for.
     pub(crate) waits_for: Option<CopyId>,
+    /// Its replacement, if guests wait for that too.
+    pub(crate) also_waits_for: Option<CopyId>,
     /// The enrollment's operation that is under way. Its result may take any time to arrive.
     pub(crate) enrollment: Option<EnrollmentOperation>,
     /// Whether the result of a standby's inspection is on its way to the machine.
@@ -81,6 +83,7 @@ impl Agent {
             is_open: false,
             handoff: None,
             waits_for: None,
+            also_waits_for: None,
             cutovers: Vec::new(),
             spent_stream: None,
             enrollment: None,

@@ -194,6 +194,32 @@ fn a_promotion_survives_an_abort_and_the_standbys_removal() {
     .keeps_every_promise();
 }
 
+fn replacement() -> Scenario {
+    let orders = [
+        add_standby(BIRCH, Mode::Sync),
+        Change::RehomeStandby(Some(location(CEDAR))),
+        Change::EnrollReplacement { copy: CEDAR },
+        Change::ReplaceStandby { with: CEDAR },
+        promote(FIRST, CEDAR),
+    ];
+    story(&orders, 0, 2)
+}
+
+#[test]
+fn a_sync_standby_is_replaced_and_either_copy_is_promoted() {
+    Scenario {
+        interruptions: vec![promote(SECOND, BIRCH), Change::RehomeStandby(None)],
+        interruptions_max: 1,
+        ..replacement()
+    }
+    .keeps_every_promise();
+}
+
+#[test]
+fn a_replacement_that_guests_do_not_wait_for_loses_writes() {
+    flawed(replacement(), Flaw::NoWaitForReplacement).breaks(NOTHING_LOST);
+}
+
 #[test]
 fn a_copy_is_rebuilt_through_a_crash_and_the_standbys_removal() {
     Scenario {

@@ -63,6 +63,8 @@ pub(crate) enum Flaw {
     KeepStreamAfterCutover,
     /// An owner stops waiting for its sync standby without a compare-and-swap.
     DropStandbyAtOnce,
+    /// An owner has its standby's replacement marked as in sync, although guests do not wait for it.
+    NoWaitForReplacement,
     /// A replica is not told of connections, so only a failover raises its fence.
     NoFenceAtConnection,
     /// A standby gives its point to a rebuilt copy without fencing the owner first.

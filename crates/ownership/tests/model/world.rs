@@ -85,9 +85,11 @@ impl World {
     /// so this also says whether the copy can serve a read.
     pub(crate) fn can_acknowledge(&self, copy: CopyId) -> bool {
         self[copy].is_open
-            && self[copy]
+            && (self[copy]
                 .waits_for
-                .is_none_or(|standby| self[standby].takes_data_from(copy))
+                .iter()
+                .chain(&self[copy].also_waits_for))
+            .all(|&standby| self[standby].takes_data_from(copy))
     }
 
     /// Returns whether `copy` was rolled back to before a write that another host knows about.
@@ -253,8 +255,18 @@ impl World {
             Effect::Enrollment(operation) => agent.enrollment = operation,
             Effect::Failover(operation) => agent.is_inspecting = operation.is_some(),
             Effect::WaitForStandby(standby) => {
-                agent.waits_for = Some(standby);
+                if *agent.waits_for.get_or_insert(standby) != standby
+                    && scenario.flaw != Some(Flaw::NoWaitForReplacement)
+                {
+                    agent.also_waits_for = Some(standby);
+                }
                 self.mirror(copy, standby);
+            }
+            Effect::StopWaitingFor(standby) => {
+                let replacement = agent.also_waits_for.take();
+                if agent.waits_for == Some(standby) {
+                    agent.waits_for = replacement;
+                }
             }
             // The stream's thread may be stuck, so it can still send a cutover that it was given.
             Effect::EndOutbound(replica) => {
@@ -303,7 +315,7 @@ impl World {
             Action::Open(epoch) => {
                 agent.opened = Some(epoch);
                 agent.is_open = true;
-                agent.waits_for = None;
+                (agent.waits_for, agent.also_waits_for) = (None, None);
                 self.highest_opened = self.highest_opened.max(epoch);
             }
             Action::Drain => agent.is_open = false,
@@ -320,12 +332,12 @@ impl World {
     }
 
     fn write(&mut self, copy: CopyId) {
-        let standby = self[copy].waits_for;
+        let standbys = [self[copy].waits_for, self[copy].also_waits_for];
         let was_current = self[copy].directory.is_current;
         for other in COPIES {
             self.set_current(
                 other,
-                was_current && (other == copy || standby == Some(other)),
+                was_current && (other == copy || standbys.contains(&Some(other))),
             );
         }
         if let Some((_, snapshot)) = &mut self.snapshot {

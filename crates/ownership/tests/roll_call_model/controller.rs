@@ -229,7 +229,7 @@ impl World {
                 let (_, owner) = self.find(record.owner.copy)?;
                 let is_caught_up = self.find(with)?.1.position == owner.position;
                 (is_caught_up && self.can_answer(owner))
-                    .then_some(Change::ReplaceStandby { with })?
+                    .then_some(Change::AbandonStandby { with })?
             }
             Order::Promote => {
                 let standby = &record.standby.as_ref()?.location;

@@ -256,7 +256,10 @@ impl World {
                 );
             }
             Effect::HandoffEnded { result: Err(_), .. } => {}
-            Effect::Enrollment(_) | Effect::Failover(_) | Effect::WaitForStandby(_) => {
+            Effect::Enrollment(_)
+            | Effect::Failover(_)
+            | Effect::WaitForStandby(_)
+            | Effect::StopWaitingFor(_) => {
                 unreachable!("the simulated standby is asynchronous")
             }
         }

@@ -307,7 +307,7 @@ impl<'a> Budget<'a> {
 
     /// Returns the class of mirrored writes, which depends on whether a guest may wait for them.
     fn write_class(&self) -> Class {
-        let is_awaited = self.mirror.volume.sync_acks().standby() == Some(self.mirror.peer);
+        let is_awaited = self.mirror.volume.sync_acks().awaits(self.mirror.peer);
         if self.is_background() {
             self.copy_class()
         } else if self.mirror.purpose == Purpose::Move || is_awaited {

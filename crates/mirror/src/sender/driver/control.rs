@@ -127,7 +127,7 @@ impl<'a> ControlLoop<'a> {
                     () = tokio::time::sleep_until(wake_at.into()) => {}
                 }
             };
-            let is_awaited = mirror.volume.sync_acks().standby() == Some(mirror.peer);
+            let is_awaited = mirror.volume.sync_acks().awaits(mirror.peer);
             awake.wait_for(is_awaited, event).await;
         }
     }

@@ -214,7 +214,7 @@ impl Outbound {
         })?;
 
         // The first recovery point must have every write that an earlier stream has sent early.
-        if !hello.early_blocks.is_empty() || volume.sync_acks().standby() == Some(peer) {
+        if !hello.early_blocks.is_empty() || volume.sync_acks().awaits(peer) {
             tracker.apply_staged()?;
         }
 

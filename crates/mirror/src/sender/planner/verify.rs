@@ -87,7 +87,7 @@ impl Outbound {
     }
 
     fn may_plan_step(&self) -> bool {
-        let is_awaited = self.volume.sync_acks().standby() == Some(self.peer_tracker.peer());
+        let is_awaited = self.volume.sync_acks().awaits(self.peer_tracker.peer());
         let unacknowledged_max = if is_awaited {
             1
         } else {

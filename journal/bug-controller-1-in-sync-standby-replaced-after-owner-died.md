@@ -1,0 +1,32 @@
+# A standby that was in sync was replaced after its owner had died
+
+Date: 2027-01-05. Finding: controller 1 and ownership 7. Status: fixed.
+
+## How it showed
+
+The owner died up to 3 s before a replacement took over. The leader retired the standby that had every write. The failover was then refused, and `disk recover` lacked a flushed write.
+
+## Cause
+
+The leader decided from the owner's last report, and `ReplaceStandby` cleared the in-sync mark. Even with a live owner, no copy was in sync until the replacement had been marked.
+
+## Fix
+
+The record refuses `ReplaceStandby` for a standby that is in sync, unless the owner has marked the replacement too. The leader asks for that with `EnrollReplacement`.
+The owner then makes guests wait for both copies, and has the second marked as it had the first. The exchange passes the mark on.
+
+The exchange stays with the leader, because the standbys of a protected VM must change over in one transaction. The owner's compare-and-swap is what allows it.
+
+The standby now changes within an epoch, so a restored record could list the old one as in sync. A roll call clears that mark if the owner has noted another standby, or if
+a host has a standby that the record does not know. While the owner's notes name another copy than the record's standby, each noted replica counts as a possible successor.
+
+## Test
+
+`a_standby_that_is_in_sync_gives_way_only_to_a_replacement_that_its_owner_has_marked` in `ownership/tests/record.rs`. The model checker has a search of the whole
+replacement, and one which shows that guests must wait for the replacement. `a_replacement_does_not_inherit_being_in_sync` and the model of roll calls now use
+`AbandonStandby`, which does what `ReplaceStandby` did.
+
+## Cost
+
+Guests wait for the slower of two standbys until the exchange, which follows within a few rounds of planning. A replacement takes three more changes of the record.
+The record has three new fields. A cluster that is still at version 8 cannot store them, and replaces a standby as before.
