@@ -21,6 +21,9 @@ pub enum VolumeError {
         /// The image's path.
         image: PathBuf,
     },
+    /// A flush has failed for another file on the same drive, while this one had unsynced writes.
+    #[error("the drive has failed a flush, and may have dropped unsynced writes")]
+    DriveFailedFlush,
     /// A file was written by a newer version of Tidewater.
     #[error("the file `{}` has format {found}, and this version reads none after {FILE_FORMAT}. A newer \
          version has used it, so run that version again", file.display())]
@@ -184,6 +187,7 @@ impl VolumeError {
             Self::TrackerFault { kind, .. } => *kind,
             Self::Closed
             | Self::CommitLogDamaged
+            | Self::DriveFailedFlush
             | Self::Failed { .. }
             | Self::NotReplica
             | Self::TrackingStopped

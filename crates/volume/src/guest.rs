@@ -95,7 +95,7 @@ impl Volume {
         drop(queue_guard);
         // After a failed sync the image may return old data. Every later flush fails here, but
         // one would succeed on a replica that has the write and takes the disk over.
-        if reply != Reply::Done && self.tracker().is_some() {
+        if reply != Reply::Done {
             self.image().check_readable()?;
         }
         let mut needed = StandbyProgress::default();

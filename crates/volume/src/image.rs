@@ -15,8 +15,8 @@ use crate::error::VolumeError;
 use crate::heat_map::WriteHeatMap;
 use crate::state::{Cache, StateFile};
 use crate::storage::{
-    Access, Completion, File, Operation, Reservation, Reserve, block_on, data_in, is_out_of_space,
-    unblock,
+    Access, Completion, File, FlushWatcher, Operation, Reservation, Reserve, block_on, data_in,
+    is_out_of_space, may_have_lost_writes, unblock,
 };
 use crate::sync_counter::SyncCounter;
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory};
@@ -38,7 +38,8 @@ const JOINED_PARTS_MAX: usize = 256;
 /// Reads, writes and syncs a copy's image. Any number of threads may use it.
 ///
 /// The first failed sync is remembered, and every later write and sync fails too. The device may
-/// have dropped unsynced writes by then, and a later sync that succeeded would hide that.
+/// have dropped unsynced writes by then, and a later sync that succeeded would hide that. A flush
+/// that the drive fails for any other file counts too, if the image has unsynced writes.
 #[derive(Debug)]
 pub struct Image {
     file: Arc<dyn File>,
@@ -121,10 +122,16 @@ impl Image {
 
     /// Returns why this image takes no more writes. Only opening the volume anew clears that.
     pub fn failure(&self) -> Option<&str> {
-        self.failure
-            .get()
-            .map(String::as_str)
+        self.own_failure()
             .or_else(|| self.state.as_ref()?.failure())
+    }
+
+    /// Returns why the image itself may have lost writes.
+    fn own_failure(&self) -> Option<&str> {
+        if may_have_lost_writes(&*self.file) {
+            self.note_failure(&VolumeError::DriveFailedFlush.into());
+        }
+        self.failure.get().map(String::as_str)
     }
 
     /// Queues a read of `bytes`.
@@ -456,7 +463,7 @@ impl Image {
     fn sync_and_raise(&self, sync_counter: Option<&SyncCounter>) -> io::Result<()> {
         let wanted = self.write_count();
         let mut synced = self.synced.lock();
-        self.check()?;
+        self.check().inspect_err(|_| self.store_failure())?;
         if *synced < wanted {
             let covered = self.write_count();
             self.file.sync().inspect_err(|error| self.fail(error))?;
@@ -469,8 +476,8 @@ impl Image {
 
     /// Fails if the image may return old data, because a sync has failed. A failure of the state
     /// file does not count.
-    pub(crate) fn check_readable(&self) -> io::Result<()> {
-        self.failure.get().map_or(Ok(()), |_| self.check())
+    pub fn check_readable(&self) -> io::Result<()> {
+        self.own_failure().map_or(Ok(()), |_| self.check())
     }
 
     /// Records a failed sync.
@@ -488,7 +495,7 @@ impl Image {
     /// Stores that a sync has failed, if one has. The kernel reports that only once, so the next
     /// process must read of it in the state file.
     pub(crate) fn store_failure(&self) {
-        if let Some(state) = self.failure.get().and(self.state.as_ref())
+        if let Some(state) = self.own_failure().and(self.state.as_ref())
             && let Err(error) = state.update(|state| state.cache = Cache::Lost)
         {
             tracing::error!(%error, "cannot store that unflushed writes may have been lost");
@@ -501,6 +508,16 @@ impl Image {
             let failure = failure.to_owned();
             Err(VolumeError::Failed { failure }.into())
         })
+    }
+}
+
+impl FlushWatcher for Image {
+    fn flush_failed(&self) {
+        if let Some(state) = self.own_failure().and(self.state.as_ref())
+            && matches!(state.get().cache, Cache::Held(_))
+        {
+            state.mark_loss_without_waiting();
+        }
     }
 }
 

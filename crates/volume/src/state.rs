@@ -15,7 +15,7 @@ use crate::storage::{Directory, Slot, reuse_or_create};
 
 pub(crate) const IDENTITY_FILE: &str = "identity";
 pub(crate) const STATE_FILE: &str = "state";
-/// An empty file which says that [`Cache::Lost`] could not be stored in the state file.
+/// An empty file which says that [`Cache::Lost`] could not be stored in the state file, or has yet to be.
 ///
 /// A failed sync leaves the state file's page clean, so the kernel may drop it. A file's name needs
 /// no sync and stays until the file system is unmounted, which [`Cache::Held`] detects by itself.
@@ -282,11 +282,26 @@ impl StateFile {
         }
     }
 
+    /// Records a loss without the state file's lock or the reserve's, which may both be held.
+    pub(crate) fn mark_loss_without_waiting(&self) {
+        mark_loss(&*self.directory);
+    }
+
     /// Leaves [`LOSS_MARKER_FILE`] for the next opening of the copy, unless it is there already.
     fn create_loss_marker(&self) {
         let marker = Path::new(LOSS_MARKER_FILE);
         if let Err(error) = reuse_or_create(&*self.directory, marker) {
             tracing::error!(%error, "cannot record that unflushed writes may have been lost");
         }
+    }
+}
+
+/// Leaves [`LOSS_MARKER_FILE`] in `directory`, unless it is there already or there is no room for it.
+pub(crate) fn mark_loss(directory: &dyn Directory) {
+    let marker = Path::new(LOSS_MARKER_FILE);
+    if !matches!(directory.open(marker), Ok(Some(_)))
+        && let Err(error) = directory.create(marker)
+    {
+        tracing::error!(%error, "cannot record that unflushed writes may have been lost");
     }
 }

@@ -211,7 +211,12 @@ impl Host {
     /// Opens a snapshot reader of the standby's recovery point, and checks that it sees the disk as
     /// it was at that point.
     pub(crate) fn open_snapshot(&mut self, guest: &Guest, pinned_bytes_max: u64) {
-        let Ok(Some(reader)) = self.volume.replica().open_snapshot(pinned_bytes_max) else {
+        let Ok(Some(reader)) = self
+            .volume
+            .replica()
+            .open_snapshot(pinned_bytes_max)
+            .inspect_err(|error| trace!("  no snapshot: {error}"))
+        else {
             return;
         };
         let Some(found) = self.read(&reader) else {

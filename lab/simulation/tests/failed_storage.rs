@@ -8,8 +8,8 @@ use tidewater_device::Request;
 use tidewater_ownership::Requester;
 use tidewater_simulation::Peer::Destination;
 use tidewater_simulation::{Fault, World, seeds};
-use tidewater_volume::storage::{Limits, block_on};
-use tidewater_volume::{BLOCK_BYTES, Volume};
+use tidewater_volume::storage::{Directory, Limits, block_on};
+use tidewater_volume::{BLOCK_BYTES, Volume, WriteOp};
 
 const COMMIT_LOG: &str = "commits";
 
@@ -44,6 +44,45 @@ fn a_guest_cannot_read_from_a_moving_disk_whose_image_failed_to_sync() {
         let answer = block_on(volume.execute(Requester::Plain, read, pending()));
         let error = answer.expect_err("the read is refused");
         assert!(error.to_string().contains("syncing the image failed"));
+    });
+}
+
+/// The drive may have dropped the first write. Writing the intent log anew would not bring that back.
+#[test]
+fn a_failed_sync_of_the_intent_log_counts_for_an_image_with_unsynced_writes() {
+    seeds(0..20, || {
+        let mut world = moving();
+        world.write(0..8);
+        let volume = Arc::clone(world.volume(None));
+        volume.apply_staged().unwrap();
+        world.write(8..16);
+        world.disk(None).fail_syncs();
+        volume.apply_staged().unwrap_err();
+        world.disk(None).heal();
+
+        assert!(volume.flush().is_err());
+        assert!(volume.lost_writes());
+    });
+}
+
+/// The destination's sender would otherwise forget blocks that the drive has dropped.
+#[test]
+fn a_failed_sync_of_another_file_keeps_a_destination_from_storing_a_checkpoint() {
+    seeds(0..20, || {
+        let world = moving();
+        let (volume, disk) = (
+            world.volume(Some(Destination)),
+            world.disk(Some(Destination)),
+        );
+        let data = vec![1; 4096].into();
+        (volume.replica().apply(WriteOp::Data { offset: 0, data })).unwrap();
+        let neighbour = disk.create(Path::new("neighbour")).unwrap();
+        disk.fail_syncs();
+        neighbour.sync().unwrap_err();
+        disk.heal();
+
+        let checkpoint = volume.replica().checkpoint().unwrap();
+        assert!(volume.replica().save(checkpoint).is_err());
     });
 }
 

@@ -10,6 +10,7 @@ use std::{fs, mem};
 
 use tidewater_api::Revocation;
 use tidewater_transport::{Role, Security};
+use tidewater_volume::storage::sync_plain;
 use tidewater_volume::unblock;
 use tokio::sync::watch;
 
@@ -97,7 +98,7 @@ fn write(data: &Path, revocations: &[Revocation]) -> io::Result<()> {
     let draft_path = path.with_extension("new");
     let mut draft = fs::File::create(&draft_path)?;
     draft.write_all(&serde_json::to_vec(revocations)?)?;
-    draft.sync_all()?;
+    sync_plain(&draft)?;
     fs::rename(draft_path, path)?;
-    fs::File::open(data)?.sync_all()
+    sync_plain(&fs::File::open(data)?)
 }

@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_api::agent::copy_directory;
 use tidewater_api::drives::DriveList;
 use tidewater_ownership::{CopyId, DriveId, HostName};
-use tidewater_volume::storage::{Directory, LocalDirectory, Reserve, Slot, WithReserve};
+use tidewater_volume::storage::{
+    Directory, LocalDirectory, Reserve, Slot, WithReserve, sync_plain,
+};
 use tidewater_volume::{Identity, Volume};
 use tokio::sync::Semaphore;
 
@@ -116,7 +118,7 @@ pub(super) fn list_ids<Id: std::str::FromStr>(directory: &Path) -> io::Result<Ve
 }
 
 pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
-    fs::File::open(path)?.sync_all()
+    sync_plain(&fs::File::open(path)?)
 }
 
 /// Makes the name of a directory durable, which may be as new as its parents are.

@@ -312,6 +312,8 @@ impl CopyStore {
                 }
             }
         }
+        // Only the file through which they were written knows whether the drive has dropped them.
+        image.sync()?;
         Ok(self.create(directory, record, copy)?)
     }
 

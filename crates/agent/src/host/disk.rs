@@ -11,6 +11,7 @@ use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use tidewater_api::Filling;
 use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, Origin, Position, Role};
+use tidewater_volume::storage::failed_flushes;
 use tidewater_volume::{Identity, Volume, unblock};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
@@ -141,6 +142,7 @@ impl Disk {
     pub(crate) async fn run(self: Arc<Self>, find: Finder) {
         let mut records = self.record_cache.subscribe();
         let mut drives = self.context.drives.subscribe();
+        let mut failed_flushes = failed_flushes();
         let mut releasing = BTreeSet::new();
         let mut busy = self.busy.lock().await;
         self.open_found().await;
@@ -167,6 +169,8 @@ impl Disk {
                 _ = records.changed() => {}
                 _ = drives.changed() => drives.mark_changed(),
                 () = self.attention.notified() => {}
+                // A copy that may have lost writes refuses every request until it is opened anew.
+                _ = failed_flushes.changed() => {}
                 () = self.deleted.cancelled() => {}
                 () = tokio::time::sleep(RETRY_INTERVAL), if is_retrying => {}
             }

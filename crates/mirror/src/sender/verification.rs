@@ -151,6 +151,8 @@ impl StepReader {
             self.blocks.start = data.start;
             self.data_end = data.end;
         }
+        // After a failed sync, what was read may be older than what the peer rightly has.
+        image.check_readable()?;
         let sequence = self.peer_tracker.backlog().begun_sequence();
         Ok(HashedStep {
             spans,

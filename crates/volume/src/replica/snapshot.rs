@@ -14,7 +14,7 @@ use crate::error::VolumeError;
 use crate::extents::extents;
 use crate::image::Image;
 use crate::state::RecoveryPoint;
-use crate::storage::{Directory, File, Operation, block_on};
+use crate::storage::{Directory, File, Operation, block_on, may_have_lost_writes};
 use crate::units::{
     BlockBitmap, BlockRange, BlockSet, ByteRange, block_count, overlap, pieces, within,
 };
@@ -322,7 +322,10 @@ impl SnapshotReader {
     /// Returns why reads fail, if they do. This never blocks.
     pub fn failure(&self) -> Option<&str> {
         let disconnected = self.disconnected.get().map(String::as_str);
-        disconnected.or_else(|| self.image.failure())
+        // The saved blocks are never synced.
+        let dropped =
+            || may_have_lost_writes(&*self.file).then_some("its drive has failed a flush");
+        (disconnected.or_else(|| self.image.failure())).or_else(dropped)
     }
 
     fn check(&self) -> Result<(), Error> {

@@ -8,6 +8,7 @@
 //! 512-byte sectors of unsynced writes may survive, and a change to a directory survives once the
 //! directory has been synced.
 
+mod drive_cache;
 mod limits;
 mod local;
 mod queue;
@@ -31,8 +32,10 @@ use tidewater_ownership::DiskId;
 use crate::error::VolumeError;
 use crate::units::{BLOCK_BYTES, ByteRange};
 
+pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes};
+pub(crate) use drive_cache::{Flush, FlushWatcher};
 pub use limits::Limits;
-pub use local::{ImportedFile, LocalDirectory, OtherUsers};
+pub use local::{ImportedFile, LocalDirectory, OtherUsers, sync_plain};
 pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ring, unblock};
 pub(crate) use queue::{Worker, on_blocking_thread};
 pub(crate) use range_lock::Access;
@@ -132,8 +135,14 @@ pub trait File: Debug + Send + Sync {
     }
 
     /// Makes all finished writes and the file's length durable. After an error, any unsynced write
-    /// may have been lost, even if a later sync succeeds.
+    /// may have been lost, even if a later sync succeeds. It also fails if the drive has failed a flush
+    /// for another file while this one had unsynced writes.
     fn sync(&self) -> io::Result<()>;
+
+    /// Returns the account of this file's writes that may be only in its drive's cache.
+    fn unsynced_writes(&self) -> Option<&Arc<UnsyncedWrites>> {
+        None
+    }
 
     /// Returns the file's length in bytes.
     fn length(&self) -> io::Result<u64>;
@@ -263,6 +272,11 @@ pub(crate) fn sync_and_evict(file: &dyn File) -> io::Result<()> {
     file.sync()?;
     file.evict(0..file.length()?.next_multiple_of(1 << 20));
     Ok(())
+}
+
+/// Whether the drive may have dropped unsynced writes of `file`, and no sync has reported that yet.
+pub(crate) fn may_have_lost_writes(file: &dyn File) -> bool {
+    (file.unsynced_writes()).is_some_and(|unsynced| unsynced.may_be_lost())
 }
 
 /// Whether `error` reports a damaged file, as every [`Corruption`](crate::Corruption) does.

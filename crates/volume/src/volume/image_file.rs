@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_ownership::Validity;
+use tidewater_ownership::{Epoch, Validity};
 
 use crate::error::VolumeError;
 use crate::fingerprint::FileEvidence;
@@ -45,6 +45,8 @@ pub(super) fn open(
         Cache::Empty => true,
         // Files that were overwritten in place are still in the same page cache.
         Cache::Held(_) if files == FileEvidence::Replaced => false,
+        // The drive's cache may have held what the last process wrote.
+        Cache::Held(_) if has_drive_failed(&*file) => false,
         Cache::Held(_) => stored.cache == cache_of(directory, identity),
         Cache::Lost => false,
     };
@@ -62,9 +64,23 @@ pub(super) fn open(
     if shares_space {
         image = image.with_reserve(directory.reserve());
     }
+    let image = Arc::new(image);
+    if let Some(unsynced) = image.file().unsynced_writes() {
+        // Only an owner that was closed in good order is known to have left nothing unsynced.
+        if stored.cache != Cache::Empty || stored.epochs.won == Epoch::UNINITIALIZED {
+            drop(unsynced.begin_write());
+        }
+        let watcher = Arc::downgrade(&image);
+        unsynced.cache().watch(watcher);
+    }
     // The last process may have died between a flush and the next report.
     image.raise_sync_counter()?;
-    Ok((Arc::new(image), is_rolled_back))
+    Ok((image, is_rolled_back))
+}
+
+/// Whether the drive under `file` has failed a flush since this process began.
+pub(super) fn has_drive_failed(file: &dyn File) -> bool {
+    (file.unsynced_writes()).is_some_and(|unsynced| unsynced.cache().failures() > 0)
 }
 
 /// Changes the state of a copy whose image was rolled back. Its staged writes are given up, because

@@ -25,7 +25,7 @@ use crate::image::Image;
 use crate::io_wait::IoWaits;
 use crate::notes::NotesFile;
 use crate::replica::Replica;
-use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
+use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
 use crate::storage::{Directory, Slot, block_on};
 use crate::sync_ack::SyncAckWaiter;
 use crate::thread_shares::ThreadShares;
@@ -156,6 +156,17 @@ impl Volume {
     /// Opens the copy in `directory`, if there is one, and finishes whatever a crash interrupted.
     /// The copy's gate starts out closed. A copy whose image is older than its state is quarantined.
     pub fn open(directory: Arc<dyn Directory>) -> io::Result<Option<Self>> {
+        Self::recover(Arc::clone(&directory)).inspect_err(|_| {
+            // The drive may have dropped what the last process wrote, and the next would not know.
+            if let Ok(Some(file)) = directory.open(Path::new(IDENTITY_FILE))
+                && image_file::has_drive_failed(&*file)
+            {
+                mark_loss(&*directory);
+            }
+        })
+    }
+
+    fn recover(directory: Arc<dyn Directory>) -> io::Result<Option<Self>> {
         let Some(identity) = Self::identify(&*directory)? else {
             return Ok(None);
         };

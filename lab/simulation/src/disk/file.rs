@@ -7,7 +7,7 @@ use std::{fmt, io};
 
 use tidewater_device::{Buffer, SECTOR_BYTES};
 use tidewater_volume::ByteRange;
-use tidewater_volume::storage::{Completion, File, Operation, is_blocking};
+use tidewater_volume::storage::{Completion, File, Operation, UnsyncedWrites, is_blocking};
 
 use super::inode::Inode;
 use super::{Disk, IMAGE, TURNS_MAX, index};
@@ -17,6 +17,7 @@ pub(super) struct Handle {
     pub disk: Disk,
     pub inode: usize,
     pub name: PathBuf,
+    pub unsynced: Arc<UnsyncedWrites>,
 }
 
 impl Handle {
@@ -39,8 +40,9 @@ impl Handle {
         if result.is_err() && !self.disk.is_down() {
             self.with(Inode::fail_sync);
             self.disk.0.lock().has_dropped_writes |= self.name == *IMAGE;
+            self.disk.drop_drive_cache();
         }
-        result
+        self.unsynced.sync(|| Ok(()), || result)
     }
 
     fn is_unreadable(&self, bytes: ByteRange) -> bool {
@@ -154,6 +156,7 @@ impl File for Handle {
             .disk
             .begin_operation()
             .and_then(|()| self.take_room(offset..end));
+        let _write = self.unsynced.begin_write();
         trace!("  {self}: write {offset}..{end}: {result:?}");
         if result.is_ok() {
             self.with(|inode| inode.write(&data, offset));
@@ -168,6 +171,7 @@ impl File for Handle {
     fn punch(&self, bytes: ByteRange) -> io::Result<()> {
         trace!("  {self}: punch {bytes:?}");
         self.operate(|inode| inode.punch(bytes.clone()))?;
+        drop(self.unsynced.begin_write());
         self.make_readable(bytes);
         Ok(())
     }
@@ -181,6 +185,10 @@ impl File for Handle {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_by(Inode::sync_data)
+    }
+
+    fn unsynced_writes(&self) -> Option<&Arc<UnsyncedWrites>> {
+        Some(&self.unsynced)
     }
 
     fn sync_with_attributes(&self) -> io::Result<()> {

@@ -221,6 +221,18 @@ impl Inode {
         self.sync();
     }
 
+    /// Undoes any of the unsynced writes, and returns whether there were some.
+    pub(super) fn drop_sectors(&mut self) -> bool {
+        let count = self.unsynced.len();
+        self.unsynced
+            .retain(|change| !matches!(change, Change::Sector(..)) || fastrand::bool());
+        let has_dropped = self.unsynced.len() < count;
+        if has_dropped {
+            self.evict();
+        }
+        has_dropped
+    }
+
     /// Drops the clean pages from the page cache, including those that a failed sync never wrote.
     pub(super) fn evict(&mut self) {
         self.cached = self.durable.clone();

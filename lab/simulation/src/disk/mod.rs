@@ -16,7 +16,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_ownership::DiskId;
 use tidewater_volume::BLOCK_BYTES;
-use tidewater_volume::storage::{Directory, File, Limits, Metadata};
+use tidewater_volume::storage::{Directory, DriveCache, File, Limits, Metadata, UnsyncedWrites};
 
 use file::Handle;
 use inode::Inode;
@@ -34,7 +34,8 @@ pub enum Fault {
     Kill,
     /// The process dies, and any of the unsynced changes may be lost.
     PowerCut,
-    /// One operation fails. If that is a sync, it drops some of what it should have written.
+    /// One operation fails. If that is a sync, it drops some of what it should have written, and the
+    /// drive may drop the unsynced writes of other files too.
     Error,
     /// There is no more space, until [`Disk::heal`].
     Full,
@@ -61,6 +62,10 @@ struct State {
     /// The free space of a disk that has filled up. With `None` there is no limit.
     room_bytes: Option<u64>,
     has_dropped_writes: bool,
+    /// Whether reads of the image have gone back to old data since the last restart.
+    has_undone_writes: bool,
+    /// What the running process knows of the drive's failures.
+    drive_cache: Arc<DriveCache>,
     /// Whether a power cut, an I/O error or a lack of space has struck since
     /// [`Disk::forget_faults`]. A kill does not count.
     has_met_fault: bool,
@@ -268,9 +273,14 @@ impl Disk {
         self.0.lock().crash.is_some()
     }
 
-    /// Returns whether a sync of the image has failed since the last restart.
+    /// Returns whether a failed sync may have cost the image writes since the last restart.
     pub fn has_dropped_writes(&self) -> bool {
         self.0.lock().has_dropped_writes
+    }
+
+    /// Returns whether the drive has dropped writes of the image from its cache since the last restart.
+    pub(crate) fn has_undone_writes(&self) -> bool {
+        self.0.lock().has_undone_writes
     }
 
     /// Returns how often a file was searched for its next hole, which walks all data up to that hole.
@@ -295,6 +305,8 @@ impl Disk {
         self.heal();
         let mut state = self.0.lock();
         trace!("  {:p}: restart after {:?}", self.0, state.crash);
+        state.drive_cache = Arc::default();
+        state.has_undone_writes = false;
         let lost_power = state.crash.take() == Some(Fault::PowerCut);
         if lost_power {
             state.files.lose_power();
@@ -399,7 +411,25 @@ impl Disk {
             disk: self.clone(),
             inode,
             name: name.into(),
+            unsynced: UnsyncedWrites::new(self.drive_cache()),
         })
+    }
+
+    fn drive_cache(&self) -> Arc<DriveCache> {
+        Arc::clone(&self.0.lock().drive_cache)
+    }
+
+    /// Follows a failed flush. The drive may drop writes of the image, whichever file the flush was for.
+    /// Those have bypassed the page cache, so reads return the old data at once.
+    fn drop_drive_cache(&self) {
+        let state = &mut *self.0.lock();
+        if let Some(image) = state.files.names.get(Path::new(IMAGE))
+            && state.crash.is_none()
+            && fastrand::bool()
+        {
+            state.has_undone_writes |= state.files.inodes[*image].drop_sectors();
+            state.has_dropped_writes |= state.has_undone_writes;
+        }
     }
 }
 
@@ -434,7 +464,8 @@ impl Directory for Disk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.operate(Files::sync)
+        let result = self.operate(Files::sync);
+        (self.drive_cache().flush(|| result)).inspect_err(|_| self.drop_drive_cache())
     }
 
     /// Reports the free space. A full disk often claims to have plenty, because real space can run

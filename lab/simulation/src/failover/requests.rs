@@ -167,6 +167,10 @@ impl Cluster {
             .execute(Requester::Plain, request, std::future::pending());
         let found = match host.disk.without_faults(|| read.now_or_never()) {
             Some(Ok(Reply::Data(data))) => stamps_of(&data),
+            // The owner serves nothing until it has been opened anew, and is checked then.
+            Some(Err(error)) if error.to_string().contains("syncing the image failed") => {
+                return host.disk.crash(crate::Fault::Kill);
+            }
             other => panic!("an owner answers a read: {other:?}"),
         };
         let admits_loss = no_loss_since > self.no_loss_since;

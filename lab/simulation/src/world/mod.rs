@@ -251,7 +251,16 @@ impl World {
 
     /// Reads the whole disk, as the guest would.
     pub fn read(&mut self) {
-        if !self.owner.disk.is_down() {
+        if self.owner.disk.is_down() {
+            return;
+        }
+        if self.owner.disk.has_undone_writes() {
+            let answer = self.read_through_gate();
+            assert!(
+                matches!(answer, Some(Err(_))),
+                "an owner whose drive has dropped writes refuses to read"
+            );
+        } else {
             let found = self.owners_disk();
             self.guest
                 .expect_acknowledged(found, "a read sees every acknowledged write");
@@ -531,7 +540,7 @@ impl World {
     }
 
     /// Reads the whole disk through the owner's gate, with no fault striking.
-    fn owners_disk(&self) -> Stamps {
+    fn read_through_gate(&self) -> Option<Result<Reply, tidewater_device::Error>> {
         let Host { disk, volume, .. } = &self.owner;
         let length = u32::try_from(volume.size_bytes()).expect("simulated disks are small");
         // The gate is opened for this one read, so that the disk is checked in a handoff too.
@@ -551,7 +560,13 @@ impl World {
         if self.is_guest_paused() {
             volume.gate().close();
         }
-        match answer {
+        answer
+    }
+
+    /// Returns what the owner holds.
+    fn owners_disk(&self) -> Stamps {
+        let Host { disk, volume, .. } = &self.owner;
+        match self.read_through_gate() {
             Some(Ok(Reply::Data(data))) => stamps_of(&data),
             // An image whose sync has failed refuses a guest's read. What it holds is checked anyway.
             Some(Err(error)) if error.to_string().contains("syncing the image failed") => {

@@ -135,12 +135,8 @@ impl Direct {
 
     /// Returns a read of `blocks`, which must be whole blocks of the device.
     pub(super) fn read(&self, blocks: &ByteRange, guard: Option<RangeGuard>) -> Transfer {
-        Transfer {
-            file: Arc::clone(&self.file),
-            offset: blocks.start,
-            direction: Direction::Read(self.buffer_for(blocks)),
-            guard,
-        }
+        let read = Direction::Read(self.buffer_for(blocks));
+        Transfer::new(&self.file, blocks.start, read, guard)
     }
 
     fn buffer_for(&self, blocks: &ByteRange) -> Buffer {
@@ -165,12 +161,8 @@ impl Direct {
             parts = vec![joined.freeze()];
         }
         let durably = durably || !self.is_direct;
-        Transfer {
-            file: Arc::clone(&self.file),
-            offset: bytes.start,
-            direction: Direction::Write { parts, durably },
-            guard: Some(guard),
-        }
+        let write = Direction::Write { parts, durably };
+        Transfer::new(&self.file, bytes.start, write, Some(guard))
     }
 
     /// Like [`Direct::write`], for `bytes` that begin or end inside a block of the device. It reads
@@ -191,12 +183,8 @@ impl Direct {
         let blocks = self.widen(bytes);
         if blocks.end > plain.metadata()?.len() {
             let durably = true;
-            return Ok(Transfer {
-                file: Arc::clone(plain),
-                offset: bytes.start,
-                direction: Direction::Write { parts, durably },
-                guard: Some(guard),
-            });
+            let write = Direction::Write { parts, durably };
+            return Ok(Transfer::new(plain, bytes.start, write, Some(guard)));
         }
         let mut edges = vec![
             blocks.start..blocks.start + self.block_bytes,

@@ -15,10 +15,10 @@ use tidewater_device::Buffer;
 use tidewater_ownership::DiskId;
 
 use super::direct::Direct;
-use super::{extent_map, imported};
+use super::{drives, extent_map, imported};
 use crate::storage::queue::{self, Attempt, Helpers, Transfer, block_on, read_all, write_all};
 use crate::storage::range_lock::Access;
-use crate::storage::{Completion, File, Operation, data_in, is_out_of_space};
+use crate::storage::{Completion, File, Operation, UnsyncedWrites, data_in, is_out_of_space};
 use crate::units::{ByteRange, in_memory, pieces, within};
 
 /// From this size on, an image on ext4 allocates the blocks of isolated writes itself.
@@ -38,16 +38,18 @@ pub(super) struct LocalFile {
     is_huge_on_ext4: OnceLock<bool>,
     /// Set once a write has failed that was synced too. The kernel tells no later sync of that.
     has_failed_sync: AtomicBool,
+    unsynced: Arc<UnsyncedWrites>,
 }
 
 impl LocalFile {
-    pub(super) fn new(file: fs::File) -> Self {
-        Self {
+    pub(super) fn new(file: fs::File) -> io::Result<Self> {
+        Ok(Self {
+            unsynced: UnsyncedWrites::new(drives::cache_under(&file)?),
             plain: Arc::new(file),
             direct: OnceLock::new(),
             is_huge_on_ext4: OnceLock::new(),
             has_failed_sync: false.into(),
-        }
+        })
     }
 
     fn direct(&self) -> io::Result<&Direct> {
@@ -91,17 +93,27 @@ impl LocalFile {
         Ok(Box::pin(async move {
             guard.granted().await;
             let direct = self.direct()?;
-            let transfer = if direct.widen(&bytes) == bytes {
+            let mut transfer = if direct.widen(&bytes) == bytes {
                 direct.write(&bytes, parts, durably, guard)
             } else {
                 Box::pin(direct.write_in_part(&self.plain, &bytes, parts, durably, guard)).await?
             };
             let is_synced = transfer.is_synced();
-            let result = if self.is_huge_on_ext4() {
+            let cache = self.unsynced.cache();
+            let failures = cache.failures();
+            match is_synced {
+                true => transfer.flush = Some(cache.begin_flush()),
+                false => transfer.write = Some(self.unsynced.begin_write()),
+            }
+            let mut result = if self.is_huge_on_ext4() {
                 Box::pin(self.write_to_huge(transfer, bytes, direct.helpers)).await
             } else {
                 queue::run(transfer, direct.helpers).await
             };
+            // Without FUA the drive takes a write and then a flush, and another may fail in between.
+            if is_synced && let Ok(nothing) = result {
+                result = cache.confirm(failures).await.map(|()| nothing);
+            }
             if is_synced && result.as_ref().is_err_and(|error| !is_out_of_space(error)) {
                 self.has_failed_sync.store(true, Ordering::Release);
             }
@@ -164,13 +176,32 @@ impl LocalFile {
         }
     }
 
+    /// Hands the file's dirty pages to the drive, and waits for that. It flushes nothing, so a bad
+    /// sector fails here without alarming other files, and their syncs need not wait for this part.
+    fn write_out(&self) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: the call takes no memory, and the descriptor is open.
+        if unsafe { libc::sync_file_range(self.plain.as_raw_fd(), 0, 0, flags) } == 0 {
+            return Ok(());
+        }
+        let error = io::Error::last_os_error();
+        match error.raw_os_error() {
+            // The call itself is refused, as a sandbox may do. The sync that follows does its work.
+            Some(libc::ENOSYS | libc::EPERM | libc::EINVAL | libc::ESPIPE) => Ok(()),
+            _ => Err(error),
+        }
+    }
+
     /// Zeroes `bytes` on a file system that cannot punch holes.
     fn overwrite_with_zeroes(&self, bytes: ByteRange) -> io::Result<()> {
         let zeroes = vec![0; 1 << 20];
         for data in data_in(self, bytes) {
             for piece in pieces(data?, zeroes.len() as u64) {
                 let zeroes = &zeroes[..in_memory(piece.end - piece.start)];
-                write_all(&self.plain, &[zeroes], piece.start, true)?;
+                let write = || write_all(&self.plain, &[zeroes], piece.start, true);
+                self.unsynced.cache().flush(write)?;
             }
         }
         Ok(())
@@ -205,12 +236,14 @@ impl File for LocalFile {
         if self.is_huge_on_ext4() {
             self.allocate_if_isolated(bytes);
         }
+        let _write = self.unsynced.begin_write();
         write_all(&self.plain, parts, offset, false)
     }
 
     fn punch(&self, bytes: ByteRange) -> io::Result<()> {
         let guard = self.direct()?.lock(&bytes, Access::Write);
         block_on(guard.granted());
+        let _write = self.unsynced.begin_write();
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         match rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start) {
             Err(Errno::OPNOTSUPP) => self.overwrite_with_zeroes(bytes),
@@ -245,6 +278,8 @@ impl File for LocalFile {
     }
 
     fn unshare(&self, bytes: ByteRange) -> io::Result<()> {
+        // The file's data is copied to new blocks.
+        let _write = self.unsynced.begin_write();
         let flags = FallocateFlags::UNSHARE_RANGE | FallocateFlags::KEEP_SIZE;
         Ok(rustix::io::retry_on_intr(|| {
             rustix::fs::fallocate(&self.plain, flags, bytes.start, bytes.end - bytes.start)
@@ -259,7 +294,11 @@ impl File for LocalFile {
         if self.has_failed_sync.load(Ordering::Acquire) {
             return Err(io::Error::other("the sync of an earlier write failed"));
         }
-        self.plain.sync_data()
+        (self.unsynced).sync(|| self.write_out(), || self.plain.sync_data())
+    }
+
+    fn unsynced_writes(&self) -> Option<&Arc<UnsyncedWrites>> {
+        Some(&self.unsynced)
     }
 
     fn length(&self) -> io::Result<u64> {
@@ -315,7 +354,7 @@ impl File for LocalFile {
     }
 
     fn sync_with_attributes(&self) -> io::Result<()> {
-        self.plain.sync_all()
+        (self.unsynced).sync(|| self.write_out(), || self.plain.sync_all())
     }
 
     /// This does not wait for the writes, so it leaves any failure of theirs for the next sync to report.
@@ -349,7 +388,7 @@ mod tests {
         let seed = fastrand::u64(..);
         println!("seed {seed}");
         let mut random = fastrand::Rng::with_seed(seed);
-        let file = Arc::new(LocalFile::new(tempfile::tempfile().unwrap()));
+        let file = Arc::new(LocalFile::new(tempfile::tempfile().unwrap()).unwrap());
         let direct = Direct::with_large_sectors(&file.plain);
         file.direct.set(Arc::new(direct)).unwrap();
         let mut expected = vec![0; SECTORS * 512];

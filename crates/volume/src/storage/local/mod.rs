@@ -1,6 +1,7 @@
 //! Storage on this host's file system.
 
 mod direct;
+mod drives;
 mod extent_map;
 mod file;
 mod imported;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 use rustix::fs::{AtFlags, StatxFlags};
 
+pub use self::drives::sync_plain;
 use self::file::LocalFile;
 pub use self::imported::{ImportedFile, OtherUsers};
 use super::{Directory, File, Metadata};
@@ -55,7 +57,7 @@ impl Directory for LocalDirectory {
                 .open(self.0.join(name))
         };
         match opened {
-            Ok(file) => Ok(Some(Arc::new(LocalFile::new(file)))),
+            Ok(file) => Ok(Some(Arc::new(LocalFile::new(file)?))),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
         }
@@ -65,7 +67,7 @@ impl Directory for LocalDirectory {
         self.remove(name)?;
         let mut options = fs::File::options();
         options.read(true).write(true).create_new(true).mode(0o600);
-        Ok(Arc::new(LocalFile::new(options.open(self.0.join(name))?)))
+        Ok(Arc::new(LocalFile::new(options.open(self.0.join(name))?)?))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -80,7 +82,7 @@ impl Directory for LocalDirectory {
     }
 
     fn sync(&self) -> io::Result<()> {
-        fs::File::open(&self.0)?.sync_all()
+        sync_plain(&fs::File::open(&self.0)?)
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

@@ -303,7 +303,8 @@ impl Entry {
                 code => Some(Err(io::Error::from_raw_os_error(code))),
             },
         };
-        if result.is_some() {
+        if let Some(result) = &result {
+            self.transfer.end(result);
             self.transfer.guard = None;
         }
         // Nobody listens if the transfer's future was dropped.

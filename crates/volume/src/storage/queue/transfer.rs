@@ -10,6 +10,7 @@ use rustix::io::ReadWriteFlags;
 use tidewater_device::Buffer;
 
 use crate::storage::range_lock::RangeGuard;
+use crate::storage::{Flush, WriteInFlight};
 
 /// A read or a write that is ready for the kernel.
 #[derive(Debug)]
@@ -19,6 +20,10 @@ pub(crate) struct Transfer {
     pub direction: Direction,
     /// Keeps conflicting transfers waiting until this one has ended.
     pub guard: Option<RangeGuard>,
+    /// Set for a write that is not synced as it is made.
+    pub write: Option<WriteInFlight>,
+    /// Set for one that is. Its result counts even if nobody waits for it any more.
+    pub flush: Option<Flush>,
 }
 
 /// Which way a transfer's data goes, and the memory that holds it.
@@ -29,6 +34,30 @@ pub(crate) enum Direction {
 }
 
 impl Transfer {
+    pub(crate) fn new(
+        file: &Arc<fs::File>,
+        offset: u64,
+        direction: Direction,
+        guard: Option<RangeGuard>,
+    ) -> Self {
+        Self {
+            file: Arc::clone(file),
+            offset,
+            direction,
+            guard,
+            write: None,
+            flush: None,
+        }
+    }
+
+    /// Tells the drive's other files how the transfer has ended.
+    pub(super) fn end(&mut self, result: &io::Result<()>) {
+        self.write = None;
+        if let Some(flush) = self.flush.take() {
+            flush.end(result);
+        }
+    }
+
     /// Whether this is a write that is synced as it is made.
     pub(crate) fn is_synced(&self) -> bool {
         matches!(self.direction, Direction::Write { durably: true, .. })
@@ -52,14 +81,15 @@ impl Transfer {
 
     /// Makes the whole transfer on this thread. What lies past the end of the file reads as zeroes.
     pub(crate) fn run_with_plain_calls(mut self) -> io::Result<Buffer> {
-        match &mut self.direction {
-            Direction::Read(buffer) => read_all(&self.file, buffer, self.offset)?,
+        let result = match &mut self.direction {
+            Direction::Read(buffer) => read_all(&self.file, buffer, self.offset),
             Direction::Write { parts, durably } => {
                 let parts: Vec<_> = parts.iter().map(|part| &part[..]).collect();
-                write_all(&self.file, &parts, self.offset, *durably)?;
+                write_all(&self.file, &parts, self.offset, *durably)
             }
-        }
-        Ok(self.into_buffer())
+        };
+        self.end(&result);
+        result.map(|()| self.into_buffer())
     }
 }
 

@@ -1,0 +1,43 @@
+# A failed sync of another file lost an image's writes silently
+
+Date: 2027-01-05. Finding: volume 3. Status: fixed.
+
+## How it showed
+
+A drive failed one flush and dropped its cache. If that flush was for the intent log, or for another disk, the guest stayed connected, its next flush
+succeeded, and it read old data. On a move's destination the lost write had been flushed, and the move completed without it.
+
+## Cause
+
+Images bypass the page cache, so their unsynced writes wait in the drive's cache. The kernel reports a failed flush only to the file that asked for it, and
+only that file was distrusted.
+
+## Fix
+
+`volume/storage/drive_cache.rs` counts the failed flushes of each file system, and of any other on the same drive. A file that had unsynced writes at such a
+failure fails its next sync, whatever kind of file it is. An image in that state is treated as after a failed sync of its own: it refuses requests, and is
+opened anew. Its reads are now refused even if it has no replica.
+The snapshot of a backup or a template is given up if its saved blocks may have been dropped.
+
+- A sync that succeeds waits for the flushes that ran beside it, because one of them may have failed just before it.
+- A sync first writes the file's dirty pages out, in a call of its own. A failure there is a bad sector, and concerns only that file. Other files' syncs do not
+  wait for that part either.
+- The failing call leaves `lost-writes` in each copy that it concerns before it returns. The first attempt left that to the copy's own task, and the simulation
+  soon killed the agent in between.
+
+The agent cannot learn of a flush that fails for another process, because the kernel keeps no trace of it.
+
+## Test
+
+`lab/simulation/tests/failed_storage.rs` has a test for the intent log and one for a destination, and `drive_cache.rs` tests the rule. In the random simulation
+any failed sync may now undo unsynced writes of the image. The owner must then refuse to read. The mutant `failed-flush-not-shared` shows that this finds the bug.
+
+The new fault showed that a verification went on reading an owner's image after a failed sync, and so found differences, and repaired the standby with old data.
+It now ends with the error.
+
+The failover simulation expected a new owner to answer a read. One whose image has failed by then now refuses, so it is restarted, and is checked then.
+
+## Cost
+
+Each sync takes one more system call, and may wait for the other syncs of its file system that are under way. This was not measured. One failed flush now
+disconnects the guests of every disk on that drive that had unflushed writes. No format changes.
