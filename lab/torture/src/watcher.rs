@@ -1,8 +1,9 @@
 //! Samples a standby's reported lag, and reads its whole image straight afterwards.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fastrand::Rng;
+use tidewater_rig::StandbyState;
 
 use crate::{
     harness::{Harness, Subject, may_fail, sleep_ms},
@@ -25,7 +26,7 @@ pub(crate) fn watch(harness: &Harness, subject: &Subject, mut random: Rng) {
             continue;
         };
         if standby.lag_seconds > 5.0 {
-            note_alerts(harness, &subject.name);
+            await_alert(harness, &subject.name);
         }
         let timeout = Duration::from_secs(2);
         let Ok(mut session) =
@@ -43,16 +44,37 @@ pub(crate) fn watch(harness: &Harness, subject: &Subject, mut random: Rng) {
     }
 }
 
-fn note_alerts(harness: &Harness, disk: &str) {
-    if let Seen {
+/// Records `alerts` with a view straight afterwards. While the alert is missing and the lag stays high, it
+/// does so again and again, until the alert's 2 s are well over. The checker then has views that are
+/// close enough together to prove a late alert.
+fn await_alert(harness: &Harness, disk: &str) {
+    let deadline = Instant::now() + Duration::from_secs(3);
+    loop {
+        let is_firing = note_alerts(harness, disk);
+        let standby = harness.view(disk).ok().and_then(|view| view.standby);
+        let is_late = standby.is_some_and(|standby| {
+            standby.lag_seconds > 5.0 && standby.state != StandbyState::Seeding
+        });
+        if is_firing || !is_late || Instant::now() > deadline {
+            return;
+        }
+        sleep_ms(100);
+    }
+}
+
+/// Records whether the disk's lag alert is firing, and returns true if it is known to be.
+fn note_alerts(harness: &Harness, disk: &str) -> bool {
+    let Seen {
         span,
         value: Ok(alerts),
     } = harness.ask(|cli| cli.alerts())
-    {
-        let mut about_lag = alerts.iter().filter(|alert| alert.kind == "standby_lag");
-        let value = about_lag.any(|alert| alert.disk.as_deref() == Some(disk));
-        harness.record(disk, |history| {
-            history.lag_alerts.push(Seen { span, value })
-        });
-    }
+    else {
+        return false;
+    };
+    let mut about_lag = alerts.iter().filter(|alert| alert.kind == "standby_lag");
+    let value = about_lag.any(|alert| alert.disk.as_deref() == Some(disk));
+    harness.record(disk, |history| {
+        history.lag_alerts.push(Seen { span, value })
+    });
+    value
 }

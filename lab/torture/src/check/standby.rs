@@ -175,6 +175,8 @@ fn check_alerts(disk: &DiskHistory, restores: &Restores, findings: &mut Findings
             .zip(until)
             .and_then(|(from, until)| disk.views.get(from..=until))
             && around.iter().all(is_lagging)
+            && let since = silence.span.start - 2 * SECOND
+            && (around.windows(2)).all(|pair| has_stayed_late(&pair[0], &pair[1], since))
             && let [first, .., last] = around
             && !restores.overlap(Span {
                 start: first.span.start,
@@ -185,4 +187,26 @@ fn check_alerts(disk: &DiskHistory, restores: &Restores, findings: &mut Findings
             findings.add(Breach::AlertMissing, silence.span.end, evidence);
         }
     }
+}
+
+/// Whether two views, which both show a lag above 5 s, prove that it was that high all the time between
+/// them, from `since` on. The standby may otherwise have caught up and fallen behind again.
+///
+/// A lag grows no faster than time passes, so the later view bounds what it was before. That does not
+/// hold if it has jumped or is unknown, and the views must then be close together.
+fn has_stayed_late(earlier: &Seen<Disk>, later: &Seen<Disk>, since: Time) -> bool {
+    /// The interface shows a lag that it does not know as at least this.
+    const UNKNOWN_SECONDS: f64 = 1e9;
+    /// A lag is shown in whole milliseconds.
+    const ROUNDING_SECONDS: f64 = 0.002;
+    let Some((before, after)) = (earlier.value.standby.as_ref()).zip(later.value.standby.as_ref())
+    else {
+        return false;
+    };
+    let seconds_from = |start: Time| later.span.end.saturating_sub(start) as f64 / SECOND as f64;
+    let lowest = after.lag_seconds - seconds_from(earlier.span.start.max(since));
+    let highest = before.lag_seconds + seconds_from(earlier.span.start) + ROUNDING_SECONDS;
+    let is_steady = after.lag_seconds <= highest && after.lag_seconds < UNKNOWN_SECONDS;
+    let are_close = later.span.start < earlier.span.end + SECOND;
+    before.host == after.host && lowest > 5.0 && (is_steady || are_close)
 }

@@ -373,6 +373,33 @@ fn lag_past_five_seconds_raises_an_alert_within_two() {
 }
 
 #[test]
+fn an_alert_is_missing_only_if_the_lag_cannot_have_dropped_between_the_views() {
+    let look_between = |lags: &[f64], step, host: &str| {
+        breaches(|scenario| {
+            let (last, earlier) = lags.split_last().unwrap();
+            for lag in earlier {
+                scenario.show(1, "ash", *lag);
+                scenario.now += step;
+            }
+            let span = scenario.tick();
+            scenario.disk().lag_alerts.push(Seen { span, value: false });
+            scenario.show(1, "ash", *last);
+            let view = &mut scenario.disk().views.last_mut().unwrap().value;
+            view.standby.as_mut().unwrap().host = host.into();
+        })
+    };
+    // The standby has caught up in between, or may have, or is another one.
+    assert_eq!(look_between(&[5.4, 5.3], 6 * SECOND, "cedar"), []);
+    assert_eq!(look_between(&[5.4, 1e9], 3 * SECOND, "cedar"), []);
+    assert_eq!(look_between(&[5.4, 8.4], 3 * SECOND, "birch"), []);
+    // It is stuck, or advances and stays behind, or its lag stays unknown.
+    let missing = [AlertMissing];
+    assert_eq!(look_between(&[5.4, 8.4], 3 * SECOND, "cedar"), missing);
+    assert_eq!(look_between(&[5.2; 25], SECOND / 10, "cedar"), missing);
+    assert_eq!(look_between(&[1e9; 25], SECOND / 10, "cedar"), missing);
+}
+
+#[test]
 fn a_current_sync_standby_of_a_dead_owner_is_promoted() {
     let found = breaches(|scenario| {
         scenario.fault(FaultKind::Kill);
