@@ -62,8 +62,7 @@ impl ClientCertProof {
         trust
             .directory
             .current()
-            .client_verifier
-            .verify_client_cert(own, intermediates, moment)?;
+            .verify_client(own, intermediates, moment)?;
 
         // The verifier has just parsed this certificate, so no error is expected here.
         let key = EndEntityCert::try_from(own).map_err(|_| CertificateError::BadEncoding)?;

@@ -9,11 +9,12 @@ use std::sync::{Arc, LazyLock};
 
 use jiff::Timestamp;
 use parking_lot::Mutex;
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
-use rustls::server::danger::ClientCertVerifier;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{CipherSuite, RootCertStore};
 
@@ -27,6 +28,10 @@ pub const AUTHORITY_FILE: &str = "ca-cert.pem";
 pub const CERTIFICATE_FILE: &str = "client-cert.pem";
 /// The file that holds the private key of the holder's certificate.
 pub const KEY_FILE: &str = "client-key.pem";
+
+/// The most intermediates that may come with a certificate. A stranger chooses them, and the search for a
+/// path to an authority may try them in every order, on a thread that others wait for. Four have 64 orders.
+const INTERMEDIATES_MAX: usize = 4;
 
 /// The cryptographic algorithms that every handshake uses.
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
@@ -46,8 +51,48 @@ pub(crate) struct Credentials {
     /// first.
     pub expires_at: Timestamp,
     pub key: Arc<CertifiedKey>,
-    pub authorities: Arc<RootCertStore>,
-    pub client_verifier: Arc<dyn ClientCertVerifier>,
+    authorities: Arc<RootCertStore>,
+    client_verifier: Arc<dyn ClientCertVerifier>,
+}
+
+impl Credentials {
+    /// Checks that one of the authorities has issued a client's certificate.
+    pub(crate) fn verify_client(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        (self.client_verifier).verify_client_cert(certificate, bounded(intermediates)?, now)
+    }
+
+    /// Checks that one of the authorities has issued a server's certificate.
+    pub(crate) fn verify_server(
+        &self,
+        certificate: &ParsedCertificate<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<(), rustls::Error> {
+        verify_server_cert_signed_by_trust_anchor(
+            certificate,
+            &self.authorities,
+            bounded(intermediates)?,
+            now,
+            PROVIDER.signature_verification_algorithms.all,
+        )
+    }
+}
+
+/// Refuses more than [`INTERMEDIATES_MAX`] intermediates.
+fn bounded<'a, 'der>(
+    intermediates: &'a [CertificateDer<'der>],
+) -> Result<&'a [CertificateDer<'der>], rustls::Error> {
+    match intermediates.len() {
+        0..=INTERMEDIATES_MAX => Ok(intermediates),
+        count => Err(rustls::Error::General(format!(
+            "the certificate comes with {count} intermediates, and at most {INTERMEDIATES_MAX} are accepted"
+        ))),
+    }
 }
 
 /// A `--tls` directory, with a cache of its contents.
@@ -131,6 +176,7 @@ fn read(directory: &Path) -> Result<Credentials, Error> {
 
     let path = directory.join(CERTIFICATE_FILE);
     let chain = read_certificates(&path)?;
+    bounded(chain.get(1..).unwrap_or_default()).map_err(|error| Error::unusable(&path, error))?;
     let identity = chain
         .first()
         .and_then(|own| Identity::from_certificate(own));

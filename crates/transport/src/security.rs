@@ -127,9 +127,8 @@ impl Security {
             .unwrap_or(identity.issued_at)
             .as_duration()
             .unsigned_abs();
-        let verifier = &trust.directory.current().client_verifier;
-        verifier
-            .verify_client_cert(own, intermediates, UnixTime::since_unix_epoch(last_valid))
+        (trust.directory.current())
+            .verify_client(own, intermediates, UnixTime::since_unix_epoch(last_valid))
             .map_err(|error| foreign(&error))?;
         Ok(identity)
     }

@@ -6,9 +6,7 @@
 use std::sync::{Arc, OnceLock};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{
-    ResolvesClientCert, Resumption, verify_server_cert_signed_by_trust_anchor, verify_server_name,
-};
+use rustls::client::{ResolvesClientCert, Resumption, verify_server_name};
 use rustls::crypto::{verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -157,15 +155,8 @@ impl ServerCertVerifier for ServerCheck {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let parsed = ParsedCertificate::try_from(certificate)?;
-        let authorities = &self.trust.directory.current().authorities;
-        let algorithms = PROVIDER.signature_verification_algorithms.all;
-        verify_server_cert_signed_by_trust_anchor(
-            &parsed,
-            authorities,
-            intermediates,
-            now,
-            algorithms,
-        )?;
+        let credentials = self.trust.directory.current();
+        credentials.verify_server(&parsed, intermediates, now)?;
         if matches!(self.expected, Expected::Store)
             && Identity::from_certificate(certificate).is_none()
         {
@@ -208,8 +199,8 @@ impl ClientCertVerifier for ClientCheck {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let verifier = &self.trust.directory.current().client_verifier;
-        let verified = verifier.verify_client_cert(certificate, intermediates, now)?;
+        let credentials = self.trust.directory.current();
+        let verified = credentials.verify_client(certificate, intermediates, now)?;
         self.trust.identify(certificate).map(|_| verified)
     }
 

@@ -12,7 +12,9 @@ use std::time::Duration;
 use jiff::{SignedDuration, Timestamp};
 use tempfile::TempDir;
 use tidewater_transport::authority::{self, AUTHORITY_KEY_FILE, DEFAULT_VALIDITY};
-use tidewater_transport::rustls::ClientConfig;
+use tidewater_transport::rustls::client::ResolvesClientCert;
+use tidewater_transport::rustls::sign::CertifiedKey;
+use tidewater_transport::rustls::{ClientConfig, SignatureScheme};
 use tidewater_transport::{
     AUTHORITY_FILE, CERTIFICATE_FILE, Connection, Error, HandshakeLimiter, KEY_FILE, Revocation,
     Role, Security, ThreadPool,
@@ -172,6 +174,41 @@ async fn a_stranger_passes_in_neither_direction() {
     .unwrap();
     connect_pair(&ash, &stranger, "birch").await.unwrap();
     connect_pair(&stranger, &ash, "ash").await.unwrap();
+}
+
+/// Shows one certificate and its intermediates, whoever asks.
+#[derive(Debug)]
+struct Shown(Arc<CertifiedKey>);
+
+impl ResolvesClientCert for Shown {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.clone())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
+#[tokio::test]
+async fn a_long_chain_is_refused_before_it_is_searched() {
+    let cluster = Cluster::new();
+    let controller = cluster.member(Role::Controller, "ctl");
+    let ash = cluster.member(Role::Host, "ash");
+    let mut config = ash.client_config().unwrap();
+    let own = config.client_auth_cert_resolver.resolve(&[], &[]).unwrap();
+    for (intermediates, is_accepted) in [(4, true), (5, false)] {
+        let chain = vec![own.cert[0].clone(); 1 + intermediates];
+        let shown = Shown(Arc::new(CertifiedKey::new(chain, own.key.clone())));
+        config.client_auth_cert_resolver = Arc::new(shown);
+        assert_eq!(call(&config, &controller).await.is_ok(), is_accepted);
+    }
+
+    // Whoever is given such a chain hears of it at once, and not from the other end of a handshake.
+    let path = cluster.path("ash").join(CERTIFICATE_FILE);
+    std::fs::write(&path, std::fs::read(&path).unwrap().repeat(6)).unwrap();
+    let refusal = Security::load(cluster.path("ash")).unwrap_err().to_string();
+    assert!(refusal.contains("5 intermediates"), "{refusal}");
 }
 
 #[tokio::test]
