@@ -1,5 +1,5 @@
-//! Stuck clients hold all the shared buffers. The pool belongs to the process, so this test has
-//! a process to itself.
+//! Stuck clients hold all the shared buffers. The pool belongs to the process, so these tests have
+//! a process to themselves, and take turns.
 
 #![allow(dead_code, reason = "the main suite uses the rest of the rig")]
 
@@ -9,16 +9,18 @@ mod raw;
 mod rig;
 
 use raw::{READ, Raw, remainder, request};
-use rig::{Server, assert_usable, until};
+use rig::{STALLING_OFFSET, Server, assert_usable, until};
 use tidewater_device::{Error, PAYLOAD_BYTES_MAX, Reply, Request};
 use tidewater_nbd::{ClientError, SHARED_BUFFER_BYTES};
+use tokio::io::AsyncWriteExt;
+use tokio::sync::Mutex;
 
 const MIDWAY: u64 = 16 << 20;
 
-#[tokio::test]
-async fn clients_that_hold_every_shared_buffer_starve_nobody() {
-    let server = Server::insecure().await;
-    let disk = server.disk("db");
+static TURN: Mutex<()> = Mutex::const_new(());
+
+/// Returns clients that hold all the shared buffers until they are dropped.
+async fn empty_the_pool(server: &Server) -> Vec<Raw> {
     let mut stuck = Vec::new();
     for _ in 0..2 * SHARED_BUFFER_BYTES / PAYLOAD_BYTES_MAX as usize {
         let mut raw = Raw::attached(server.address, "web").await;
@@ -26,6 +28,38 @@ async fn clients_that_hold_every_shared_buffer_starve_nobody() {
         assert_eq!(raw.reply().await, 0);
         stuck.push(raw);
     }
+    stuck
+}
+
+#[tokio::test]
+async fn a_client_that_half_closes_within_a_reply_is_sent_nothing_but_its_data() {
+    const FIRST_PIECE_BYTES: usize = 256 << 10;
+    let _turn = TURN.lock().await;
+    let server = Server::insecure().await;
+    let disk = server.disk("db");
+    let _stuck = empty_the_pool(&server).await;
+
+    disk.stalled.send_replace(true);
+    let mut reader = Raw::attached(server.address, "db").await;
+    let offset = STALLING_OFFSET - FIRST_PIECE_BYTES as u64;
+    reader.send(&request(READ, offset, 1 << 20)).await;
+    assert_eq!(reader.reply().await, 0);
+    reader.take(FIRST_PIECE_BYTES).await;
+    until("the second piece", async || disk.started.get() == 2).await;
+    reader.0.shutdown().await.unwrap();
+    until("the hang-up", async || disk.hang_ups.get() > 0).await;
+    disk.stalled.send_replace(false);
+
+    let rest = remainder(reader.0).await;
+    assert!(rest.iter().all(|byte| *byte == 0), "{:?}", &rest[..2]);
+}
+
+#[tokio::test]
+async fn clients_that_hold_every_shared_buffer_starve_nobody() {
+    let _turn = TURN.lock().await;
+    let server = Server::insecure().await;
+    let disk = server.disk("db");
+    let stuck = empty_the_pool(&server).await;
 
     // The largest requests still work, in pieces.
     let client = server.client("db").await;

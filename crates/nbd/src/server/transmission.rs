@@ -80,6 +80,7 @@ pub(super) async fn run(
         running_bytes: 0,
         outbox: Outbox::default(),
         sent_early: 0,
+        is_within_reply: false,
         polling: Polling::default(),
     };
     poll_fn(|context| session.poll(context, stop.as_mut(), start)).await;
@@ -104,6 +105,8 @@ struct Session<'a, Stream, Device, Running> {
     outbox: Outbox,
     /// How many bytes of the next reply [`Session::probe`] has sent already.
     sent_early: usize,
+    /// Only some pieces of a read's reply have been queued, so nothing but the rest of its data may follow.
+    is_within_reply: bool,
     polling: Polling,
 }
 
@@ -256,6 +259,7 @@ where
         match outcome.and_then(|reply| encode(piece, self.dialect, self.device, reply)) {
             Ok(frame) => {
                 self.reader.succeeded(piece);
+                self.is_within_reply = piece.command.kind == command::READ && !piece.is_last();
                 if let Some(frame) = frame {
                     self.queue(frame);
                 }
@@ -297,6 +301,8 @@ where
     fn probe(&mut self, context: &mut Context<'_>) -> bool {
         if self.outbox.len() > 0 {
             return true;
+        } else if self.is_within_reply {
+            return false;
         }
         let count = if self.sent_early == 0 { 2 } else { 1 };
         let magic = self.dialect.magic();

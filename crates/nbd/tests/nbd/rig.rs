@@ -18,6 +18,7 @@ use tokio::sync::watch;
 
 pub(crate) const DISK_BYTES: u64 = 64 << 20;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const STALLING_OFFSET: u64 = 48 << 20;
 const SECTOR_BYTES: usize = 512;
 
 #[derive(Clone, Default)]
@@ -29,7 +30,7 @@ pub(crate) struct State {
     sectors: Mutex<BTreeMap<u64, Bytes>>,
     /// Requests at these offsets fail.
     pub faults: Mutex<HashMap<u64, Error>>,
-    /// While set, flushes wait.
+    /// While set, flushes wait, and so do reads at [`STALLING_OFFSET`].
     pub stalled: watch::Sender<bool>,
     pub started: Counter,
     pub hang_ups: Counter,
@@ -131,7 +132,12 @@ impl BlockDevice for Disk {
             .check(self)
             .expect("the server checks every request");
         self.started.count(true);
-        if request == Request::Flush {
+        if let Request::Flush
+        | Request::Read {
+            offset: STALLING_OFFSET,
+            ..
+        } = request
+        {
             self.stalled
                 .subscribe()
                 .wait_for(|stalled| !stalled)
