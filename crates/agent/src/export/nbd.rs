@@ -175,7 +175,7 @@ impl Exports {
         peer: &Peer,
     ) -> Result<OwnerProxy, Refusal> {
         let context = &self.0.context;
-        let cached_record = self.locate(name).await?;
+        let (cached_record, is_current) = self.locate(name).await?;
         let host = context.name().as_str();
         let record = Arc::clone(&cached_record.record);
         if record.is_being_filled() {
@@ -196,15 +196,28 @@ impl Exports {
                  guest with the name that `tidewater disk attach {name} --host {host}` prints"
             )));
         }
-        let proxy = OwnerProxy::new(&self.0, cached_record, requester).relying_on(write_session);
-        match peer {
-            Peer::Authenticated(_, cert_proof) => Ok(proxy.with_cert_proof(cert_proof.clone())),
+        let cert_proof = match peer {
+            Peer::Authenticated(_, cert_proof) => Some(cert_proof.clone()),
             // The owner would refuse it, and the guest would only find out by hanging.
             _ if context.security.is_tls() && !record.trusts(host) => {
-                Err(Refusal::Forbidden(no_part(host, name)))
+                return Err(Refusal::Forbidden(no_part(host, name)));
             }
-            _ => Ok(proxy),
+            _ => None,
+        };
+        let proxy = OwnerProxy::new(&self.0, cached_record.clone(), requester)
+            .relying_on(write_session)
+            .with_cert_proof(cert_proof.clone());
+        // The disk may have grown since an old record, and a connection is told its size only once.
+        if !is_current {
+            let asked = OwnerProxy::ask_owner(&self.0, cached_record, cert_proof);
+            let stated = timeout(TIMEOUT, asked).await.map_err(|_| {
+                Refusal::Unavailable(format!(
+                    "{host} can reach neither a controller nor the owner of {name}, and so does not know its size"
+                ))
+            })?;
+            proxy.grow(stated.size_bytes);
         }
+        Ok(proxy)
     }
 
     /// An attachment's export opens only on the attachment's host, and only until it is fenced.
@@ -236,9 +249,9 @@ impl Exports {
         }
     }
 
-    /// Returns the disk's record. The cached one is used if this host is serving the disk, or if no
-    /// controller can be reached.
-    async fn locate(&self, name: &DiskName) -> Result<CachedRecord, Refusal> {
+    /// Returns the disk's record, and whether it is current. The cached one is current if this host is
+    /// serving the disk. It is also used, but may be old, if no controller can be reached.
+    async fn locate(&self, name: &DiskName) -> Result<(CachedRecord, bool), Refusal> {
         if *self.0.has_orders.borrow() {
             self.0.await_record(name).await;
         }
@@ -254,12 +267,13 @@ impl Exports {
             .clone()
             .filter(|_| known.as_ref().is_some_and(is_serving))
         {
-            return Ok(cached_record);
+            return Ok((cached_record, true));
         }
         match self.0.context.locate(name).await {
-            Ok(cached_record) => Ok(cached_record),
+            Ok(cached_record) => Ok((cached_record, true)),
             Err(error) if error.is_not_found() => Err(Refusal::NotFound(error.to_string())),
             Err(error) => cached_record
+                .map(|cached_record| (cached_record, false))
                 .ok_or_else(|| Refusal::Unavailable(format!("cannot find {name}: {error}"))),
         }
     }

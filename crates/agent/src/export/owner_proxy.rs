@@ -44,6 +44,8 @@ pub(super) struct OwnerProxy {
     record_cache: RecordCache,
     /// The size that the guest may have been told.
     size_bytes: AtomicU64,
+    /// The size that the owner stated when the latest route was made, or zero before the first.
+    stated_size_bytes: AtomicU64,
     /// The period without lost writes that the guest relies on. It is the one that was current when
     /// the guest connected, unless a reconnecting guest named an earlier one.
     write_session: WriteSession,
@@ -56,6 +58,14 @@ pub(super) struct OwnerProxy {
     /// Held by the request that is looking for the owner, or asking the registry about it.
     searching: tokio::sync::Mutex<()>,
     hung_up: CancellationToken,
+}
+
+/// What an owner says of its disk. Unlike this host's record, it cannot be out of date.
+#[derive(Debug)]
+pub(super) struct OwnerStatement {
+    pub write_session: WriteSession,
+    /// It is zero if the disk has been deleted.
+    pub size_bytes: u64,
 }
 
 /// A way to reach the owner, with the epoch since which that owner has lost no writes.
@@ -110,6 +120,7 @@ impl OwnerProxy {
             host: Arc::clone(host),
             record_cache,
             size_bytes: size_bytes.into(),
+            stated_size_bytes: 0.into(),
             write_session,
             requester,
             group,
@@ -130,13 +141,10 @@ impl OwnerProxy {
         self.size_bytes.fetch_max(size_bytes, Ordering::Relaxed);
     }
 
-    /// Adds proof that the guest showed a valid certificate. The owner then accepts its requests
+    /// Adds any proof that the guest showed a valid certificate. The owner then accepts its requests
     /// even if this host has no part in the disk.
-    pub(super) fn with_cert_proof(self, cert_proof: ClientCertProof) -> Self {
-        Self {
-            cert_proof: Some(cert_proof),
-            ..self
-        }
+    pub(super) fn with_cert_proof(self, cert_proof: Option<ClientCertProof>) -> Self {
+        Self { cert_proof, ..self }
     }
 
     /// Sets the write session, for a guest whose writes may have been acknowledged on an earlier
@@ -148,23 +156,26 @@ impl OwnerProxy {
         }
     }
 
-    /// Waits until the owner serves at the record's size, and returns the current write session. An
+    /// Waits until the owner serves at the record's size or a larger one, and returns what it states. An
     /// owner that is starting may be about to admit a loss of writes, and that should not disconnect
     /// a guest which has written nothing.
-    pub(super) async fn await_write_session(
+    pub(super) async fn ask_owner(
         host: &Arc<Host>,
         cached_record: CachedRecord,
-    ) -> WriteSession {
+        cert_proof: Option<ClientCertProof>,
+    ) -> OwnerStatement {
         let mut probe = Self::new(host, cached_record, Requester::Plain);
         let known = probe.write_session;
         probe.write_session.since = Epoch(u64::MAX);
-        probe
-            .search(None)
-            .await
-            .map_or(known, |route| WriteSession {
+        probe.cert_proof = cert_proof;
+        let route = probe.search(None).await;
+        OwnerStatement {
+            write_session: route.map_or(known, |route| WriteSession {
                 since: route.no_loss_since(),
                 ..known
-            })
+            }),
+            size_bytes: probe.stated_size_bytes.load(Ordering::Relaxed),
+        }
     }
 
     /// Returns the newest record that this connection or this host has received.
@@ -257,7 +268,7 @@ impl OwnerProxy {
         if owner.host == *context.name() {
             let copy = self.host.disk(record.id)?.copy(owner.copy)?;
             let since = copy.ownership().await?;
-            return (copy.volume.size_bytes() >= self.size_bytes())
+            return (self.accepts_size(copy.volume.size_bytes()))
                 .then_some(Route::Local(copy, since));
         }
         let session_number = self.group.session_number();
@@ -282,7 +293,7 @@ impl OwnerProxy {
                     no_loss_since,
                     size_bytes,
                 },
-            )) if size_bytes >= self.size_bytes() => (connection, no_loss_since),
+            )) if self.accepts_size(size_bytes) => (connection, no_loss_since),
             // The guest waits. An operator can still let it through, but could not undo an error.
             Err(error) if error.is_forbidden() => {
                 self.forbidden_warning
@@ -310,6 +321,12 @@ impl OwnerProxy {
             abandoned,
         };
         Some(Route::Remote(Box::new(remote), no_loss_since))
+    }
+
+    /// Notes the size that an owner states, and returns whether it covers what the guest was told.
+    fn accepts_size(&self, stated_bytes: u64) -> bool {
+        (self.stated_size_bytes).store(stated_bytes, Ordering::Relaxed);
+        stated_bytes >= self.size_bytes()
     }
 
     /// Waits until the registry names an owner other than `owner`.

@@ -21,6 +21,7 @@ use tidewater_transport::check_open;
 use tidewater_vhost::{GuestState, WriteSessionId};
 use tidewater_volume::unblock;
 use tokio::net::UnixListener;
+use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
@@ -180,6 +181,7 @@ fn serve_hypervisor(
             guest: disk.host.context.guests.add(&name),
             disk,
             socket: Arc::new(socket.try_clone()?.into()),
+            stated_size_bytes: watch::Sender::new(0),
         };
         tidewater_vhost::serve(socket, &hypervisor).await
     });
@@ -216,6 +218,8 @@ struct Hypervisor {
     disk: Arc<AttachedDisk>,
     socket: Arc<OwnedFd>,
     guest: GuestEntry,
+    /// The size that the owner has stated. It exceeds the record's if this host has missed a resize.
+    stated_size_bytes: watch::Sender<u64>,
 }
 
 /// The attachment that a guest was bound to, as `current_write_session` encoded it.
@@ -231,19 +235,22 @@ impl tidewater_vhost::Disk for Hypervisor {
     }
 
     fn size_bytes(&self) -> u64 {
-        self.disk.record().size_bytes
+        (self.disk.record().size_bytes).max(*self.stated_size_bytes.borrow())
     }
 
     async fn grown_beyond(&self, size_bytes: u64) -> u64 {
         let mut orders = self.disk.host.has_orders.subscribe();
+        let mut stated = self.stated_size_bytes.subscribe();
         while self.size_bytes() <= size_bytes {
-            let changed = orders.changed().await;
-            changed.expect("the host keeps the sender alive");
+            let changed = tokio::select! {
+                changed = orders.changed() => changed,
+                changed = stated.changed() => changed,
+            };
+            changed.expect("both senders outlive this call");
         }
         // The record grows first. A guest that was told now could write where the owner has no image.
-        let cached_record = self.disk.cached_record();
-        let grown_bytes = cached_record.record.size_bytes;
-        OwnerProxy::await_write_session(&self.disk.host, cached_record).await;
+        let grown_bytes = self.size_bytes();
+        OwnerProxy::ask_owner(&self.disk.host, self.disk.cached_record(), None).await;
         grown_bytes
     }
 
@@ -256,8 +263,9 @@ impl tidewater_vhost::Disk for Hypervisor {
     /// hypervisor keeps the id until the guest reboots. So a fenced guest stays fenced when its
     /// hypervisor reconnects, even if the disk has been attached to this host again.
     async fn current_write_session(&self) -> WriteSessionId {
-        let WriteSession { since, disk } =
-            OwnerProxy::await_write_session(&self.disk.host, self.disk.cached_record()).await;
+        let stated = OwnerProxy::ask_owner(&self.disk.host, self.disk.cached_record(), None).await;
+        (self.stated_size_bytes).send_modify(|known| *known = stated.size_bytes.max(*known));
+        let WriteSession { since, disk } = stated.write_session;
         let attachments = self.disk.record().attachments.clone();
         let attachment = attachments.on(self.disk.host.context.name());
         let number = attachment.map_or(AttachmentNumber::NONE, |attachment| attachment.number);
@@ -274,6 +282,7 @@ impl tidewater_vhost::Disk for Hypervisor {
         let requester = Requester::Attached(attachment_in(id));
         let proxy = OwnerProxy::new(&self.disk.host, self.disk.cached_record(), requester)
             .relying_on(write_session);
+        proxy.grow(*self.stated_size_bytes.borrow());
         let device = self
             .disk
             .host

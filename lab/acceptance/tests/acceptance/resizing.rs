@@ -3,9 +3,9 @@
 use anyhow::{Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_rig::image::ensure_identical;
-use tidewater_rig::{Cluster, StandbyState, TIMEOUT, wait_for};
+use tidewater_rig::{Cluster, StandbyState, TIMEOUT, have_root, wait_for, wait_until};
 
-use crate::harness::{ClusterExt, GIB, MIB, TIB, with_cluster};
+use crate::harness::{ClusterExt, GIB, MIB, TIB, run_scenario, three_hosts, with_cluster};
 
 /// Neither of these sizes is a whole number of blocks.
 const SMALL: u64 = GIB + 512;
@@ -84,6 +84,30 @@ fn a_disk_grows_under_its_guest_and_its_standby_keeps_every_point() -> Result<()
             guest.verify(&standby)
         })?;
         Ok(cluster.cli().disk_verify("db")?)
+    })
+}
+
+#[test]
+fn a_host_that_has_missed_a_resize_never_offers_the_old_size() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    run_scenario(three_hosts()?.namespaces(), |cluster| {
+        protected_disk(cluster, &[])?;
+        cluster.partition(&["cedar"], &["controller-0"])?;
+        wait_until("cedar to be down", TIMEOUT, || {
+            let hosts = cluster.cli().hosts()?;
+            Ok(hosts.iter().any(|host| host.name == "cedar" && !host.up))
+        })?;
+        cluster.operate(&format!("disk resize db --size {LARGE}"))?;
+        mark(cluster, "ash")?;
+        let uri = cluster.node("cedar").follow_uri("db");
+        ensure_marked(&uri)?;
+
+        cluster.partition(&["cedar"], &["ash"])?;
+        let offered = Connection::open(&uri).map(|open| open.size_bytes());
+        ensure!(!matches!(offered, Ok(SMALL)), "cedar offers the old size");
+        Ok(())
     })
 }
 

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tidewater_guests::Machine;
-use tidewater_rig::{Cluster, TIMEOUT, wait_until};
+use tidewater_rig::{Cluster, TIMEOUT, have_root, wait_until};
 
 use crate::harness::{DISK, Protocol, attach, boot, expect_no_harm, run_scenario, three_hosts};
 
@@ -49,5 +49,18 @@ fn a_running_guest_sees_its_disk_grow_wherever_that_is_and_even_if_its_agent_was
         cluster.node("ash").start()?;
         expect_size(&guest, 4)?;
         expect_no_harm(cluster, &guest)
+    })
+}
+
+#[test]
+fn a_guest_that_boots_on_a_host_which_has_missed_a_resize_sees_the_new_size() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    run_scenario(three_hosts()?.namespaces(), |cluster| {
+        let disk = attach(cluster, "birch", Protocol::Vhost)?;
+        cluster.partition(&["birch"], &["controller-0"])?;
+        resize(cluster, 2)?;
+        expect_size(&boot(cluster, "birch", &disk)?, 2)
     })
 }
