@@ -2,11 +2,15 @@
 //!
 //! ```text
 //! Beginning ──Export──▶ Open ──End──▶ Ended
+//!                         └──GiveUp──▶ GivenUp
 //! ```
 //!
 //! While a backup is open, one copy exports one instant of the disk. For as long as the record lists
 //! the backup, in any state, the owner also keeps a *change record* of the blocks that have been written
 //! since that instant. A later backup names it as its *base*, and so is incremental.
+//!
+//! Only a backup that has ended well can be a base. Until then its operator has no copy of it, and may mean an
+//! earlier backup by its name.
 //!
 //! The list only says what is wanted. A change record may be lost, and every block then counts as changed.
 
@@ -31,8 +35,7 @@ pub struct Backup {
     pub since: Option<BackupName>,
     /// The backup that had that name when this one began, if the record listed one.
     pub base: Option<BackupId>,
-    /// Whether an earlier backup had this name. An operator who never learned that this one began would
-    /// mean that one by the name, so this one is no base until it has been ended.
+    /// Unused. Earlier builds stored it, and their records must still be understood.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reuses_name: bool,
     /// Whether a verification has found two copies of the disk to differ since this backup began. It may
@@ -56,6 +59,9 @@ pub enum BackupState {
     Open(CopyLocation),
     /// Only the change record is left.
     Ended,
+    /// It was found to have lost an export when it was ended, on this disk or on another of its VM.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    GivenUp,
 }
 
 /// A change to a record's backups.
@@ -79,6 +85,9 @@ pub enum BackupChange {
     End(BackupId),
     /// Closes a backup's export if it has one, and drops its change record.
     Forget(BackupId),
+    /// Closes an open backup's export, and records that the backup has failed.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    GiveUp(BackupId),
 }
 
 impl BackupId {
@@ -94,15 +103,7 @@ impl Backup {
     pub fn exporter(&self) -> Option<&CopyLocation> {
         match &self.state {
             BackupState::Open(exporter) => Some(exporter),
-            BackupState::Beginning | BackupState::Ended => None,
-        }
-    }
-
-    fn may_be_base(&self) -> bool {
-        match self.state {
-            BackupState::Beginning => false,
-            BackupState::Open(_) => !self.reuses_name,
-            BackupState::Ended => true,
+            BackupState::Beginning | BackupState::Ended | BackupState::GivenUp => None,
         }
     }
 
@@ -145,14 +146,13 @@ impl DiskRecord {
                 pinned_bytes_max,
             } => {
                 let base = since.as_ref().and_then(|since| self.backup_named(since));
-                let base = base.filter(|base| base.may_be_base());
+                let base = base.filter(|base| base.state == BackupState::Ended);
                 self.begin_backup(Backup {
                     id: *id,
                     name: name.clone(),
                     since: since.clone(),
                     base: base.map(|base| base.id),
-                    reuses_name: (self.backup_named(name))
-                        .is_some_and(|old| old.reuses_name || old.state == BackupState::Ended),
+                    reuses_name: false,
                     may_be_damaged: false,
                     epoch: self.epoch,
                     pinned_bytes_max: *pinned_bytes_max,
@@ -165,12 +165,8 @@ impl DiskRecord {
                 backup.state = BackupState::Open(exporter.clone());
                 Ok(())
             }
-            BackupChange::End(id) => {
-                let backup = self.backup_mut(*id)?;
-                require(backup.state != BackupState::Beginning, Refusal::NoBackup)?;
-                backup.state = BackupState::Ended;
-                Ok(())
-            }
+            BackupChange::End(id) => self.close_backup(*id, BackupState::Ended),
+            BackupChange::GiveUp(id) => self.close_backup(*id, BackupState::GivenUp),
             BackupChange::Forget(id) => {
                 self.backups.retain(|backup| backup.id != *id);
                 Ok(())
@@ -192,6 +188,16 @@ impl DiskRecord {
             self.backups.remove(oldest.ok_or(Refusal::Backups)?);
         }
         self.backups.push(new);
+        Ok(())
+    }
+
+    /// Gives an open backup its outcome. One that has an outcome keeps it.
+    fn close_backup(&mut self, id: BackupId, outcome: BackupState) -> Result<(), Refusal> {
+        let backup = self.backup_mut(id)?;
+        require(backup.state != BackupState::Beginning, Refusal::NoBackup)?;
+        if backup.exporter().is_some() {
+            backup.state = outcome;
+        }
         Ok(())
     }
 
@@ -279,6 +285,26 @@ mod tests {
         open(&mut record, 5, "a", "").unwrap();
         take(&mut record, 6, "b", "a");
         assert_eq!(base_of(&record, 6), None);
+    }
+
+    #[test]
+    fn only_a_backup_that_has_ended_well_is_a_base() {
+        let mut record = disk();
+        take(&mut record, 1, "full", "");
+        open(&mut record, 2, "full", "").unwrap();
+        change(&mut record, BackupChange::Forget(BackupId(2))).unwrap();
+        open(&mut record, 3, "full", "").unwrap();
+        take(&mut record, 4, "daily", "full");
+        assert_eq!(base_of(&record, 4), None);
+
+        change(&mut record, BackupChange::GiveUp(BackupId(3))).unwrap();
+        change(&mut record, BackupChange::End(BackupId(3))).unwrap();
+        take(&mut record, 5, "daily", "full");
+        assert_eq!(base_of(&record, 5), None);
+
+        take(&mut record, 6, "full", "");
+        take(&mut record, 7, "daily", "full");
+        assert_eq!(base_of(&record, 7), Some(BackupId(6)));
     }
 
     #[test]

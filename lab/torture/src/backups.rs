@@ -53,7 +53,7 @@ pub(crate) fn keep_backing_up(harness: &Harness, subject: &Subject, mut random: 
             harness.order(&subject.name, order, |cli| cli.run(&arguments))
         };
         match take(harness, subject, name, base, &mut random) {
-            // A backup that was read to its end is a sound base, even if it has been given up since.
+            // A backup that was read to its end may be named as a base, even if it has been given up since.
             Ok(index) if random.u8(..8) > 0 => {
                 may_fail(end(&[]));
                 base = Some((index, name));

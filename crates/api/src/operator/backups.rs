@@ -108,7 +108,7 @@ pub struct ListedBackup {
     /// The earlier backup that it named.
     #[schema(value_type = Option<String>)]
     pub since: Option<BackupName>,
-    /// `beginning`, `open` or `ended`.
+    /// `beginning`, `open`, `ended` or `given_up`.
     pub state: String,
     /// The export, while the backup is open.
     pub uri: Option<String>,

@@ -112,8 +112,8 @@ async fn end(client: &Client, output: &Output, request: &EndBackup) -> anyhow::R
     output.answer(&ended, format_args!("Backup {name} has been {how}."))?;
     if let Some(export) = ended.given_up.first() {
         bail!(
-            "the export of {} had been given up, because {}. Unless all of it had been read by then, \
-             discard the copy, and do not name {name} in --since",
+            "the export of {} had been given up, because {}. Discard the copy, and begin \
+             again. A backup with --since {name} would mark every block",
             export.disk,
             export.reason
         );

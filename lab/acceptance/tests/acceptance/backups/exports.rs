@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tidewater_acceptance::{Connection, Pattern};
 use tidewater_rig::{Run, TIMEOUT, wait_until};
 
-use super::{Export, KnownDisk, SIZE_BYTES};
+use super::{Export, KnownDisk, SIZE_BYTES, every_block};
 use crate::harness::{ClusterExt, MIB, with_cluster};
 
 #[test]
@@ -22,18 +22,19 @@ fn a_backup_keeps_its_instant_on_the_owner_and_on_either_kind_of_standby() -> Re
             let disk = KnownDisk::create(cluster, name, "")?;
             standby.map_or(Ok(()), |flags| disk.protect(flags))?;
             disk.change()?;
+            disk.marked_since("nothing", "base")?;
             let (first, first_content) = (disk.begin("--name first")?, disk.content());
             let changed = disk.change()?;
-            let second = disk.begin("--name second --since first")?;
+            let second = disk.begin("--name second --since base")?;
             let second_content = disk.content();
             disk.change()?;
             // This makes a standby apply those writes.
-            disk.marked_since("second", "third")?;
+            disk.marked_since("base", "third")?;
 
             assert_eq!([&first.host, &second.host], [host; 2]);
             first.ensure_holds(&first_content)?;
             second.ensure_holds(&second_content)?;
-            assert_eq!(second.marked("first")?, changed);
+            assert_eq!(second.marked("base")?, changed);
         }
         Ok(())
     })
@@ -44,6 +45,7 @@ fn an_export_is_read_only_and_offers_both_contexts_at_once() -> Result<()> {
     with_cluster(|cluster| {
         let disk = KnownDisk::create(cluster, "db", "")?;
         disk.begin("--name old")?;
+        cluster.operate("backup end db --name old")?;
         disk.write([(MIB, MIB)].into_iter())?;
         let Export { uri, .. } = disk.begin("--name new --since old")?;
         let info = Command::new("nbdinfo").args(["--json", &uri]).run()?;
@@ -106,6 +108,29 @@ fn a_backup_that_would_pin_too_much_is_given_up_and_says_so() -> Result<()> {
             ensure!(error.to_string().contains("overwritten"), error);
             let message = cluster.refusal(&format!("backup end {name} --name small"))?;
             ensure!(message.contains("overwritten"), message);
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_backup_that_has_failed_is_no_base_and_never_ends_well() -> Result<()> {
+    with_cluster(|cluster| {
+        let disk = KnownDisk::create(cluster, "db", "--vm shop")?;
+        let sibling = KnownDisk::create(cluster, "idle", "--vm shop")?;
+        cluster.operate("backup begin --vm shop --name full")?;
+        cluster.operate("backup end --vm shop --name full")?;
+        sibling.change()?;
+
+        cluster.operate("backup begin --vm shop --name full --max-space 2M")?;
+        disk.write((0..3).map(|piece| (piece * MIB, MIB)))?;
+        assert_eq!(disk.marked_since("full", "early")?, every_block());
+        for _ in 0..2 {
+            let message = cluster.refusal("backup end --vm shop --name full")?;
+            ensure!(message.contains("given up"), message);
+        }
+        for disk in [disk, sibling] {
+            assert_eq!(disk.marked_since("full", "daily")?, every_block());
         }
         Ok(())
     })

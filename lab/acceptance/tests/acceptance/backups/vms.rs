@@ -77,6 +77,7 @@ fn a_protected_vm_is_backed_up_from_a_common_point_of_its_standbys() -> Result<(
             cluster.operate(&format!("vm protect shop --to cedar {mode}"))?;
             disks.iter().try_for_each(KnownDisk::await_standby)?;
             cluster.operate("backup begin --vm shop --name old")?;
+            cluster.operate("backup end --vm shop --name old")?;
             let changed = disks.iter().map(KnownDisk::change);
             let changed = changed.collect::<Result<Vec<_>>>()?;
             let begun = cluster.operate("backup begin --vm shop --name new --since old")?;

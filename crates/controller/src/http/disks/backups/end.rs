@@ -5,7 +5,7 @@ use axum::{Extension, Json};
 use futures_util::future::{join_all, try_join_all};
 use tidewater_api::agent::HostTask;
 use tidewater_api::{EndBackup, EndedBackup, GivenUpExport};
-use tidewater_ownership::{Backup, BackupChange, DiskRecord, HostName};
+use tidewater_ownership::{Backup, BackupChange, BackupState, DiskRecord, HostName};
 
 use super::{records_of, revise_each};
 use crate::controller::{Caller, Controller};
@@ -41,15 +41,30 @@ pub(super) async fn end_backup(
                 request.name
             )));
         }
-        let changes = backups
-            .iter()
-            .map(|(record, backup)| match request.abandon {
-                true => (record.id, BackupChange::Forget(backup.id)),
-                false => (record.id, BackupChange::End(backup.id)),
-            });
+        let mut given_up = Vec::from_iter(given_up.iter().flatten().cloned());
+        // Another request may have ended the backup since it was checked.
+        let has_failed = |(record, backup): &&(&DiskRecord, &Backup)| {
+            let now = cluster.catalog.disks.get(&record.id);
+            now.and_then(|now| now.backup(backup.id))
+                .is_some_and(|now| now.state == BackupState::GivenUp)
+        };
+        if given_up.is_empty() && !request.abandon {
+            let failed = backups.iter().filter(has_failed);
+            given_up.extend(failed.map(|(record, _)| GivenUpExport {
+                disk: record.name.clone(),
+                reason: "an earlier `backup end` has found that this backup failed".into(),
+            }));
+        }
+        // An operator discards a VM's backup as a whole, so it fails on all of its disks.
+        let change = match (request.abandon, given_up.is_empty()) {
+            (true, _) => BackupChange::Forget,
+            (false, true) => BackupChange::End,
+            (false, false) => BackupChange::GiveUp,
+        };
+        let changes = (backups.iter()).map(|(record, backup)| (record.id, change(backup.id)));
         let ended = EndedBackup {
             disks: (backups.iter().map(|(record, _)| record.name.clone())).collect(),
-            given_up: given_up.iter().flatten().cloned().collect(),
+            given_up,
         };
         Ok((revise_each(cluster, changes)?, ended))
     });

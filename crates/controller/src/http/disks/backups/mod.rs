@@ -35,6 +35,7 @@ async fn list_backups(
                 BackupState::Beginning => "beginning",
                 BackupState::Open(_) => "open",
                 BackupState::Ended => "ended",
+                BackupState::GivenUp => "given_up",
             };
             let export = backup_export(&disk, backup.id);
             ListedBackup {
