@@ -1,7 +1,7 @@
 //! Scenarios that show known defects under libvirt. Each fails with a message that begins with
 //! `DEFECT:` while its defect is there. Any other failure is one of the set-up.
 //!
-//!     cargo test -p tidewater-hypervisors --test defects -- --test-threads 2
+//! `scripts/defects` runs them. Those that are not ignored are also regression tests in the suite.
 
 mod adoption;
 mod failovers;
