@@ -37,12 +37,13 @@ The third was chosen. It needs no new state in the disks' records, because it on
 ## How a migration ends
 
 `virsh migrate` can fail although the destination runs. So its result only counts as evidence. The source is asked once its job has ended, then the destination, and then the source
-again. A pure function makes a verdict from the two answers and the attachments (`decide/machines/verdict.rs`), and its tests go through all 300 cases.
+again. A pure function makes a verdict from the two answers and the attachments (`decide/machines/verdict.rs`), and its tests go through every case.
 
 My first design asked both hosts at the same time. It was wrong. One host's answer could then be from before the switch and the other's from after it, so that neither or both seemed to
 run the machine, and the verdict fenced the real VM. For the same reason, a call from the hook starts the questions over.
 
-If both hosts run the machine and neither guest has written, the source is kept. Either would be safe. The detach is a compare-and-swap on the disks' records, as a newcomer's first write
+If both hosts run the machine and neither guest has written, the source is kept, because its guest may have written since the switch
+([a later fix](bug-libvirt-1-resumed-source-and-new-guest-both-write.md) rests on that). The detach is a compare-and-swap on the disks' records, as a newcomer's first write
 is, so exactly one of the two wins.
 
 ## The hook

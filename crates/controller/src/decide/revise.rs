@@ -4,6 +4,7 @@ use tidewater_ownership::{Change, CopyLocation, DiskRecord, Role};
 
 use super::checks::expect_settled;
 use super::kept::{keep_dropped_replicas, may_lack_owner};
+use super::machines::fence_outdated_guest;
 use super::preparation::discard_prepared_copies;
 use crate::changes;
 use crate::cluster::Cluster;
@@ -26,6 +27,7 @@ pub(crate) fn revise(
 /// - A replica that may be newer than its owner is kept, not dropped.
 /// - A new replica goes only to a registered host, and reuses a retired copy there as its seed.
 /// - A copy that was only prepared is discarded when its move ends.
+/// - A migrated guest whose memory may be out of date does not become the writer.
 /// - A copy is not discarded while a disk is being recovered from it.
 pub(crate) fn revise_within(
     cluster: &Cluster,
@@ -43,6 +45,7 @@ pub(crate) fn revise_within(
         .try_fold(record.value.clone(), apply)
         .map_err(refuse)?;
 
+    changes.extend(fence_outdated_guest(cluster, record, &changes, &after)?);
     changes.extend(keep_dropped_replicas(cluster, record, &after));
     changes.extend(discard_prepared_copies(cluster, record, &after));
 

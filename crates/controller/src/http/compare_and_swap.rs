@@ -1,6 +1,6 @@
 //! The calls that a guest may be waiting for: compare-and-swaps on disks' records, and a look-up of
 //! one record. They read the registry directly, so they need neither a leader nor an up-to-date
-//! catalog.
+//! catalog. The exception is the first write of a VM that has migrated.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use axum::extract::{Path, State};
 use tidewater_api::agent::{
     CLAIMS_MAX, CasRequest, CasResponse, Grant, LocatedRecord, RegistryMark,
 };
-use tidewater_ownership::{Change, DiskName, DiskRecord, HostName, Refusal};
+use tidewater_ownership::{Change, DiskName, DiskRecord, HostName, NewcomerStep, Refusal};
 use tidewater_registry::Revision;
 use tokio::time::timeout;
 use utoipa_axum::routes;
@@ -19,6 +19,7 @@ use super::reply::{Reply, Routes, Shared};
 use crate::changes;
 use crate::cluster::no_such_disk;
 use crate::controller::{CONFLICTS_MAX, Controller};
+use crate::decide::machines::{Takeover, take_over};
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Generation, NameEntry, RegistryUpdate, Tombstone, Versioned};
 
@@ -106,13 +107,12 @@ async fn swap_each(
         let mut decisions = Vec::new();
         for (request, record) in requests.iter().zip(records) {
             let record = changeable(controller, host, &generation, request, record).await;
-            decisions.push(record.map(|record| {
-                let Ok((update, after)) = apply(controller, &generation, request, &record) else {
-                    return Decision::Lost(record);
-                };
-                updates.push(update);
-                Decision::Won(after)
-            }));
+            decisions.push(match record {
+                Ok(record) => {
+                    decide(controller, &generation, head, request, record, &mut updates).await
+                }
+                Err(why) => Err(why),
+            });
         }
         let revision = match updates.into_iter().reduce(RegistryUpdate::and) {
             Some(update) => store.commit(update, &format!("host {host}")).await?,
@@ -152,6 +152,44 @@ enum Decision {
     Won(DiskRecord),
     /// This record rules the change out.
     Lost(Versioned<DiskRecord>),
+}
+
+/// Decides `request`, and adds what must be committed to `updates`. The `record` was read at about the
+/// revision `head`.
+async fn decide(
+    controller: &Controller,
+    generation: &Versioned<Generation>,
+    head: Revision,
+    request: &CasRequest,
+    record: Versioned<DiskRecord>,
+    updates: &mut Vec<RegistryUpdate>,
+) -> ApiResult<Decision> {
+    let mut request = request.clone();
+    let mut companion = None;
+    // A takeover concerns all the disks of a VM that is migrating, and only the catalog lists those.
+    if let Change::Newcomer {
+        copy,
+        attachment,
+        step: step @ NewcomerStep::TakeOver,
+    } = &mut request.change
+        && *copy == record.owner.copy
+        && record.vm.is_some()
+    {
+        controller.reach(head.max(record.version)).await?;
+        match controller.read_briefly(|cluster| take_over(cluster, &record, *attachment))? {
+            Takeover::Now(allowed, update) => (*step, companion) = (allowed, Some(update)),
+            Takeover::Later(update) => {
+                updates.extend(update);
+                return Ok(Decision::Lost(record));
+            }
+        }
+    }
+    let Ok((update, after)) = apply(controller, generation, &request, &record) else {
+        return Ok(Decision::Lost(record));
+    };
+    updates.push(update);
+    updates.extend(companion);
+    Ok(Decision::Won(after))
 }
 
 /// Returns the `record` that was read for `request`, if it is settled and `host` may ask to change it.

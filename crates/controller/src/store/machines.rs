@@ -73,7 +73,8 @@ pub(crate) struct Migration {
     pub bytes_per_second: Option<u64>,
     /// The disks that the destination's hook has attached.
     pub disks: Vec<DiskId>,
-    /// What libvirt on the source has said of the migration, if it was ordered and has ended.
+    /// What libvirt on the source has said of the migration, if it was ordered and has ended. It is also an
+    /// error once the source's agent and libvirt service have both fallen silent before the verdict.
     pub result: Option<Result<(), String>>,
     pub started_at: Timestamp,
 }
@@ -150,6 +151,16 @@ impl VmEntry {
 }
 
 impl Migration {
+    /// Whether libvirt on the source has said that the migration succeeded.
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.result == Some(Ok(()))
+    }
+
+    /// Whether the destination's hook has been told of the migration.
+    pub(crate) fn is_announced(&self) -> bool {
+        !self.disks.is_empty()
+    }
+
     /// The id of the task of `stage`.
     pub(crate) fn task(&self, stage: Stage) -> TaskId {
         self.id.wrapping_add(stage as u64)

@@ -11,6 +11,7 @@
 //!
 //! A test steers the migrations from a host with files in the host's directory. While `stall` exists they do
 //! not end. With `fail` they fail. With `lose-reply` the domain runs on both hosts afterwards, and they fail.
+//! While `stall-early` exists they do not reach the destination.
 //! The arguments of each migration are appended to `migrations`.
 
 use std::fs;
@@ -141,6 +142,9 @@ fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>)
     job.context("cannot acquire state change lock")?;
     let send = || {
         let xml = domain.get("live")?;
+        while domain.host.join("stall-early").exists() {
+            sleep(Duration::from_millis(20));
+        }
         let edited = copy.run_hook("migrate", &xml)?;
         copy.put("incoming", "")?;
         copy.start(if edited.is_empty() { &xml } else { &edited })?;

@@ -69,7 +69,14 @@ pub(super) fn decide(
 fn choose_host<'a>(cluster: &Cluster<'a>, vm: &str, machine: &'a VmEntry) -> Option<&'a HostName> {
     let state = |host| cluster.domain_state(host, vm);
     let destination = machine.migration.as_ref().map(|migration| &migration.to);
-    if let Some(to) = destination.filter(|to| state(to) == Some(DomainState::Running)) {
+    // The guest there has been fenced together with the source's, if its memory may be out of date.
+    let has_disks = |to| {
+        let disks = machine.migration.iter().flat_map(|it| &it.disks);
+        (cluster.catalog.records(disks)).all(|it| it.deleted || it.attachments.on(to).is_some())
+    };
+    if let Some(to) =
+        destination.filter(|to| state(to) == Some(DomainState::Running) && has_disks(to))
+    {
         return Some(to);
     }
     let rank = |host: &'a HostName| {

@@ -103,9 +103,11 @@ pub(crate) fn admit(
     Ok(update)
 }
 
-/// Whether the request is part of a migration, and not a boot.
+/// Whether the request is part of a migration, and not a boot. libvirt announces a migration to the hook
+/// before it starts the hypervisor for it.
 fn is_arriving(entry: Option<&Versioned<VmEntry>>, request: &Admission) -> bool {
-    request.is_migration || entry.is_some_and(|entry| entry.migration.is_some())
+    let migration = entry.and_then(|entry| entry.migration.as_ref());
+    request.is_migration || migration.is_some_and(Migration::is_announced)
 }
 
 /// The migration to `host` once its hook has run. Any stage but the first begins again, because the hosts
@@ -204,7 +206,7 @@ fn check_entry(
     cluster: &Cluster,
     host: &HostName,
     request: &Admission,
-    entry: &VmEntry,
+    entry: &Versioned<VmEntry>,
 ) -> ApiResult<()> {
     let (vm, there) = (&request.vm, &entry.host);
     if entry.leftovers.contains_key(host) && !assess::is_attached(cluster, vm, host) {
@@ -218,11 +220,14 @@ fn check_entry(
         });
     }
     match entry.migration.as_ref().map(|migration| &migration.to) {
-        Some(to) if to == host => Ok(()),
+        Some(to) if to == host && is_arriving(Some(entry), request) => Ok(()),
         // The source may be asked again just after a migration that has only now been seen to end.
-        Some(to) if there == host || request.is_migration => Err(ApiError::unavailable(format!(
-            "the migration of {vm} to {to} has not ended"
-        ))),
+        // So may the destination of a machine that has moved while it was shut off.
+        Some(to) if there == host || request.is_migration || (to == host && !entry.is_running) => {
+            Err(ApiError::unavailable(format!(
+                "the migration of {vm} to {to} has not ended"
+            )))
+        }
         Some(to) => Err(ApiError::conflict(format!(
             "{vm} is already running, and is migrating from {there} to {to}"
         ))),

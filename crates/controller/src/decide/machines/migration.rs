@@ -73,6 +73,13 @@ pub(super) fn advance(
     let source = &entry.host;
     let result = |host| stage_result(cluster, host, migration, migration.stage);
     match migration.stage {
+        Stage::Receiving | Stage::Confirming
+            if migration.result.is_none()
+                && cluster.is_known_down(source)
+                && cluster.is_libvirt_down(source) =>
+        {
+            next.result = Some(Err(format!("{source} fell silent")));
+        }
         Stage::Sending if is_called_off(cluster, migration) => {
             next.stage = Stage::Watching;
             next.result = Some(Err("it was called off".to_owned()));
@@ -116,6 +123,48 @@ fn stage_result(
     Some(outcome.clone().map(drop))
 }
 
+/// Whether the agent on `host` reports that no hypervisor there has any of the migration's disks open.
+pub(super) fn has_no_guest(cluster: &Cluster, host: &HostName, migration: &Migration) -> bool {
+    let status = cluster.host_status(host).filter(|_| cluster.is_up(host));
+    let mut records = cluster.catalog.records(&migration.disks);
+    status.is_some_and(|status| !records.any(|record| status.guests.contains_key(&record.name)))
+}
+
+/// The verdict on the migration, if there is one yet.
+pub(super) fn verdict(
+    cluster: &Cluster,
+    vm: &str,
+    entry: &VmEntry,
+    migration: &Migration,
+) -> Option<Verdict> {
+    evidence(cluster, vm, entry, migration)?.verdict()
+}
+
+/// What is known of the migration's end, once both hosts have answered or fallen silent.
+fn evidence(
+    cluster: &Cluster,
+    vm: &str,
+    entry: &VmEntry,
+    migration: &Migration,
+) -> Option<Evidence> {
+    (migration.stage == Stage::Confirming).then_some(())?;
+    let (from, to) = (&entry.host, &migration.to);
+    let seen = |host, stage| {
+        let result = stage_result(cluster, host, migration, stage)?;
+        let status = cluster.libvirt(host).filter(|_| result.is_ok());
+        Some(status.map_or(Seen::Unknown, |_| cluster.domain_state(host, vm).into()))
+    };
+    Some(Evidence {
+        source: seen(from, Stage::Confirming)?,
+        destination: seen(to, Stage::Receiving)?,
+        fence: fence(cluster, from, migration),
+        is_confirmed: migration.is_confirmed(),
+        is_overdue: clock::age(migration.started_at) > ARRIVAL_TIMEOUT,
+        has_failed: matches!(migration.result, Some(Err(_))),
+        is_source_vacant: has_no_guest(cluster, from, migration),
+    })
+}
+
 /// The update that ends the migration, once there is a verdict.
 fn conclude(
     cluster: &Cluster,
@@ -124,18 +173,7 @@ fn conclude(
     migration: &Migration,
 ) -> Option<RegistryUpdate> {
     let (from, to) = (&entry.host, &migration.to);
-    let seen = |host, stage| {
-        let result = stage_result(cluster, host, migration, stage)?;
-        let status = cluster.libvirt(host).filter(|_| result.is_ok());
-        Some(status.map_or(Seen::Unknown, |_| cluster.domain_state(host, vm).into()))
-    };
-    let evidence = Evidence {
-        source: seen(from, Stage::Confirming)?,
-        destination: seen(to, Stage::Receiving)?,
-        fence: fence(cluster, from, migration),
-        is_confirmed: migration.result == Some(Ok(())),
-        is_overdue: clock::age(migration.started_at) > ARRIVAL_TIMEOUT,
-    };
+    let evidence = evidence(cluster, vm, entry, migration)?;
     let verdict = evidence.verdict()?;
     assess::are_disks_settled(cluster, vm).then_some(())?;
     let mut ended = VmEntry {
@@ -155,6 +193,8 @@ fn conclude(
         }
         Verdict::Stayed => {
             ended.failure = Some(failure(entry, migration));
+            // The only guest that runs is given up, so the machine boots anew.
+            ended.restart = evidence.is_arrival_outdated().then(random_id);
             (to, evidence.destination.may_be_active())
         }
     };
@@ -166,8 +206,8 @@ fn conclude(
 }
 
 /// What the attachments of the migration's disks say about the guest at its destination.
-fn fence(cluster: &Cluster, from: &HostName, migration: &Migration) -> Fence {
-    let records = cluster.catalog.records(&migration.disks);
+pub(super) fn fence(cluster: &Cluster, from: &HostName, migration: &Migration) -> Fence {
+    let records = (cluster.catalog.records(&migration.disks)).filter(|record| !record.deleted);
     let disks = Vec::from_iter(records.map(|record| &record.attachments));
     let may_write = |attachments: &&tidewater_ownership::Attachments| {
         let newcomer = attachments.on(&migration.to);

@@ -9,10 +9,12 @@
 //! - `observation`: a host's report shows that a domain has appeared, changed or gone.
 //! - `restart`: a failover has the machine started on another host.
 //!
+//! `arrival` says when a migrated guest may take the disks.
 //! `input` describes the machines to the planner, and `vm_move` orders the move of a whole VM.
 
 mod admission;
 mod adoption;
+mod arrival;
 mod input;
 mod migration;
 mod observation;
@@ -24,6 +26,7 @@ pub(crate) use admission::{admit, hosts_to_ask};
 pub(crate) use adoption::{
     begin_adoption, cancel_adoption, expect_adoptable, note_switches, unconfirmed_switch,
 };
+pub(crate) use arrival::{Takeover, fence_outdated_guest, take_over};
 pub(crate) use input::MachineInput;
 pub(super) use input::{add_machines, memory};
 pub(crate) use migration::start_migration;

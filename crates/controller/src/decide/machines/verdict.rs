@@ -3,7 +3,7 @@
 //! What `virsh migrate` returned is not enough. If libvirt's last reply is lost, it reports a failure
 //! although the destination runs, and may resume the source as well. So both hosts are asked, and if both
 //! have the machine, the disks' fence decides. A verdict never stops the only machine that is known to
-//! exist, unless that has lost its disks.
+//! exist, unless that has lost its disks or its memory may be out of date.
 
 use tidewater_api::libvirt::DomainState;
 
@@ -39,6 +39,11 @@ pub(super) struct Evidence {
     pub is_confirmed: bool,
     /// Whether the migration began so long ago that the destination's domain would have appeared.
     pub is_overdue: bool,
+    /// Whether libvirt has reported a failure, or the source has fallen silent. The source may then have
+    /// resumed its guest.
+    pub has_failed: bool,
+    /// Whether the source's agent reports that no hypervisor there has the disks open.
+    pub is_source_vacant: bool,
 }
 
 /// Which host keeps the machine. The other is detached from the disks.
@@ -67,12 +72,21 @@ impl Seen {
 }
 
 impl Evidence {
+    /// Whether the source's guest was stopped by something other than the migration, and so may have written
+    /// since the switch. A migration that succeeds undefines the source, or else does not count as failed.
+    pub(super) fn is_arrival_outdated(self) -> bool {
+        (self.source, self.has_failed) == (Seen::ShutOff, true)
+            && matches!(self.destination, Seen::Running | Seen::Paused)
+            && self.fence != Fence::Won
+    }
+
     /// Returns the verdict, or `None` if it cannot be known until a silent host answers.
     pub(super) fn verdict(self) -> Option<Verdict> {
         use Seen::*;
         use Verdict::*;
         let arrived_if = |is_so: bool| is_so.then_some(Arrived);
         match (self.source, self.destination, self.fence) {
+            _ if self.is_arrival_outdated() => Some(Stayed),
             // At most one host has the machine.
             (ShutOff | Absent, Running | Paused, _) | (Absent, ShutOff, _) => Some(Arrived),
             (Running | Paused | ShutOff | Absent, ShutOff | Absent, _) => Some(Stayed),
@@ -82,9 +96,12 @@ impl Evidence {
             // Both may have it, and the fence has decided.
             (_, _, Fence::Won) => Some(Arrived),
             (_, _, Fence::Lost) => Some(Stayed),
-            // Neither guest has written since the switch, so either could carry on.
+            // The destination's guest has not written. The source's may have, unless it is still paused.
             (Running, _, Fence::Open) | (Paused, Paused, Fence::Open) => Some(Stayed),
-            (Paused | Unknown, Running, Fence::Open) => Some(Arrived),
+            (Paused, Running, Fence::Open) => Some(Arrived),
+            (Unknown, Running, Fence::Open) => {
+                arrived_if(self.is_confirmed || self.is_source_vacant)
+            }
             (Unknown, Paused, Fence::Open) | (_, Unknown, Fence::Open) => {
                 arrived_if(self.is_confirmed)
             }
@@ -99,18 +116,32 @@ mod tests {
 
     fn every_case() -> impl Iterator<Item = Evidence> {
         const SEEN: [Seen; 5] = [Running, Paused, ShutOff, Absent, Unknown];
-        (0..5 * 5 * 3 * 4).map(|case| Evidence {
+        (0..5 * 5 * 3 * 16).map(|case| Evidence {
             source: SEEN[case % 5],
             destination: SEEN[case / 5 % 5],
             fence: [Fence::Won, Fence::Lost, Fence::Open][case / 25 % 3],
             is_confirmed: case / 75 % 2 == 1,
-            is_overdue: case / 150 == 1,
+            is_overdue: case / 150 % 2 == 1,
+            has_failed: case / 300 % 2 == 1,
+            is_source_vacant: case / 600 == 1,
         })
     }
 
     #[test]
+    fn a_guest_is_not_given_disks_that_its_source_may_have_written_since_the_switch() {
+        let cases = every_case().filter(|it| matches!(it.destination, Running | Paused));
+        for case in cases.filter(|it| it.fence == Fence::Open && !it.is_confirmed) {
+            let may_have_resumed = case.source == Running
+                || (case.source == Unknown && !case.is_source_vacant)
+                || (case.source == ShutOff && case.has_failed);
+            let has_arrived = case.verdict() == Some(Verdict::Arrived);
+            assert!(!(may_have_resumed && has_arrived), "{case:?}");
+        }
+    }
+
+    #[test]
     fn the_only_machine_that_exists_is_kept() {
-        for case in every_case() {
+        for case in every_case().filter(|it| !it.is_arrival_outdated()) {
             let (kept, dropped) = match case.verdict() {
                 Some(Verdict::Arrived) => (case.destination, case.source),
                 Some(Verdict::Stayed) => (case.source, case.destination),

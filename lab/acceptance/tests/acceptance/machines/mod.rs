@@ -1,6 +1,7 @@
 //! VMs whose machines are libvirt's domains. The cluster, the libvirt services and the hook are real, and
 //! `fake-virsh` stands in for libvirt. The domains use NBD, so that a test can act as their guests.
 
+mod arrivals;
 mod evacuations;
 mod failovers;
 mod faults;

@@ -1,0 +1,148 @@
+//! Decides whether the guest at a migration's destination may become the writer of the VM's disks.
+//!
+//! That guest's memory is from the instant of the switch. If libvirt's last reply is lost, the source
+//! resumes its guest, and once that has written, the other must never write. A disk's owner cannot tell
+//! such a write from one before the switch, and each owner sees only one disk. So two rules are added to
+//! the owners' own:
+//!
+//! 1. The destination's guest takes all the disks in one transaction, or none.
+//! 2. It takes them only while libvirt is still migrating, or once the source is known to have ended its
+//!    guest. No detach or fence of the source makes it the writer at any other time.
+
+use tidewater_ownership::{
+    AttachMode, AttachmentNumber, Change, DiskRecord, HostName, NewcomerStage, NewcomerStep,
+};
+
+use super::migration::{fence, has_no_guest, verdict};
+use super::verdict::{Fence, Verdict};
+use crate::changes::apply_to_record;
+use crate::cluster::Cluster;
+use crate::failure::{ApiError, ApiResult};
+use crate::store::{Migration, RegistryUpdate, Stage, Versioned, VmEntry};
+
+/// What becomes of an owner's request to let a newcomer take a disk over.
+pub(crate) enum Takeover {
+    /// The owner's disk gets this step, in one transaction with the update.
+    Now(NewcomerStep, RegistryUpdate),
+    /// The owner is to ask again. The update prepares the VM's other disks.
+    Later(Option<RegistryUpdate>),
+}
+
+/// The migration whose destination's hook has attached the disk, with the entry of its VM.
+fn migration_of<'a>(
+    cluster: &'a Cluster,
+    record: &DiskRecord,
+) -> Option<(&'a String, &'a Versioned<VmEntry>, &'a Migration)> {
+    let (vm, entry) = cluster.catalog.machines.named(record.vm.as_ref()?)?;
+    let migration = entry.migration.as_ref()?;
+    (migration.disks.contains(&record.id)).then_some((vm, entry, migration))
+}
+
+/// The attachment of the guest on `host`, unless that is the writer already.
+fn newcomer_on(record: &DiskRecord, host: &HostName) -> Option<AttachmentNumber> {
+    let attachment = record.attachments.on(host)?;
+    (attachment.stage != NewcomerStage::Writer).then_some(attachment.number)
+}
+
+/// Decides the first write of the newcomer `number`, which the owner of `record` would allow. The catalog
+/// must be as new as the record.
+pub(crate) fn take_over(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    number: AttachmentNumber,
+) -> ApiResult<Takeover> {
+    let arriving = migration_of(cluster, record)
+        .filter(|(.., migration)| newcomer_on(record, &migration.to) == Some(number));
+    let Some((vm, entry, migration)) = arriving else {
+        return Ok(Takeover::Now(NewcomerStep::TakeOver, cluster.new_update()));
+    };
+    let unchanged = cluster.new_update().expect(vm.as_str(), Some(entry));
+    let is_migrating = matches!(migration.stage, Stage::Sending | Stage::Watching)
+        && !(cluster.leading && cluster.is_libvirt_down(&entry.host));
+    match fence(cluster, &entry.host, migration) {
+        Fence::Lost => return Ok(Takeover::Now(NewcomerStep::MarkSecondBoot, unchanged)),
+        Fence::Open if !is_migrating && !migration.is_confirmed() => {
+            return Ok(Takeover::Later(None));
+        }
+        Fence::Open | Fence::Won => {}
+    }
+
+    let others = (cluster.catalog.records(&migration.disks))
+        .filter(|other| other.id != record.id && !other.deleted)
+        .filter_map(|other| Some((other, newcomer_on(other, &migration.to)?)));
+    let others = Vec::from_iter(others);
+    if !(others.iter()).all(|(other, _)| cluster.catalog.is_settled(other)) {
+        return Ok(Takeover::Later(None));
+    }
+    let step_each = |others: &[(&Versioned<DiskRecord>, AttachmentNumber)], step, update| {
+        others.iter().try_fold(update, |update, (other, number)| {
+            let change = Change::Newcomer {
+                copy: other.owner.copy,
+                attachment: *number,
+                step,
+            };
+            let applied = apply_to_record(cluster, update, other, &[change], None);
+            applied.map(|it| it.0).map_err(ApiError::unavailable)
+        })
+    };
+    // An owner on another host may be cut off, and would then go on serving the source's guest. So it must
+    // first enforce that the newcomer has read, after which that guest's next write needs the registry.
+    let mut remote = others.clone();
+    remote.retain(|(other, _)| other.owner.host != record.owner.host && !migration.is_confirmed());
+    let mut unread = remote.clone();
+    unread.retain(|(other, number)| {
+        (other.attachments.get(*number)).is_some_and(|it| it.stage == NewcomerStage::Unread)
+    });
+    if !unread.is_empty() {
+        let marked = step_each(&unread, NewcomerStep::MarkReading, unchanged)?;
+        Ok(Takeover::Later(Some(marked)))
+    } else if !remote.is_empty() && !cluster.leading {
+        Err(ApiError::unavailable("only the leader hears the owners"))
+    } else if !(remote.iter()).all(|(other, _)| cluster.are_fences_enforced(other)) {
+        Ok(Takeover::Later(None))
+    } else {
+        let taken = step_each(&others, NewcomerStep::TakeOver, unchanged)?;
+        Ok(Takeover::Now(NewcomerStep::TakeOver, taken))
+    }
+}
+
+/// Checks a controller's `changes`, which turn `record` into `after`. If they would make a guest the writer
+/// whose memory may be out of date, this returns the change that fences it. It refuses changes that choose
+/// that guest by name.
+pub(crate) fn fence_outdated_guest(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    changes: &[Change],
+    after: &DiskRecord,
+) -> ApiResult<Option<Change>> {
+    let Some((vm, entry, migration)) = migration_of(cluster, record) else {
+        return Ok(None);
+    };
+    let (from, to) = (&entry.host, &migration.to);
+    let is_promoted = newcomer_on(record, to).is_some_and(|number| {
+        after.attachments.get(number).is_some() && after.attachments.on(from).is_none()
+    });
+    let may_be_outdated = is_promoted
+        && record.attachments.on(from).is_some()
+        && !migration.is_confirmed()
+        && fence(cluster, from, migration) != Fence::Won
+        && !has_no_guest(cluster, from, migration)
+        && verdict(cluster, vm, entry, migration) != Some(Verdict::Arrived);
+    if !may_be_outdated {
+        return Ok(None);
+    } else if !changes.contains(&Change::Attach(to.clone(), AttachMode::Force)) {
+        return Ok(Some(Change::Fence(to.clone())));
+    }
+    let has_guest = match cluster.libvirt(to) {
+        Some(_) => cluster.is_domain_active(to, vm),
+        None => !has_no_guest(cluster, to, migration),
+    };
+    match has_guest {
+        false => Ok(None),
+        true => Err(ApiError::conflict(format!(
+            "{from} has not confirmed the migration of {vm} to {to}, and may have resumed its own guest. \
+             The memory of the guest on {to} may then be out of date. Bring {from} back, or run `virsh \
+             destroy {vm}` on {to} and try again"
+        ))),
+    }
+}

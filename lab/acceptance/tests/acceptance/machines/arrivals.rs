@@ -1,0 +1,124 @@
+//! Migrations after which two guests of one VM exist, of which only one may write.
+
+use anyhow::{Result, ensure};
+use tidewater_acceptance::Connection;
+use tidewater_rig::{Cluster, TIMEOUT, wait_until};
+
+use super::{Libvirt, text, with_libvirt};
+use crate::harness::{ClusterExt, finish};
+
+/// Begins to migrate `web` from ash to birch. Returns the old guest's disks once birch has its domain.
+fn begin_migration(cluster: &Cluster, libvirt: &Libvirt) -> Result<Vec<Connection>> {
+    let old = libvirt.connect("web", "ash")?;
+    libvirt.set("ash", "stall", true)?;
+    cluster.operate("vm move web --to birch")?;
+    libvirt.await_incoming("web")?;
+    Ok(old)
+}
+
+/// Leaves `web` running on both hosts, with the libvirt service on ash silent. The old guest writes once more.
+fn resume_a_silent_source(cluster: &Cluster, libvirt: &Libvirt) -> Result<Vec<Connection>> {
+    let old = begin_migration(cluster, libvirt)?;
+    libvirt.kill_service("ash");
+    libvirt.set("ash", "lose-reply", true)?;
+    libvirt.set("ash", "stall", false)?;
+    libvirt.await_shown("web", |shown| {
+        text(&shown["machine"]["note"]).contains("it is not known where it runs")
+    })?;
+    old[0].write(8192, &[2; 512])?;
+    Ok(old)
+}
+
+#[test]
+fn a_guest_whose_silent_source_has_resumed_never_writes() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        let old = resume_a_silent_source(cluster, libvirt)?;
+        let (code, _) = finish(cluster.begin("disk attach web --host birch --force")?)?;
+        ensure!(code == Some(1), "the outdated guest was given the disk");
+
+        let new = libvirt.connect("web", "birch")?;
+        std::thread::scope(|scope| {
+            let outdated = scope.spawn(move || new[0].write(8192, &[9; 512]));
+            let moving = cluster.operate("vm show web")?["moving"].clone();
+            cluster.operate(&format!("evacuation cancel {}", text(&moving)))?;
+            libvirt.start_service("ash", "--memory 4G")?;
+            ensure!(outdated.join().is_ok_and(|outcome| outcome.is_err()));
+            Ok(())
+        })?;
+        libvirt.await_only_on("web", "ash", "running")?;
+        drop(old);
+        libvirt.write("web", "ash", 3)
+    })
+}
+
+#[test]
+fn a_failover_does_not_keep_a_guest_whose_source_may_have_resumed() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "cedar")?;
+        let _old = resume_a_silent_source(cluster, libvirt)?;
+        let new = libvirt.connect("web", "birch")?;
+        cluster.node("ash").kill();
+        cluster.operate("failover --host ash --wait")?;
+        ensure!(new[0].write(8192, &[9; 512]).is_err());
+        Ok(())
+    })
+}
+
+#[test]
+fn a_migrated_guest_takes_all_its_disks_with_its_first_write() -> Result<()> {
+    for second_owner in ["ash", "cedar"] {
+        with_libvirt(|cluster, libvirt| {
+            libvirt.boot("web", "ash", &["web-root", "web-logs"], "ash")?;
+            if second_owner != "ash" {
+                cluster.operate(&format!("move start web-logs --to {second_owner} --wait"))?;
+            }
+            let old = begin_migration(cluster, libvirt)?;
+            let new = libvirt.connect("web", "birch")?;
+            new[0].write(8192, &[2; 512])?;
+            let shown = cluster.operate("disk show web-logs")?;
+            ensure!(shown["writer"] == "birch", "{shown}");
+            new[1].write(8192, &[2; 512])?;
+            ensure!(old[1].write(8192, &[9; 512]).is_err());
+            libvirt.set("ash", "stall", false)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_guest_that_has_lost_one_disk_takes_no_other() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web-root", "web-logs"], "ash")?;
+        let old = begin_migration(cluster, libvirt)?;
+        let new = libvirt.connect("web", "birch")?;
+        new[1].read(8192, 512)?;
+        old[1].write(8192, &[2; 512])?;
+        ensure!(new[0].write(8192, &[9; 512]).is_err());
+        old[0].write(8192, &[2; 512])?;
+        libvirt.set("ash", "stall", false)
+    })
+}
+
+#[test]
+fn a_boot_at_the_destination_is_not_taken_for_the_migration() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        // This keeps the migration from reaching birch's hook.
+        libvirt.set("ash", "stall-early", true)?;
+        cluster.operate("vm move web --to birch")?;
+        wait_until("the order", TIMEOUT, || {
+            Ok(libvirt.has("web", "ash", "outgoing"))
+        })?;
+        let xml = std::fs::read_to_string(libvirt.path("ash", "web").join("stored"))?;
+        std::fs::create_dir_all(libvirt.path("birch", "web"))?;
+        std::fs::write(libvirt.path("birch", "web").join("stored"), xml)?;
+
+        let refusal = libvirt.virsh("birch", "start --domain web").err();
+        let refusal = refusal.map(|it| it.to_string()).unwrap_or_default();
+        ensure!(refusal.contains("is already running"), "{refusal}");
+        libvirt.write("web", "ash", 2)?;
+        libvirt.set("ash", "stall-early", false)?;
+        libvirt.await_only_on("web", "birch", "running")
+    })
+}
