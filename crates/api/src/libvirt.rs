@@ -4,10 +4,10 @@
 //! which list [`Task`]s. Both are complete, so a new leader or a restarted service needs no history.
 //! The hook asks for [`Admission`] before libvirt starts a domain that has Tidewater's disks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidewater_ownership::{DiskName, HostName};
+use tidewater_ownership::{DiskId, DiskName, HostName};
 
 use crate::agent::RegistryMark;
 
@@ -36,6 +36,11 @@ pub struct Report {
     pub tasks: BTreeMap<TaskId, TaskState>,
     /// Why libvirt cannot be asked. The domains are then out of date.
     pub problem: Option<String>,
+    /// Those of the domains' disks that lack their guests' latest writes, because a snapshot or a block
+    /// copy has put an adopted guest on storage that its stored definition does not name.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub bypassed: BTreeSet<DiskName>,
 }
 
 /// One of libvirt's domains.
@@ -201,7 +206,7 @@ pub enum Task {
         vm: String,
     },
     /// Copies a running domain's disks, and switches the domain over to the copies. The output is a warning
-    /// for the operator, or is empty. Cancelling the task ends the copy that is under way.
+    /// for the operator, or is empty. Once the task is done, nothing is being copied or switched.
     Adopt {
         /// The domain's name.
         vm: String,
@@ -216,6 +221,15 @@ pub enum Task {
     /// Does nothing. The report that shows it as done lists the domains as they were after it was given.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Survey,
+    /// Takes the place and the id of a [`Task::Adopt`] that is to stop. It fails once nothing is being copied
+    /// or switched, with an error that names the disks that have been switched over.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    StopAdoption {
+        /// The domain's name.
+        vm: String,
+        /// The disk that was to replace each target.
+        disks: BTreeMap<String, AdoptedDisk>,
+    },
 }
 
 impl Task {
@@ -228,6 +242,7 @@ impl Task {
             | Self::Restart { vm, .. }
             | Self::Inspect { vm, .. }
             | Self::Adopt { vm, .. }
+            | Self::StopAdoption { vm, .. }
             | Self::Remove { vm, .. } => Some(vm),
             Self::Survey => None,
         }
@@ -250,6 +265,15 @@ pub struct AdoptedDisk {
     pub name: DiskName,
     /// The name of the NBD export of its attachment.
     pub export: String,
+    /// The disk's id.
+    #[serde(default, skip_serializing_if = "DiskId::is_nil")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub id: DiskId,
+    /// Whether the registry knows that the guest has been switched to the disk, which must then never
+    /// be copied to.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub was_switched: bool,
 }
 
 /// A domain's stored XML.

@@ -17,6 +17,9 @@ pub struct Host {
     /// Where the hook leaves notes for the service
     #[arg(long, value_name = "DIR", default_value = "/run/tidewater-libvirt")]
     pub run_dir: PathBuf,
+    /// Where the hook and the service keep what they know of adopted disks
+    #[arg(long, value_name = "DIR", default_value = "/var/lib/tidewater-libvirt")]
+    pub state_dir: PathBuf,
 }
 
 /// The settings of the libvirt service.

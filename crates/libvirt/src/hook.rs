@@ -10,6 +10,7 @@ use tidewater_api::{Attachment, Client, ClientError};
 use tidewater_ownership::{DiskName, HostName};
 use tokio::time::{sleep, timeout};
 
+use crate::adoption::bypass;
 use crate::config::HookConfig;
 use crate::deferred::Deferred;
 use crate::xml::{DomainXml, Source};
@@ -45,12 +46,18 @@ pub async fn run_hook<E: ToString>(
 ) -> Result<Option<String>, HookError> {
     let (vm, operation) = (&config.domain, config.operation.as_str());
     let refused = |why: String| HookError::Refused(vm.clone(), why);
-    if !matches!(operation, "prepare" | "migrate" | "restore") {
+    if operation == "stopped" {
+        let noted = bypass::note_bypasses(&config.host, xml);
+        return noted.map(|()| None).map_err(refused);
+    } else if !matches!(operation, "prepare" | "migrate" | "restore") {
         return Ok(None);
     }
     let xml = DomainXml::parse(xml, &config.host.vhost_dir).map_err(refused)?;
     if xml.disks.is_empty() {
         return Ok(None);
+    }
+    for (disk, _) in &xml.disks {
+        bypass::expect_not_bypassed(&config.host, disk).map_err(refused)?;
     }
     let bad_name = |why| refused(format!("{why}. Change it with `virsh domrename`"));
     vm.parse::<DiskName>().map_err(bad_name)?;
@@ -138,5 +145,59 @@ fn adapt(
             "it names an NBD export that is out of date, which is being replaced now".to_owned(),
         )),
         edited => Ok(edited),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Host;
+
+    const ON_NBD: &str = "type='network'><source protocol='nbd' name='follow/web-vda@1-aa/1'/>";
+    const ON_OVERLAY: &str = "type='file'><source file='/images/overlay.qcow2'/>";
+    const ON_VHOST_USER: &str = "type='vhostuser'><source type='unix' path='/vhost/web-vda.sock'/>";
+
+    /// Runs the hook for an adopted domain with this `disk`, and returns its refusal if it has one.
+    async fn hook(directory: &tempfile::TempDir, operation: &str, disk: &str) -> String {
+        let config = HookConfig {
+            host: Host {
+                name: "ash".parse().unwrap(),
+                vhost_dir: "/vhost".into(),
+                run_dir: directory.path().join("run"),
+                state_dir: directory.path().join("state"),
+            },
+            domain: "web".to_owned(),
+            operation: operation.to_owned(),
+            rest: Vec::new(),
+        };
+        let xml = format!(
+            "<domain><name>web</name><uuid>6f1d7b1e-0000-4000-8000-000000000001</uuid><metadata>\
+             <a:adopted xmlns:a='urn:tidewater:adopted'><a:disk target='vda' name='web-vda'/>\
+             </a:adopted></metadata><devices><disk {disk}<target dev='vda'/></disk></devices></domain>"
+        );
+        let outcome = run_hook(&config, &xml, || Err("the controllers are asked")).await;
+        outcome.err().map(|it| it.to_string()).unwrap_or_default()
+    }
+
+    #[tokio::test]
+    async fn a_guest_that_stopped_on_an_overlay_does_not_boot_from_the_disk_below_it() {
+        let directory = tempfile::tempdir().unwrap();
+        assert_eq!(hook(&directory, "stopped", ON_OVERLAY).await, "");
+        // libvirt also says that a domain has stopped when its start was refused.
+        for _ in 0..2 {
+            let refusal = hook(&directory, "prepare", ON_VHOST_USER).await;
+            assert!(refusal.contains("web-vda lacks"), "{refusal}");
+            hook(&directory, "stopped", ON_VHOST_USER).await;
+        }
+        assert_eq!(hook(&directory, "prepare", ON_OVERLAY).await, "");
+    }
+
+    #[tokio::test]
+    async fn a_guest_whose_overlay_was_committed_boots() {
+        let directory = tempfile::tempdir().unwrap();
+        hook(&directory, "stopped", ON_OVERLAY).await;
+        hook(&directory, "stopped", ON_NBD).await;
+        let refusal = hook(&directory, "prepare", ON_VHOST_USER).await;
+        assert!(refusal.contains("the controllers are asked"), "{refusal}");
     }
 }

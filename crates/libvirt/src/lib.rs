@@ -2,8 +2,8 @@
 //!
 //! The *service* ([`run`]) reports the host's domains to the leader, and carries out the tasks that it is
 //! given, such as a migration. The *hook* ([`run_hook`]) is run by libvirt before it starts a domain. It has
-//! the domain's disks attached, or stops a second boot. Neither decides anything, and neither keeps any
-//! state that matters: the controller does both.
+//! the domain's disks attached, or stops a second boot. Neither decides anything, and the only state that
+//! they keep is in `marks`: the controller does the rest.
 //!
 //! - `virsh` runs libvirt's command line, and `xml` reads and edits a domain's XML.
 //! - `survey` lists the domains, and `tasks` carries out the tasks.
@@ -17,6 +17,7 @@ mod config;
 mod deferred;
 mod definitions;
 mod hook;
+mod marks;
 mod service;
 mod survey;
 mod tasks;

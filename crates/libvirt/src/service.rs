@@ -52,18 +52,7 @@ pub(crate) struct Service {
 /// migration that has begun, and the next run finds out how that ended.
 pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = ()>) {
     tracing::info!(host = %config.host.name, uri = config.connect, "the libvirt service is starting");
-    let service = Arc::new(Service {
-        virsh: Virsh::new(config.virsh.clone(), config.connect.clone()),
-        config,
-        client,
-        orders: watch::Sender::default(),
-        tasks: watch::Sender::default(),
-        definitions: watch::Sender::default(),
-        editing: Mutex::default(),
-        survey_due: Notify::new(),
-        report: watch::Sender::default(),
-        contact: watch::Sender::default(),
-    });
+    let service = Arc::new(Service::new(config, client));
     tokio::spawn(adoption::finish_interrupted_switches(Arc::clone(&service)));
     tokio::select! {
         () = service.keep_surveying() => {}
@@ -72,6 +61,7 @@ pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = 
         () = service.client.keep_spread() => {}
         () = tasks::keep_running(&service) => {}
         () = definitions::keep_current(&service) => {}
+        () = adoption::bypass::keep_watching(&service) => {}
         () = deferred::keep_starting(&service) => {}
         () = shutdown => {}
     }
@@ -80,11 +70,36 @@ pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = 
 }
 
 impl Service {
+    pub(crate) fn new(config: Config, client: Client) -> Self {
+        Self {
+            virsh: Virsh::new(config.virsh.clone(), config.connect.clone()),
+            config,
+            client,
+            orders: watch::Sender::default(),
+            tasks: watch::Sender::default(),
+            definitions: watch::Sender::default(),
+            editing: Mutex::default(),
+            survey_due: Notify::new(),
+            report: watch::Sender::default(),
+            contact: watch::Sender::default(),
+        }
+    }
+
     /// How long ago a controller last took a report.
     pub(crate) fn silence(&self) -> Duration {
         self.contact
             .borrow()
             .map_or(Duration::MAX, |at| at.elapsed())
+    }
+
+    /// The name and the UUID of each domain that had a hypervisor's process at the latest survey.
+    pub(crate) fn active_domains(&self) -> BTreeMap<String, Option<String>> {
+        let report = self.report.borrow();
+        let domains = report.iter().flat_map(|report| &report.domains);
+        let active = domains.filter(|(_, domain)| domain.state.is_active());
+        active
+            .map(|(vm, it)| (vm.clone(), it.uuid.clone()))
+            .collect()
     }
 
     async fn keep_surveying(&self) {
@@ -107,6 +122,10 @@ impl Service {
                     }
                 }
             }
+            let disks = report.domains.values().flat_map(|domain| &domain.disks);
+            let bypassed =
+                disks.filter(|disk| adoption::bypass::is_bypassed(&self.config.host, disk));
+            report.bypassed = bypassed.cloned().collect();
             if self.report.borrow().as_ref() != Some(&report) {
                 report.number += 1;
                 self.report.send_replace(Some(report.clone()));

@@ -236,6 +236,12 @@ async fn show_definition(
 ) -> Reply<Definition> {
     let check = |cluster: &Cluster| {
         let entry = resident(cluster, &host, &vm)?;
+        if let Some(bypass) = entry.bypass() {
+            return Err(ApiError::not_found(format!(
+                "the registry's definition of {vm} is out of date, because {bypass}. To start it \
+                 without those, define the domain on {host} by hand"
+            )));
+        }
         machines::unconfirmed_switch(cluster, &vm, entry).map_or(Ok(()), |record| {
             Err(ApiError::not_found(format!(
                 "the registry's definition of {vm} does not use {}, to which an adoption may have switched \

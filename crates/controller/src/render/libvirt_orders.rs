@@ -1,5 +1,6 @@
 //! Builds the orders of each host's libvirt service.
 
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use tidewater_api::libvirt::{AdoptedDisk, Exports, NbdExport, Orders, Resident, Task, TaskId};
@@ -77,22 +78,29 @@ fn adoption_task(
     entry: &VmEntry,
 ) -> Option<(TaskId, Task)> {
     let adoption = entry.adopting().filter(|it| it.host == *host)?;
-    let describe = |(target, id): (&String, _)| {
-        let record = cluster.catalog.disks.get(id)?;
-        let disk = AdoptedDisk {
-            name: record.name.clone(),
-            export: export_name(record, record.attachments.on(host)?.number),
-        };
-        Some((target.clone(), disk))
+    let mut disks = BTreeMap::new();
+    for (target, id) in &adoption.disks {
+        let record = cluster.catalog.disks.get(id);
+        let export = record.and_then(|it| Some(export_name(it, it.attachments.on(host)?.number)));
+        // Stopping needs no export, and must be confirmed whatever has become of the disks.
+        if export.is_none() && !adoption.is_cancelled {
+            return None;
+        } else if let Some(record) = record {
+            let disk = AdoptedDisk {
+                name: record.name.clone(),
+                export: export.unwrap_or_default(),
+                id: *id,
+                was_switched: adoption.switched.contains(id),
+            };
+            disks.insert(target.clone(), disk);
+        }
+    }
+    let vm = vm.to_owned();
+    let task = match adoption.is_cancelled {
+        true => Task::StopAdoption { vm, disks },
+        false => Task::Adopt { vm, disks },
     };
-    let disks = adoption.disks.iter().map(describe).collect::<Option<_>>()?;
-    Some((
-        adoption.task,
-        Task::Adopt {
-            vm: vm.to_owned(),
-            disks,
-        },
-    ))
+    Some((adoption.task, task))
 }
 
 fn migration_task(

@@ -42,6 +42,11 @@ fn adoption(cluster: &Cluster, vm: &str) -> Option<Adoption> {
             (AdoptionState::Running, progress.to_owned())
         }
     };
+    let note = match state == AdoptionState::Running && adoption.is_cancelled {
+        true if note.is_empty() => "being cancelled".to_owned(),
+        true => format!("being cancelled: {note}"),
+        false => note,
+    };
     let note = Some(note).filter(|note| !note.is_empty());
     Some(Adoption { state, note })
 }
@@ -77,6 +82,9 @@ pub(super) fn machine_error(cluster: &Cluster, entry: &VmEntry) -> Option<String
     if let Some(task) = entry.restart {
         let reason = cluster.libvirt(host)?.outcome(task)?.as_ref().err()?;
         return Some(format!("it cannot be started on {host}: {reason}"));
+    }
+    if entry.bypassed.is_some() {
+        return entry.bypass();
     }
     let failure = entry.failure.as_ref()?;
     Some(format!(

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_api::libvirt::TaskId;
-use tidewater_ownership::{DiskId, HostName};
+use tidewater_ownership::{DiskId, DiskName, HostName};
 
 use super::entries::Versioned;
 
@@ -43,6 +43,11 @@ pub(crate) struct VmEntry {
     pub uuid: Option<String>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub disks: BTreeSet<DiskId>,
+    /// A disk that the definition names, but that lacks the guest's latest writes. Those are in other
+    /// storage on `host`, so the machine must not be started anywhere else.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub bypassed: Option<DiskName>,
 }
 
 /// The taking over of the disks that the domain on `host` has in files or on block devices.
@@ -56,6 +61,10 @@ pub(crate) struct Adoption {
     /// The definition arrives some time after a switch, so any other disk may have been switched too.
     #[serde(default)]
     pub switched: BTreeSet<DiskId>,
+    /// Whether an operator has cancelled the adoption. It goes on until the host has confirmed that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub is_cancelled: bool,
     /// Once the adoption has ended, a warning that may be empty, or the reason why it failed.
     pub result: Option<Result<String, String>>,
 }
@@ -121,6 +130,7 @@ impl VmEntry {
             adoption: None,
             uuid: None,
             disks: BTreeSet::new(),
+            bypassed: None,
         }
     }
 
@@ -138,6 +148,15 @@ impl VmEntry {
     /// The adoption that is under way.
     pub(crate) fn adopting(&self) -> Option<&Adoption> {
         self.adoption.as_ref().filter(|it| it.result.is_none())
+    }
+
+    /// Says why the stored definition must not be booted, if one of its disks is bypassed.
+    pub(crate) fn bypass(&self) -> Option<String> {
+        let disk = self.bypassed.as_ref()?;
+        Some(format!(
+            "a snapshot or a block copy has put its guest on other storage than {disk}, which lacks \
+             the latest writes"
+        ))
     }
 
     /// The memory that a host must have free in order to take the machine as it is now.

@@ -2,15 +2,73 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_api::libvirt::{Definition, Domain, DomainState, LocalDisk, Report, Task, TaskState};
-use tidewater_api::{AdoptVm, ClientError, Vm};
+use tidewater_api::libvirt::{
+    Admission, Definition, Domain, DomainState, LocalDisk, Report, Task, TaskState,
+};
+use tidewater_api::{AdoptVm, AdoptionState, ClientError, Vm};
 
 use crate::cluster::{Cluster, assert_refused, name, until};
 
 on_both_registries!(
     a_disk_that_was_switched_over_is_not_overwritten_by_a_later_adoption,
     a_definition_that_may_name_an_outdated_original_is_not_used_for_a_restart,
+    a_cancelled_adoption_goes_on_and_keeps_its_disks_until_its_host_has_confirmed_that,
+    a_vm_that_is_being_adopted_is_not_let_into_another_host,
+    a_definition_whose_disk_is_bypassed_is_not_used_for_a_restart,
 );
+
+/// Reports once that web is running with these `bypassed` disks, and that each task for which there is an
+/// `answer` is done.
+async fn report(
+    cluster: &Cluster,
+    bypassed: &[&str],
+    answer: impl Fn(&Task) -> Option<Result<String, String>>,
+) -> Option<()> {
+    let (client, host) = (&cluster.client, name("ash"));
+    let domain = Domain {
+        state: DomainState::Running,
+        memory_bytes: 1 << 30,
+        autostart: false,
+        is_saved: false,
+        uuid: None,
+        is_unread: false,
+        disks: bypassed.iter().map(|disk| name(disk)).collect(),
+    };
+    let orders = client.libvirt_orders(&host, None).await.ok()?;
+    let tasks = orders.tasks.iter();
+    let done = tasks.filter_map(|(id, task)| Some((*id, TaskState::Done(answer(task)?))));
+    let report = Report {
+        incarnation: fastrand::u64(..),
+        // A fresh survey of a domain without disks would have its machine forgotten.
+        surveyed_after: match bypassed {
+            [] => Default::default(),
+            _ => orders.mark,
+        },
+        bypassed: domain.disks.iter().cloned().collect(),
+        domains: [("web".to_owned(), domain)].into(),
+        tasks: done.collect(),
+        ..Report::default()
+    };
+    client.report_domains(&host, &report).await.ok()
+}
+
+async fn adoption_state(cluster: &Cluster) -> AdoptionState {
+    let vm = cluster.client.vm("web").await.unwrap();
+    vm.adoption.unwrap().state
+}
+
+/// Confirms the cancellation of the adoption, and waits for that adoption to end.
+async fn confirm_cancellation(cluster: &Cluster) {
+    let answer = |task: &Task| match task {
+        Task::StopAdoption { .. } => Some(Err("it was cancelled".into())),
+        _ => None,
+    };
+    until(async || {
+        report(cluster, &[], answer).await?;
+        (adoption_state(cluster).await == AdoptionState::Failed).then_some(())
+    })
+    .await;
+}
 
 /// Runs `vm adopt web`, while the domain has local disks at these `targets`.
 async fn adopt(cluster: &Cluster, targets: &[&str]) -> Result<Vm, ClientError> {
@@ -20,33 +78,12 @@ async fn adopt(cluster: &Cluster, targets: &[&str]) -> Result<Vm, ClientError> {
     };
     let local = BTreeMap::from_iter(targets.iter().map(|target| (target, disk)));
     let local = serde_json::to_string(&local).unwrap();
-    let domain = Domain {
-        state: DomainState::Running,
-        memory_bytes: 1 << 30,
-        autostart: false,
-        is_saved: false,
-        disks: Vec::new(),
-        uuid: None,
-        is_unread: false,
-    };
-    let (client, host) = (&cluster.client, name("ash"));
-    let report = async || {
-        let orders = client.libvirt_orders(&host, None).await.ok()?;
-        let inspections =
-            (orders.tasks.iter()).filter(|(_, task)| matches!(task, Task::Inspect { .. }));
-        let done = inspections.map(|(id, _)| (*id, TaskState::Done(Ok(local.clone()))));
-        let report = Report {
-            incarnation: fastrand::u64(..),
-            domains: [("web".to_owned(), domain.clone())].into(),
-            tasks: done.collect(),
-            ..Report::default()
-        };
-        client.report_domains(&host, &report).await.ok()
-    };
+    let answer = |task: &Task| matches!(task, Task::Inspect { .. }).then(|| Ok(local.clone()));
+    let report = async || report(cluster, &[], answer).await;
     until(&report).await;
-    let request = AdoptVm { host: host.clone() };
+    let request = AdoptVm { host: name("ash") };
     tokio::select! {
-        answer = client.adopt_vm("web", &request) => answer,
+        answer = cluster.client.adopt_vm("web", &request) => answer,
         never = until(async || report().await.and(None)) => never,
     }
 }
@@ -67,6 +104,7 @@ async fn a_disk_that_was_switched_over_is_not_overwritten_by_a_later_adoption(cl
     adopt(&cluster, &["vda", "vdb"]).await.unwrap();
     define(&cluster, &["web-vda"]).await;
     cluster.client.cancel_adoption("web").await.unwrap();
+    confirm_cancellation(&cluster).await;
 
     // The operator has given the domain a new file as vda.
     assert_refused(adopt(&cluster, &["vda", "vdb"]).await, "web-vda");
@@ -82,4 +120,43 @@ async fn a_definition_that_may_name_an_outdated_original_is_not_used_for_a_resta
     assert_refused(definition().await, "web-vdb");
     define(&cluster, &["web-vda", "web-vdb"]).await;
     definition().await.unwrap();
+}
+
+async fn a_cancelled_adoption_goes_on_and_keeps_its_disks_until_its_host_has_confirmed_that(
+    cluster: Cluster,
+) {
+    adopt(&cluster, &["vda"]).await.unwrap();
+    cluster.client.cancel_adoption("web").await.unwrap();
+    assert_eq!(adoption_state(&cluster).await, AdoptionState::Running);
+    let delete = async || cluster.client.force_delete_disk(&name("web-vda")).await;
+    assert_refused(delete().await, "is being adopted");
+    assert_refused(adopt(&cluster, &["vda"]).await, "being cancelled");
+
+    confirm_cancellation(&cluster).await;
+    delete().await.unwrap();
+}
+
+async fn a_vm_that_is_being_adopted_is_not_let_into_another_host(cluster: Cluster) {
+    adopt(&cluster, &["vda"]).await.unwrap();
+    let request = Admission {
+        vm: "web".to_owned(),
+        disks: vec![name("web-vda")],
+        memory_bytes: 1 << 30,
+        is_migration: true,
+        uuid: None,
+    };
+    let admitted = cluster.client.admit_domain(&name("birch"), &request).await;
+    assert_refused(admitted, "is being adopted");
+}
+
+async fn a_definition_whose_disk_is_bypassed_is_not_used_for_a_restart(cluster: Cluster) {
+    adopt(&cluster, &["vda"]).await.unwrap();
+    define(&cluster, &["web-vda"]).await;
+    let error = until(async || {
+        report(&cluster, &["web-vda"], |_| None).await?;
+        cluster.client.vm("web").await.ok()?.machine?.error
+    });
+    assert!(error.await.contains("other storage than web-vda"));
+    let definition = cluster.client.definition(&name("ash"), "web").await;
+    assert_refused(definition, "out of date");
 }

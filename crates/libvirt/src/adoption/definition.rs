@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use roxmltree::{Document, Node};
+use tidewater_ownership::{DiskId, DiskName};
 
 use crate::virsh::Outcome;
 use crate::xml::is_local_disk;
@@ -21,10 +22,15 @@ const RECONNECT_SECONDS: u32 = 600;
 /// The XML namespace of the note that says for which disk an adoption has paused a domain.
 pub(super) const NAMESPACE: &str = "urn:tidewater:adoption";
 
+/// The XML namespace of the note that lists the disks to which a running domain has been switched.
+pub(super) const ADOPTED_NAMESPACE: &str = "urn:tidewater:adopted";
+
 /// The children of a `<disk>` that a vhost-user disk keeps.
 const KEPT: [&str; 5] = ["target", "boot", "alias", "address", "acpi"];
 /// The children of a `<disk>` that only describe its old storage.
 const REPLACED: [&str; 3] = ["driver", "source", "backingStore"];
+/// The settings of a `<disk>` that a Tidewater disk cannot have, either now or after the next boot.
+const UNSUPPORTED: [&str; 3] = ["encryption", "shareable", "transient"];
 
 /// How far the adoption of one of a running domain's disks has got.
 #[derive(Debug, PartialEq, Eq)]
@@ -37,6 +43,24 @@ pub(super) enum Stage {
     Mirroring,
     /// The guest uses the Tidewater disk.
     Switched,
+}
+
+/// What a domain's note says of the switch that is under way.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct PauseNote {
+    pub target: String,
+    /// The disk that replaces the target's original. An earlier version's note does not name it.
+    pub disk: Option<DiskId>,
+    /// Whether the adoption has paused the guest. Otherwise it was paused already, and stays so.
+    pub was_running: bool,
+}
+
+impl PauseNote {
+    pub(super) fn to_xml(&self) -> String {
+        let id = self.disk.map(|id| id.to_string()).unwrap_or_default();
+        let (target, resume) = (escape(&self.target), self.was_running);
+        format!("<paused disk='{target}' id='{id}' resume='{resume}'/>")
+    }
 }
 
 /// A domain's XML, either that of its running QEMU or its stored definition.
@@ -56,14 +80,33 @@ impl<'a> Definition<'a> {
     }
 
     /// Refuses a running disk whose guest would find something else after its next boot from
-    /// `stored`, once that has been rewritten. A disk that `stored` lacks is gone by then anyway.
+    /// `stored`, once that has been rewritten.
     pub(super) fn check(&self, target: &str, stored: &Self) -> Outcome<()> {
-        let (Some(running), Some(disk)) = (self.disk(target), stored.disk(target)) else {
-            return Ok(());
-        };
+        let running =
+            (self.disk(target)).ok_or_else(|| format!("it no longer has a disk {target}"))?;
+        let disk = stored.disk(target);
+        let mut settings = (running.descendants()).chain(disk.iter().flat_map(Node::descendants));
+        if let Some(setting) = settings.find(|it| is_one_of(*it, &UNSUPPORTED)) {
+            let setting = setting.tag_name().name();
+            return Err(format!(
+                "Tidewater has no equivalent of {target}'s <{setting}>"
+            ));
+        }
         let location = |disk| {
             let source = child(disk, "source");
             ["file", "dev", "pool", "volume"].map(|name| source.and_then(|it| it.attribute(name)))
+        };
+        let mut alike = (stored.disks()).filter(|it| location(*it) == location(running));
+        if let Some(other) = alike.find_map(|it| target_of(it).filter(|it| *it != target)) {
+            return Err(format!(
+                "its stored definition has the storage of {target} as {other}. Restart the VM first"
+            ));
+        }
+        let Some(disk) = disk else {
+            return Err(format!(
+                "its stored definition has no disk {target}. Add the disk to that definition, or \
+                 detach it"
+            ));
         };
         if location(running) != location(disk) {
             return Err(format!(
@@ -77,14 +120,10 @@ impl<'a> Definition<'a> {
                 bus.unwrap_or("default")
             ));
         }
-        let encryption = disk.descendants().find(|it| it.has_tag_name("encryption"));
         let unknown = (disk.children().filter(Node::is_element))
             .find(|setting| !is_one_of(*setting, &KEPT) && !is_one_of(*setting, &REPLACED));
-        match encryption.or(unknown).map(|it| it.tag_name().name()) {
+        match unknown.map(|it| it.tag_name().name()) {
             None => Ok(()),
-            Some(setting @ ("encryption" | "shareable" | "transient")) => Err(format!(
-                "Tidewater has no equivalent of {target}'s <{setting}>"
-            )),
             Some(setting) => Err(format!(
                 "{target} has <{setting}>, which a vhost-user disk cannot keep. If the guest can do \
                  without it from its next boot on, remove it with `virsh edit`"
@@ -126,11 +165,56 @@ impl<'a> Definition<'a> {
         mirror.is_some_and(|mirror| mirror.attribute("ready") == Some("pivot"))
     }
 
-    /// The disk that [`pause_note`] names, if the domain has such a note.
-    pub(super) fn paused_for(&self) -> Option<&str> {
+    /// The note that the domain carries while one of its disks is being switched.
+    pub(super) fn pause_note(&self) -> Option<PauseNote> {
         let mut notes = child(self.0.root_element(), "metadata")?.children();
         let note = notes.find(|note| note.has_tag_name((NAMESPACE, "paused")))?;
-        note.attribute("disk")
+        Some(PauseNote {
+            target: note.attribute("disk")?.to_owned(),
+            disk: note.attribute("id").and_then(|id| id.parse().ok()),
+            was_running: note.attribute("resume") != Some("false"),
+        })
+    }
+
+    /// The target and the name of each disk to which this running domain has been switched.
+    fn adopted(&self) -> impl Iterator<Item = (&str, &str)> {
+        let metadata = child(self.0.root_element(), "metadata");
+        (metadata.into_iter().flat_map(|it| it.descendants()))
+            .filter(|note| note.has_tag_name((ADOPTED_NAMESPACE, "disk")))
+            .filter_map(|note| note.attribute("target").zip(note.attribute("name")))
+    }
+
+    /// The note of the adopted disks with `target` added, if QEMU has that on NBD and the note lacks it.
+    pub(super) fn adopted_note_with(&self, target: &str) -> Option<String> {
+        let name = nbd_disk_of(self.disk(target)?)?;
+        if self.adopted().any(|known| known == (target, name)) {
+            return None;
+        }
+        let others = self.adopted().filter(|(known, _)| *known != target);
+        let disks = others.chain([(target, name)]).map(|(target, name)| {
+            format!(
+                "<disk target='{}' name='{}'/>",
+                escape(target),
+                escape(name)
+            )
+        });
+        Some(format!("<adopted>{}</adopted>", String::from_iter(disks)))
+    }
+
+    /// Each adopted disk whose target is still there, with the storage that has taken its place, if any has.
+    pub(super) fn bypasses(&self) -> Vec<(DiskName, Option<String>)> {
+        let bypass = |(target, name): (&str, &str)| {
+            let disk = self.disk(target);
+            // The note may have been copied into a stored definition, where it means nothing.
+            let disk = disk.filter(|disk| disk.attribute("type") != Some("vhostuser"))?;
+            let storage = (nbd_disk_of(disk) != Some(name)).then(|| {
+                let mut places = ["file", "dev", "name", "volume"].into_iter();
+                let place = places.find_map(|it| child(disk, "source")?.attribute(it));
+                place.unwrap_or(target).to_owned()
+            });
+            Some((name.parse().ok()?, storage))
+        };
+        self.adopted().filter_map(bypass).collect()
     }
 
     /// Whether QEMU waits for the agent when the connection of `target` breaks. libvirt before
@@ -216,11 +300,6 @@ pub(super) fn copy_destination(socket: &Path, export: &str) -> String {
     )
 }
 
-/// The note that a domain carries while an adoption has paused it in order to switch `target`.
-pub(super) fn pause_note(target: &str) -> String {
-    format!("<paused disk='{}'/>", escape(target))
-}
-
 /// The vhost-user socket of the Tidewater disk that a `<disk>` or a `<mirror>` uses, whether it uses
 /// that socket or the NBD socket beside it.
 fn vhost_socket_of(storage: Node) -> Option<PathBuf> {
@@ -232,6 +311,12 @@ fn vhost_socket_of(storage: Node) -> Option<PathBuf> {
     let is_tidewaters =
         source.attribute("name")?.starts_with("follow/") && socket.extension()? == NBD_EXTENSION;
     is_tidewaters.then(|| socket.with_extension(VHOST_EXTENSION))
+}
+
+/// The name of the Tidewater disk that a `<disk>` writes to over NBD.
+fn nbd_disk_of<'a>(disk: Node<'a, '_>) -> Option<&'a str> {
+    let export = child(disk, "source")?.attribute("name")?;
+    Some(export.strip_prefix("follow/")?.split_once('@')?.0)
 }
 
 fn child<'a, 'input>(node: Node<'a, 'input>, name: &str) -> Option<Node<'a, 'input>> {
@@ -322,6 +407,40 @@ mod tests {
         ] {
             assert!(check(&disk).unwrap_err().contains(reason), "{disk}");
         }
+    }
+
+    fn checked(running: &str, stored: &str) -> Outcome<()> {
+        let (running, stored) = (domain("", running), domain("", stored));
+        let stored = Definition::parse(&stored).unwrap();
+        Definition::parse(&running).unwrap().check("vda", &stored)
+    }
+
+    #[test]
+    fn a_disk_that_the_stored_definition_has_under_another_target_or_not_at_all_is_refused() {
+        let renamed = ORIGINAL.replace("vda", "vdb");
+        let twice = format!("{ORIGINAL}</disk><disk type='file'>{renamed}");
+        for (stored, reason) in [
+            (&renamed, "as vdb"),
+            (&twice, "as vdb"),
+            (&renamed.replace("web", "other"), "no disk vda"),
+        ] {
+            let refusal = checked(ORIGINAL, stored).unwrap_err();
+            assert!(refusal.contains(reason), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn a_disk_that_is_encrypted_or_shared_only_in_the_running_domain_is_refused() {
+        for running in [
+            ORIGINAL.replace("2'/><t", "2'><encryption/></source><t"),
+            format!("{ORIGINAL}<shareable/>"),
+        ] {
+            let refusal = checked(&running, ORIGINAL).unwrap_err();
+            assert!(refusal.contains("no equivalent"), "{refusal}");
+        }
+        // The documents let an operator remove this setting without a restart.
+        let with_serial = format!("{ORIGINAL}<serial>a1</serial>");
+        assert_eq!(checked(&with_serial, ORIGINAL), Ok(()));
     }
 
     #[test]

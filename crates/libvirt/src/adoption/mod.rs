@@ -2,17 +2,20 @@
 //!
 //! QEMU copies a disk to Tidewater over NBD, and mirrors the guest's writes meanwhile. Once the two are
 //! equal, `switch` makes the running domain and its stored definition use the copy. `definition` reads and
-//! edits the XML.
+//! edits the XML. `bypass` watches over the domain from then until its next boot.
 //!
-//! No state is kept here. Each step is chosen from what libvirt says of the domain, so a service that
-//! restarts carries on where the last one stopped. Until the switch the original is complete, and an
-//! interrupted copy is simply made again.
+//! Each step is chosen from what libvirt says of the domain, so a service that restarts carries on where the
+//! last one stopped. Until the switch the original is complete, and an interrupted copy is simply made again.
+//! However an adoption ends, its task is done only once nothing is being copied or switched.
 
+pub(crate) mod bypass;
 mod definition;
 mod switch;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tidewater_api::libvirt::{AdoptedDisk, DomainState, LocalDisk, Task};
@@ -20,6 +23,7 @@ use tokio::time::sleep;
 
 use self::definition::{Definition, Stage};
 pub(crate) use self::switch::finish_interrupted_switches;
+use crate::service::Service;
 use crate::tasks::Run;
 use crate::virsh::{Outcome, Virsh, field};
 
@@ -59,25 +63,60 @@ pub(crate) async fn inspect(virsh: &Virsh, vm: &str, vhost_dir: &Path) -> Outcom
     serde_json::to_string(&disks).map_err(|error| error.to_string())
 }
 
-/// Adopts the disks that the task names. Its output is a warning for the operator, or is empty.
-pub(crate) async fn adopt(run: &Run, vm: &str, targets: Vec<&String>) -> Outcome {
-    let virsh = &run.virsh;
-    for target in &targets {
+/// Adopts `disks`. The output is a warning for the operator, or is empty. An error names the disks that have
+/// been switched over.
+pub(crate) async fn adopt(run: &Run, vm: &str, disks: &BTreeMap<String, AdoptedDisk>) -> Outcome {
+    let mut error = match adopt_all(run, vm, disks).await {
+        Ok(warning) => return Ok(warning),
+        Err(error) => error,
+    };
+    let switched = loop {
+        match wind_up(run, vm, disks).await {
+            Ok(switched) => break switched,
+            Err(why) if run.cancelled.is_cancelled() => return Err(why),
+            Err(why) => run.show_progress(format!("it cannot be stopped yet, because {why}")),
+        }
+        sleep(POLL_INTERVAL).await;
+    };
+    if !switched.is_empty() {
+        let names = switched.join(", ");
+        error += &format!(". The guest has been switched over to {names}, which must be kept");
+    }
+    Err(error)
+}
+
+async fn adopt_all(run: &Run, vm: &str, disks: &BTreeMap<String, AdoptedDisk>) -> Outcome {
+    let (service, virsh) = (&run.service, &run.virsh);
+    for target in disks.keys() {
         let mut attempts = 0;
         while let Err(error) = adopt_disk(run, vm, target).await {
             attempts += 1;
-            if attempts == ATTEMPTS || run.cancelled.is_cancelled() {
-                abandon_copy(run, vm, target).await;
+            let disk = ordered_disk(run, target)?;
+            if attempts == ATTEMPTS || is_forsaken(run, vm, target, &disk).await == Ok(true) {
                 return Err(error);
             }
             run.show_progress(format!("trying {target} again, because {error}"));
-            let delay = FIRST_RETRY_DELAY * 2u32.pow(attempts - 1);
-            run.cancelled.run_until_cancelled(sleep(delay)).await;
+            tokio::select! {
+                () = sleep(FIRST_RETRY_DELAY * 2u32.pow(attempts - 1)) => {}
+                () = until_called_off(run) => {}
+            }
+        }
+    }
+    // The domain may have been defined or started anew while a later disk was copied.
+    for (target, disk) in disks {
+        adopt_disk(run, vm, target).await?;
+        let stored = switch::stored_xml(virsh, vm).await?;
+        if Definition::parse(&stored)?.socket(target) != Some(socket_of(service, disk)) {
+            return Err(format!(
+                "its stored definition does not have {} as {target}. Correct it with `virsh edit` \
+                 before the VM next boots",
+                disk.name
+            ));
         }
     }
     let xml = running_xml(virsh, vm).await?;
     let running = Definition::parse(&xml)?;
-    Ok(match targets.iter().all(|it| running.reconnects(it)) {
+    Ok(match disks.keys().all(|it| running.reconnects(it)) {
         true => String::new(),
         false => format!(
             "this version of libvirt cannot reconnect to NBD. Until {vm} is shut down and started \
@@ -86,17 +125,39 @@ pub(crate) async fn adopt(run: &Run, vm: &str, targets: Vec<&String>) -> Outcome
     })
 }
 
+/// Ends the copies and completes the switches that are under way. Returns the names of the disks that have
+/// been switched over.
+async fn wind_up<'a>(
+    run: &Run,
+    vm: &str,
+    disks: &'a BTreeMap<String, AdoptedDisk>,
+) -> Outcome<Vec<&'a str>> {
+    let (service, virsh) = (&run.service, &run.virsh);
+    let state = virsh.state(vm).await?;
+    let mut switched = Vec::new();
+    for (target, disk) in disks {
+        if state.is_some_and(DomainState::is_active) {
+            // libvirt answers this only after a command that was interrupted has begun its copy.
+            let _no_such_disk = virsh.on(vm, "blockjob", &[target, "--info"]).await;
+            abandon_copy(run, vm, target).await?;
+        }
+        if state.is_some() {
+            switch::finish(run, vm, target, disk.id).await?;
+        }
+        if was_switched(service, disk)? {
+            switched.push(disk.name.as_str());
+        }
+    }
+    Ok(switched)
+}
+
 /// Makes one attempt to take `target` from whichever stage it is in to the end.
 async fn adopt_disk(run: &Run, vm: &str, target: &str) -> Outcome<()> {
     let (service, virsh) = (&run.service, &run.virsh);
     let mut has_begun = false;
     loop {
         let disk = ordered_disk(run, target)?;
-        let socket = service
-            .config
-            .host
-            .vhost_dir
-            .join(format!("{}.sock", disk.name));
+        let socket = socket_of(service, &disk);
         let xml = running_xml(virsh, vm).await?;
         let running = Definition::parse(&xml)?;
         let stage = running.stage(target, &socket)?;
@@ -105,24 +166,35 @@ async fn adopt_disk(run: &Run, vm: &str, target: &str) -> Outcome<()> {
             .copy_export(target)
             .is_some_and(|it| it != disk.export)
         {
-            abandon_copy(run, vm, target).await;
+            abandon_copy(run, vm, target).await?;
             return Err(format!("{} may have lost some of the copy", disk.name));
         }
         match stage {
-            Stage::Switched => return switch::finish(service, vm, target).await,
+            Stage::Switched => return switch::finish(run, vm, target, disk.id).await,
+            _ if was_switched(service, &disk)? => {
+                return Err(format!(
+                    "{target} has been given other storage since it was switched over to {0}, which may \
+                     hold the guest's only current data. Give the domain {0} again, or delete that \
+                     disk if the other storage is to replace it",
+                    disk.name
+                ));
+            }
             Stage::Original if has_begun => {
                 return Err(format!(
                     "the copy of {target} has failed. The logs of the agent and of QEMU say why"
                 ));
             }
-            Stage::Original => start_copy(virsh, vm, target, &socket, &disk.export).await?,
+            Stage::Original => tokio::select! {
+                started = start_copy(virsh, vm, target, &socket, &disk.export) => started?,
+                () = until_called_off(run) => {}
+            },
             Stage::Copying => {
                 run.show_progress(progress(virsh, vm, target).await);
                 sleep(POLL_INTERVAL).await;
             }
             Stage::Mirroring => {
                 run.show_progress(format!("switching {target} over"));
-                switch::switch(service, vm, target, &socket).await?;
+                switch::switch(run, vm, target, &socket).await?;
             }
         }
         has_begun = true;
@@ -135,8 +207,34 @@ fn ordered_disk(run: &Run, target: &str) -> Outcome<AdoptedDisk> {
         Some(Task::Adopt { mut disks, .. }) => {
             (disks.remove(target)).ok_or(format!("the disk for {target} has been deleted"))
         }
-        _ => Err("it was called off".into()),
+        _ => Err("it was cancelled".into()),
     }
+}
+
+/// Completes once the adoption has been cancelled, or has left the orders.
+async fn until_called_off(run: &Run) {
+    let mut orders = run.service.orders.subscribe();
+    while let Some(Task::Adopt { .. }) = run.task() {
+        run.cancelled.run_until_cancelled(orders.changed()).await;
+    }
+}
+
+fn socket_of(service: &Service, disk: &AdoptedDisk) -> PathBuf {
+    let vhost_dir = &service.config.host.vhost_dir;
+    vhost_dir.join(format!("{}.sock", disk.name))
+}
+
+/// Whether this host or the registry knows that a guest has been switched to `disk`.
+fn was_switched(service: &Service, disk: &AdoptedDisk) -> Outcome<bool> {
+    Ok(disk.was_switched || switch::mark(service, disk.id).is_set()?)
+}
+
+/// Whether `target` was switched over to `disk`, and is no longer on it. No further try can mend that.
+async fn is_forsaken(run: &Run, vm: &str, target: &str, disk: &AdoptedDisk) -> Outcome<bool> {
+    let service = &run.service;
+    let xml = running_xml(&run.virsh, vm).await?;
+    let is_in_use = Definition::parse(&xml)?.socket(target) == Some(socket_of(service, disk));
+    Ok(!is_in_use && was_switched(service, disk)?)
 }
 
 async fn start_copy(
@@ -167,15 +265,14 @@ async fn start_copy(
 }
 
 /// Ends the copy of `target` if one is under way, so that the guest no longer waits for Tidewater.
-async fn abandon_copy(run: &Run, vm: &str, target: &str) {
+async fn abandon_copy(run: &Run, vm: &str, target: &str) -> Outcome<()> {
     let virsh = &run.virsh;
     let _editing = run.service.editing.lock().await;
-    let xml = running_xml(virsh, vm).await.unwrap_or_default();
-    if Definition::parse(&xml).is_ok_and(|running| running.copy_export(target).is_some())
-        && let Err(error) = virsh.on(vm, "blockjob", &[target, "--abort"]).await
-    {
-        tracing::warn!(vm, target, error, "cannot end a copy");
+    let xml = running_xml(virsh, vm).await?;
+    if Definition::parse(&xml)?.copy_export(target).is_some() {
+        virsh.on(vm, "blockjob", &[target, "--abort"]).await?;
     }
+    Ok(())
 }
 
 async fn progress(virsh: &Virsh, vm: &str, target: &str) -> String {

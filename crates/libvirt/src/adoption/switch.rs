@@ -7,6 +7,10 @@
 //!
 //! A note in the running domain's metadata says that it was paused for this reason. A service that restarts
 //! finds the note, and finishes the switch without needing a controller.
+//!
+//! Whatever else holds the domain's XML may later give the domain its original again. The copy then has the
+//! guest's only current data. So a mark on this host records the switch before the guest can write anything,
+//! and no copy is ever made to a disk that has the mark.
 
 use std::io;
 use std::path::Path;
@@ -16,19 +20,34 @@ use std::time::Duration;
 use tidewater_api::libvirt::DomainState;
 use tidewater_device::Request;
 use tidewater_nbd::Client;
+use tidewater_ownership::DiskId;
 use tidewater_transport::Security;
 use tokio::time::{sleep, timeout};
 
-use super::definition::{self, Definition, NAMESPACE, NBD_EXTENSION, Stage};
-use super::running_xml;
+use super::definition::{
+    ADOPTED_NAMESPACE, Definition, NAMESPACE, NBD_EXTENSION, PauseNote, Stage,
+};
+use super::{ordered_disk, running_xml};
+use crate::marks::Mark;
 use crate::service::Service;
+use crate::tasks::Run;
 use crate::virsh::{Outcome, Virsh};
 
 /// libvirt syncs a definition's new file, but not the directory in which it has renamed that file.
-const DEFINITIONS_DIRECTORY: &str = "/etc/libvirt/qemu";
+/// The tests have no such directory, and must not sync the whole machine instead.
+const DEFINITIONS_DIRECTORY: &str = match cfg!(test) {
+    true => "/tmp",
+    false => "/etc/libvirt/qemu",
+};
 /// How long a copy may take to flush before its switch is put off. It is a judgement.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The mark that says that a guest has been switched to `disk`.
+pub(super) fn mark(service: &Service, disk: DiskId) -> Mark {
+    let state_dir = &service.config.host.state_dir;
+    Mark(state_dir.join("switched").join(disk.to_string()))
+}
 
 /// Fails unless the stored definition of `vm` could have `target` on the vhost-user `socket`.
 pub(super) async fn check(virsh: &Virsh, vm: &str, target: &str, socket: &Path) -> Outcome<()> {
@@ -45,13 +64,8 @@ pub(super) async fn check(virsh: &Virsh, vm: &str, target: &str, socket: &Path) 
 }
 
 /// Switches `target` to its copy, if that is complete. The caller must not drop the future.
-pub(super) async fn switch(
-    service: &Service,
-    vm: &str,
-    target: &str,
-    socket: &Path,
-) -> Outcome<()> {
-    let virsh = &service.virsh;
+pub(super) async fn switch(run: &Run, vm: &str, target: &str, socket: &Path) -> Outcome<()> {
+    let (service, virsh) = (&run.service, &run.virsh);
     let _editing = service.editing.lock().await;
     let xml = running_xml(virsh, vm).await?;
     let running = Definition::parse(&xml)?;
@@ -62,18 +76,26 @@ pub(super) async fn switch(
     };
     check(virsh, vm, target, socket).await?;
     flush(socket, export).await?;
+    // Those steps may have been slow, and the adoption may have been cancelled meanwhile.
+    let disk = Some(ordered_disk(run, target)?.id);
     let pivot = async {
-        if virsh.state(vm).await? == Some(DomainState::Running) {
-            let note = definition::pause_note(target);
-            let set_note = [NAMESPACE, "--live", "--key", "tidewater", "--set", &note];
-            virsh.on(vm, "metadata", &set_note).await?;
+        let note = PauseNote {
+            target: target.to_owned(),
+            disk,
+            was_running: virsh.state(vm).await? == Some(DomainState::Running)
+                || running.pause_note().is_some_and(|it| it.was_running),
+        };
+        let xml = note.to_xml();
+        let set_note = [NAMESPACE, "--live", "--key", "tidewater", "--set", &xml];
+        virsh.on(vm, "metadata", &set_note).await?;
+        if note.was_running {
             virsh.run_for_long(&["suspend", "--domain", vm], "").await?;
         }
         let pivot = ["blockjob", "--domain", vm, "--path", target, "--pivot"];
         virsh.run_for_long(&pivot, "").await
     };
     let pivoted = pivot.await;
-    store_and_resume(virsh, vm, target).await;
+    store_and_resume(service, virsh, vm, target, disk).await;
     pivoted.map(drop)
 }
 
@@ -92,10 +114,11 @@ async fn flush(socket: &Path, export: &str) -> Outcome<()> {
     (flushed.map(drop)).map_err(|why| format!("the copy cannot be flushed: {why}"))
 }
 
-/// Completes the switch of a disk that QEMU already has on Tidewater.
-pub(super) async fn finish(service: &Service, vm: &str, target: &str) -> Outcome<()> {
+/// Completes the switch of `target` to `disk`, if QEMU has made it.
+pub(super) async fn finish(run: &Run, vm: &str, target: &str, disk: DiskId) -> Outcome<()> {
+    let (service, virsh) = (&run.service, &run.virsh);
     let _editing = service.editing.lock().await;
-    try_to_store_and_resume(&service.virsh, vm, target).await
+    try_to_store_and_resume(service, virsh, vm, target, Some(disk)).await
 }
 
 /// Finishes the switches that an earlier run of the service had paused domains for.
@@ -106,8 +129,8 @@ pub(crate) async fn finish_interrupted_switches(service: Arc<Service>) {
         let domains = virsh.list().await?.into_iter();
         for (vm, _) in domains.filter(|(_, listed)| listed.state.is_active()) {
             let xml = running_xml(virsh, &vm).await?;
-            if let Some(target) = Definition::parse(&xml)?.paused_for() {
-                store_and_resume(virsh, &vm, target).await;
+            if let Some(note) = Definition::parse(&xml)?.pause_note() {
+                store_and_resume(&service, virsh, &vm, &note.target, note.disk).await;
             }
         }
         Ok(())
@@ -119,8 +142,14 @@ pub(crate) async fn finish_interrupted_switches(service: Arc<Service>) {
 }
 
 /// Keeps trying for as long as the domain runs, because its guest must stay paused until this succeeds.
-async fn store_and_resume(virsh: &Virsh, vm: &str, target: &str) {
-    while let Err(error) = try_to_store_and_resume(virsh, vm, target).await {
+async fn store_and_resume(
+    service: &Service,
+    virsh: &Virsh,
+    vm: &str,
+    target: &str,
+    disk: Option<DiskId>,
+) {
+    while let Err(error) = try_to_store_and_resume(service, virsh, vm, target, disk).await {
         let state = virsh.state(vm).await;
         if state.is_ok_and(|state| !state.is_some_and(DomainState::is_active)) {
             return;
@@ -137,13 +166,36 @@ async fn store_and_resume(virsh: &Virsh, vm: &str, target: &str) {
 
 /// Makes the stored definition use the storage that QEMU has for `target`, and then lets the guest run if
 /// the adoption has paused it.
-async fn try_to_store_and_resume(virsh: &Virsh, vm: &str, target: &str) -> Outcome<()> {
+async fn try_to_store_and_resume(
+    service: &Service,
+    virsh: &Virsh,
+    vm: &str,
+    target: &str,
+    disk: Option<DiskId>,
+) -> Outcome<()> {
     let xml = running_xml(virsh, vm).await?;
     let running = Definition::parse(&xml)?;
     if running.is_pivoting(target) {
         return Err(format!("QEMU has yet to switch {target} over"));
     }
     if let Some(socket) = running.socket(target) {
+        if let Some(disk) = disk {
+            mark(service, disk)
+                .set(&format!("{target} of {vm} has been switched to this disk."))?;
+        }
+        if let Some(note) = running.adopted_note_with(target)
+            && virsh.state(vm).await?.is_some_and(DomainState::is_active)
+        {
+            let set_note = [
+                ADOPTED_NAMESPACE,
+                "--live",
+                "--key",
+                "adopted",
+                "--set",
+                &note,
+            ];
+            virsh.on(vm, "metadata", &set_note).await?;
+        }
         let stored = stored_xml(virsh, vm).await?;
         let edited = Definition::parse(&stored)?.on_vhost_user(target, &socket);
         if let Some(edited) = edited {
@@ -152,8 +204,8 @@ async fn try_to_store_and_resume(virsh: &Virsh, vm: &str, target: &str) -> Outco
         let synced = sync_definitions().await;
         synced.map_err(|why| format!("cannot sync {DEFINITIONS_DIRECTORY}: {why}"))?;
     }
-    if running.paused_for() == Some(target) {
-        if virsh.state(vm).await? == Some(DomainState::Paused) {
+    if let Some(note) = running.pause_note().filter(|note| note.target == target) {
+        if note.was_running && virsh.state(vm).await? == Some(DomainState::Paused) {
             virsh.on(vm, "resume", &[]).await?;
         }
         virsh
@@ -175,7 +227,7 @@ async fn sync_definitions() -> io::Result<()> {
     }
 }
 
-async fn stored_xml(virsh: &Virsh, vm: &str) -> Outcome {
+pub(super) async fn stored_xml(virsh: &Virsh, vm: &str) -> Outcome {
     virsh
         .on(vm, "dumpxml", &["--inactive", "--security-info"])
         .await

@@ -74,7 +74,16 @@ impl Run {
     async fn until_done(self) {
         // A task that is tried again is read again, because its details may have changed.
         while let Some(task) = self.task() {
-            let outcome = async { self.about(task.vm()).await?.carry_out(&task).await }.await;
+            let outcome = match self.about(task.vm()).await {
+                Ok(run) => run.carry_out(&task).await,
+                // An adoption that is done promises that nothing is being copied or switched.
+                Err(error) if matches!(task, Task::Adopt { .. } | Task::StopAdoption { .. }) => {
+                    self.show_progress(format!("waiting for libvirt: {error}"));
+                    sleep(RETRY_INTERVAL).await;
+                    continue;
+                }
+                Err(error) => Err(error),
+            };
             match &outcome {
                 Ok(_) => tracing::info!(?task, "a task is done"),
                 Err(error) => tracing::warn!(?task, error, "a task has failed"),
@@ -136,7 +145,9 @@ impl Run {
             Task::Inspect { vm } => {
                 adoption::inspect(virsh, vm, &self.service.config.host.vhost_dir).await
             }
-            Task::Adopt { vm, disks } => adoption::adopt(self, vm, disks.keys().collect()).await,
+            Task::Adopt { vm, disks } | Task::StopAdoption { vm, disks } => {
+                adoption::adopt(self, vm, disks).await
+            }
             Task::Remove { vm } => self.unless_cancelled(restart::remove(virsh, vm)).await,
         }
     }

@@ -7,7 +7,7 @@ use tidewater_ownership::HostName;
 
 use super::values::Waiting;
 use crate::output::Output;
-use crate::wait::until_ended;
+use crate::wait::{Cancellation, until_ended};
 
 #[derive(Debug, Args)]
 pub(crate) struct Adopt {
@@ -16,7 +16,7 @@ pub(crate) struct Adopt {
     /// The host that runs the domain
     #[arg(long, required_unless_present = "cancel")]
     host: Option<HostName>,
-    /// Stop the adoption. The disks that it has not yet switched over stay on their originals
+    /// Stop the adoption, and wait until its host has confirmed that. The disks that it has not yet switched over stay on their originals
     #[arg(long, conflicts_with = "wait")]
     cancel: bool,
     #[command(flatten)]
@@ -27,7 +27,18 @@ impl Adopt {
     pub(super) async fn run(self, client: &Client, output: &Output) -> anyhow::Result<()> {
         let domain = &self.domain;
         let Some(host) = self.host.filter(|_| !self.cancel) else {
-            return output.show(&client.cancel_adoption(domain).await?);
+            let mut cancellation = Cancellation(client.cancel_adoption(domain).await?);
+            let silence_timeout = self.waiting.patience.silence_timeout;
+            until_ended(client, &mut cancellation, silence_timeout, |_| {}).await?;
+            let Cancellation(vm) = cancellation;
+            return match vm.adoption.as_ref().map(|it| it.state) {
+                Some(AdoptionState::Failed) => output.show(&vm),
+                Some(_) => bail!(
+                    "the adoption of {domain} has completed before it could be cancelled. The guest \
+                     uses the new disks"
+                ),
+                None => bail!("{domain} has gone or has booted, and may have used the new disks"),
+            };
         };
         let mut vm = client.adopt_vm(domain, &AdoptVm { host }).await?;
         if self.waiting.wait && vm.adoption.is_some() {

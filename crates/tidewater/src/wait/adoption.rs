@@ -1,4 +1,4 @@
-//! `vm adopt --wait`, which follows a VM until its adoption has ended.
+//! `vm adopt --wait` and `--cancel`, which follow a VM until its adoption has ended.
 
 use tidewater_api::{AdoptionState, Client, ClientError, Event, Vm};
 
@@ -38,5 +38,37 @@ impl Job for Vm {
 
     async fn latest(&self, client: &Client) -> Result<Self, ClientError> {
         client.vm(&self.name).await
+    }
+}
+
+/// A VM whose adoption has been told to stop.
+#[derive(Clone, Debug)]
+pub(crate) struct Cancellation(pub Vm);
+
+impl Job for Cancellation {
+    const NOUN: &str = Vm::NOUN;
+
+    fn id(&self) -> String {
+        self.0.id()
+    }
+
+    fn wait_command(&self) -> String {
+        format!("vm adopt {} --cancel", self.0.name)
+    }
+
+    fn has_ended(&self) -> bool {
+        self.0.has_ended()
+    }
+
+    fn is_affected_by(&self, event: &Event) -> bool {
+        self.0.is_affected_by(event)
+    }
+
+    fn lines(&self) -> Vec<Line> {
+        self.0.lines()
+    }
+
+    async fn latest(&self, client: &Client) -> Result<Self, ClientError> {
+        self.0.latest(client).await.map(Self)
     }
 }

@@ -19,6 +19,7 @@ use tidewater_api::{
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::adoption::Cancellation;
 pub(crate) use self::creation::until_created;
 pub(crate) use self::host::until_safe;
 use self::progress::{Line, ProgressDisplay};

@@ -135,10 +135,7 @@ fn a_copy_that_is_broken_and_cancelled_is_made_again_and_keeps_nothing_of_the_fi
         ensure_uninterrupted(&web)?;
 
         operate(site, "vm adopt web --cancel")?;
-        ash.shell("kill $(cat /run/trapped-process)")?;
-        wait_for("the copy to end", TIMEOUT, || {
-            ash.shell("! virsh dumpxml web | grep '<mirror'")
-        })?;
+        ash.shell("! virsh dumpxml web | grep '<mirror'")?;
         ensure_uninterrupted(&web)?;
 
         // The first attempt leaves data where the original has a hole.
@@ -215,6 +212,51 @@ fn an_unsuitable_domain_is_left_alone_and_an_adopted_one_can_leave_again() -> Re
         ))?;
         operate(site, "disk delete web-vda --force")?;
         ash.shell("virsh start web")?;
+        web.wait_for_boot(2)
+    })
+}
+
+#[test]
+fn a_guest_that_was_put_on_other_storage_after_its_adoption_does_not_boot_without_that()
+-> Result<()> {
+    Site::run(|site| {
+        let ash = site.host("ash");
+        let web = start_on_qcow2(site, 1)?;
+        operate(site, &format!("{ADOPT} --wait"))?;
+        let await_error = |has_error: bool| {
+            wait_for("the service to look at the domain", TIMEOUT, || {
+                let machine = &operate(site, "vm show web")?["machine"];
+                ensure!(machine["error"].is_string() == has_error, "{machine}");
+                Ok(())
+            })
+        };
+
+        // This is what a backup script does.
+        ash.shell(
+            "virsh snapshot-create-as web --disk-only --no-metadata \
+               --diskspec vda,snapshot=external,file=/srv/images/overlay.qcow2",
+        )?;
+        await_error(true)?;
+        ash.shell("virsh blockcommit web vda --active --pivot")?;
+        await_error(false)?;
+
+        // The hook needs no service in order to notice it.
+        ash.shell(
+            "systemctl stop tidewater-libvirt
+             virsh blockcopy web vda /srv/images/copy.raw --format raw --transient-job --pivot",
+        )?;
+        web.wait_for_more()?;
+        ash.shell("virsh destroy web; systemctl start tidewater-libvirt")?;
+        let refusal = ash.shell("virsh start web 2>&1 || true")?;
+        ensure!(refusal.contains("web-vda lacks"), refusal);
+
+        // This is the remedy that docs/adoption.md describes.
+        let uri = nbd_uri(site, "web-vda")?;
+        ash.shell(&format!(
+            "qemu-img convert -n -O raw /srv/images/copy.raw '{uri}'
+             rm /var/lib/tidewater-libvirt/bypassed/web-vda
+             virsh start web"
+        ))?;
         web.wait_for_boot(2)
     })
 }

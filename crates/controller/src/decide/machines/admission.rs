@@ -219,6 +219,19 @@ fn check_entry(
             false => ApiError::conflict(message),
         });
     }
+    if request.is_migration && entry.adopting().is_some() {
+        return Err(ApiError::conflict(format!(
+            "{vm} is being adopted. Migrate it afterwards, or run `tidewater vm adopt {vm} --cancel`"
+        )));
+    }
+    if let Some(bypass) = entry.bypass()
+        && there != host
+        && !cluster.is_known_down(there)
+    {
+        return Err(ApiError::conflict(format!(
+            "{vm} must stay on {there}, because {bypass}"
+        )));
+    }
     match entry.migration.as_ref().map(|migration| &migration.to) {
         Some(to) if to == host && is_arriving(Some(entry), request) => Ok(()),
         // The source may be asked again just after a migration that has only now been seen to end.

@@ -4,6 +4,9 @@
 //! leader attaches them once they exist, and the host's libvirt service then fills them and switches the
 //! domain over. An adoption overwrites its disks, so it uses none but those that it has created, and
 //! never one that a guest has been switched to.
+//!
+//! Only the service knows whether a switch is under way. So an adoption that is cancelled goes on until the
+//! service has confirmed its end, and until then its disks cannot be deleted and its VM cannot migrate.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +32,10 @@ pub(crate) fn expect_adoptable(cluster: &Cluster, vm: &str, host: &HostName) -> 
     } else if entry.is_some_and(|entry| entry.is_in_transit()) {
         return Err(ApiError::conflict(format!(
             "{vm} is being migrated or restarted. Try again afterwards"
+        )));
+    } else if entry.is_some_and(|entry| entry.adopting().is_some_and(|it| it.is_cancelled)) {
+        return Err(ApiError::conflict(format!(
+            "the last adoption of {vm} is still being cancelled. Try again afterwards"
         )));
     }
     Ok(())
@@ -86,18 +93,46 @@ pub(crate) fn begin_adoption(
         task: random_id(),
         disks,
         switched,
+        is_cancelled: false,
         result: None,
     });
     let update = update.and(store(cluster, vm, &entry));
     Ok(update.note(format!("the adoption of {vm} on {host} begins")))
 }
 
-/// The update that stops the adoption of `vm`. The disks that it has switched over stay in use.
+/// The update that tells the host to stop the adoption of `vm`. The disks that it has switched over stay in use.
 pub(crate) fn cancel_adoption(cluster: &Cluster, vm: &str) -> ApiResult<RegistryUpdate> {
     let entry = cluster.catalog.machines.get(vm);
     let entry = entry.filter(|entry| entry.adopting().is_some());
     let entry = entry.ok_or_else(|| ApiError::conflict(format!("{vm} is not being adopted")))?;
-    Ok(end(cluster, vm, entry, Err("it was cancelled".into())))
+    let mut cancelled = entry.value.clone();
+    match &mut cancelled.adoption {
+        Some(adoption) if adoption.host == entry.host => adoption.is_cancelled = true,
+        // A failover has fenced the guest that was being adopted.
+        _ => return Ok(end(cluster, vm, entry, Err("it was cancelled".into()))),
+    }
+    Ok(store(cluster, vm, &cancelled).note(format!("the adoption of {vm} is being cancelled")))
+}
+
+/// Refuses to delete a disk to which an adoption may be copying or switching a guest, unless the
+/// adoption's host has failed.
+pub(crate) fn expect_not_being_adopted(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
+    let has_failed = |host: &HostName| cluster.is_known_down(host) && cluster.is_libvirt_down(host);
+    let is_adopting = |entry: &VmEntry| {
+        entry.adopting().is_some_and(|it| {
+            it.disks.values().any(|id| *id == record.id)
+                && it.host == entry.host
+                && !has_failed(&it.host)
+        })
+    };
+    match (cluster.catalog.machines.busy()).find(|(_, entry)| is_adopting(entry)) {
+        Some((vm, _)) => Err(ApiError::conflict(format!(
+            "{vm} is being adopted, and its guest may be switched to {} at any moment. Run `tidewater \
+             vm adopt {vm} --cancel` first, and wait for that to end",
+            record.name
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Notes in `entry` which of its adoption's disks the new `definition` uses.
@@ -130,7 +165,11 @@ fn disk_of<'a>(cluster: &'a Cluster, vm: &str, id: &DiskId) -> Option<&'a DiskRe
 /// The update that attaches the adoption's disks, or notes how it has ended.
 pub(super) fn advance(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<RegistryUpdate> {
     let Adoption {
-        host, task, disks, ..
+        host,
+        task,
+        disks,
+        is_cancelled,
+        ..
     } = entry.adopting()?;
     let fail = |reason| Some(end(cluster, vm, entry, Err(reason)));
     if let Some(result) = cluster
@@ -140,6 +179,8 @@ pub(super) fn advance(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<Re
         return Some(end(cluster, vm, entry, result.clone()));
     } else if entry.host != *host {
         return fail(format!("the VM has left {host}"));
+    } else if *is_cancelled {
+        return None;
     }
     let mut update = None;
     for (target, id) in disks {

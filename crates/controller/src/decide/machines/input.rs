@@ -112,6 +112,10 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, evacuation: &Evacuation
     let is_leftover_in_the_way = (entry.leftovers.keys()).any(|it| cluster.libvirt(it).is_some());
     let obstacle = if cluster.libvirt(&entry.host).is_none() {
         Some(assess::libvirt_problem(cluster, &entry.host))
+    } else if entry.adopting().is_some() {
+        Some("it is being adopted".to_owned())
+    } else if entry.bypassed.is_some() {
+        entry.bypass()
     } else if is_resting {
         Some("its migration will be tried again shortly".to_owned())
     } else if is_leftover_in_the_way {

@@ -24,7 +24,8 @@ mod vm_move;
 
 pub(crate) use admission::{admit, hosts_to_ask};
 pub(crate) use adoption::{
-    begin_adoption, cancel_adoption, expect_adoptable, note_switches, unconfirmed_switch,
+    begin_adoption, cancel_adoption, expect_adoptable, expect_not_being_adopted, note_switches,
+    unconfirmed_switch,
 };
 pub(crate) use arrival::{Takeover, fence_outdated_guest, take_over};
 pub(crate) use input::MachineInput;

@@ -112,7 +112,11 @@ fn refresh(
             (current != entry.value).then(|| store(cluster, vm, &current))
         }
         Some(domain) if uses_disks(cluster, vm, entry, domain) => {
-            let current = described(cluster, entry, domain);
+            let is_bypassed = |disk: &&DiskName| status.report.bypassed.contains(*disk);
+            let current = VmEntry {
+                bypassed: domain.disks.iter().find(is_bypassed).cloned(),
+                ..described(cluster, entry, domain)
+            };
             (current != entry.value).then(|| store(cluster, vm, &current))
         }
         _ if cluster.may_have_forgotten_disks() => None,

@@ -101,6 +101,7 @@ async fn delete_disk(
     }
     let decision = controller.decide(&caller, |cluster| {
         let record = cluster.record(&disk)?;
+        decide::machines::expect_not_being_adopted(cluster, record)?;
         if !force {
             expect_unused(cluster, record)?;
         }

@@ -69,8 +69,9 @@ async fn adopt_vm(
     Ok(Json(controller.read(|cluster| render::vm(cluster, vm))))
 }
 
-/// Stops an adoption. The disks that it has switched over stay on Tidewater, and the others stay on their
-/// originals.
+/// Tells the host to stop an adoption. Its state stays `running`, and a disk may still be switched over, until
+/// the host has confirmed that. Its note then names the disks that have been switched over, which stay on
+/// Tidewater. The others stay on their originals.
 #[utoipa::path(delete, path = "/v1/vms/{vm}/adoption", tag = "vms", params(("vm" = String, Path)),
     responses((status = OK, body = Vm)))]
 async fn cancel_adoption(

@@ -1,0 +1,137 @@
+//! The service's part in an adoption, against a shell script that stands in for `virsh`.
+
+use std::fs;
+use std::sync::Arc;
+
+use clap::Parser;
+use tempfile::TempDir;
+use tidewater_api::Client;
+use tidewater_api::libvirt::{Orders, TaskState};
+use tidewater_ownership::DiskId;
+use tidewater_transport::Security;
+
+use super::*;
+use crate::config::Config;
+use crate::tasks;
+
+const VIRSH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/adoption-virsh.sh");
+const ORIGINAL: &str = "<disk type='file'><source file='/images/web.qcow2'/>";
+const SWITCHED: &str = "<disk type='network'><source protocol='nbd' name='follow/web-vda@1-aa/1'>\
+    <host transport='unix' socket='/vhost/web-vda.nbd'/></source>";
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    config: Config,
+}
+
+/// Gives the running domain, and its stored definition, these disks as vda.
+fn set_domain(host: &TempDir, running: &str, stored: &str) {
+    for (file, disk) in [("running", running), ("stored", stored)] {
+        let xml = format!(
+            "<domain><name>web</name><devices>{disk}<target dev='vda' bus='virtio'/></disk>\
+             </devices></domain>"
+        );
+        fs::write(host.path().join(file), xml).unwrap();
+    }
+}
+
+/// Starts a service, and has it carry out the adoption of vda. Returns the outcome, and the commands that
+/// it has given to `virsh`.
+async fn run_service(host: &TempDir, was_switched: bool, is_cancelled: bool) -> (Outcome, String) {
+    let directory = host.path().to_str().unwrap();
+    let arguments = [
+        "",
+        "--name",
+        "ash",
+        "--vhost-dir",
+        "/vhost",
+        "--virsh",
+        VIRSH,
+    ];
+    let places = ["--connect", directory, "--state-dir", directory];
+    let Arguments { config } = Parser::parse_from(arguments.into_iter().chain(places));
+    let client = Client::new(vec!["127.0.0.1:1".to_owned()], &Security::insecure());
+    let service = Arc::new(Service::new(config, client));
+    let disk = AdoptedDisk {
+        name: "web-vda".parse().unwrap(),
+        export: "follow/web-vda@1-aa/1".to_owned(),
+        id: DiskId::from_u128(1),
+        was_switched,
+    };
+    let (vm, disks) = ("web".to_owned(), [("vda".to_owned(), disk)].into());
+    let task = match is_cancelled {
+        true => Task::StopAdoption { vm, disks },
+        false => Task::Adopt { vm, disks },
+    };
+    let outcome = async {
+        service.orders.send_replace(Orders {
+            tasks: [(1, task)].into(),
+            ..Orders::default()
+        });
+        let mut states = service.tasks.subscribe();
+        loop {
+            if let Some(TaskState::Done(outcome)) = states.borrow_and_update().get(&1) {
+                return outcome.clone();
+            }
+            states.changed().await.unwrap();
+        }
+    };
+    let outcome = tokio::select! {
+        biased;
+        () = tasks::keep_running(&service) => unreachable!("it follows the orders for ever"),
+        outcome = outcome => outcome,
+    };
+    let commands = fs::read_to_string(host.path().join("commands"));
+    (outcome, commands.unwrap())
+}
+
+#[tokio::test]
+async fn a_disk_that_this_host_has_switched_over_is_never_copied_to() {
+    let host = TempDir::new().unwrap();
+    set_domain(&host, SWITCHED, ORIGINAL);
+    run_service(&host, false, false).await.0.unwrap();
+
+    set_domain(&host, ORIGINAL, ORIGINAL);
+    let (outcome, commands) = run_service(&host, false, false).await;
+    assert!(!commands.contains("blockcopy"), "{commands}");
+    assert!(outcome.unwrap_err().contains("only current data"));
+}
+
+#[tokio::test]
+async fn a_disk_that_the_registry_knows_as_switched_over_is_never_copied_to() {
+    let host = TempDir::new().unwrap();
+    set_domain(&host, ORIGINAL, ORIGINAL);
+    let (outcome, commands) = run_service(&host, true, false).await;
+    assert!(!commands.contains("blockcopy"), "{commands}");
+    assert!(outcome.unwrap_err().contains("only current data"));
+}
+
+#[tokio::test]
+async fn an_adoption_does_not_complete_unless_the_stored_definition_uses_its_disk() {
+    let host = TempDir::new().unwrap();
+    let renamed = format!("{ORIGINAL}<target dev='vdb'/>");
+    set_domain(&host, SWITCHED, &renamed);
+    let (outcome, _) = run_service(&host, false, false).await;
+    assert!(outcome.unwrap_err().contains("does not have web-vda"));
+}
+
+#[tokio::test]
+async fn a_service_that_has_missed_a_cancellation_ends_the_copy_before_it_confirms_it() {
+    let host = TempDir::new().unwrap();
+    let mirror = SWITCHED.replace("<disk ", "<mirror ready='yes' ");
+    set_domain(&host, &format!("{ORIGINAL}{mirror}</mirror>"), ORIGINAL);
+    let (outcome, commands) = run_service(&host, false, true).await;
+    assert_eq!(outcome, Err("it was cancelled".to_owned()));
+    assert!(commands.contains("--abort") && !commands.contains("--pivot"));
+}
+
+#[tokio::test]
+async fn a_cancellation_completes_and_names_a_switch_that_qemu_has_made() {
+    let host = TempDir::new().unwrap();
+    set_domain(&host, SWITCHED, ORIGINAL);
+    let (outcome, _) = run_service(&host, false, true).await;
+    assert!(outcome.unwrap_err().contains("switched over to web-vda"));
+    let stored = fs::read_to_string(host.path().join("stored")).unwrap();
+    assert!(stored.contains("/vhost/web-vda.sock"), "{stored}");
+}
