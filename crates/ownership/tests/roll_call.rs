@@ -94,7 +94,9 @@ fn hold<T>(
     decide: impl FnOnce(&RollCall) -> T,
 ) -> T {
     let has_answer = |host: &HostName| answers.iter().any(|at| at.location.host == *host);
-    let last_id = Cell::new(100);
+    thread_local! {
+        static LAST_ID: Cell<u64> = const { Cell::new(100) };
+    }
     decide(&RollCall {
         generation,
         answers,
@@ -102,7 +104,7 @@ fn hold<T>(
         attendance: &|host| if has_answer(host) { Answered } else { others },
         everyone: others,
         high_water_mark: Position::default(),
-        new_copy_id: &|| CopyId(last_id.replace(last_id.get() + 1)),
+        new_copy_id: &|| CopyId(LAST_ID.replace(LAST_ID.get() + 1)),
         now: 0,
     })
 }
@@ -421,4 +423,31 @@ fn a_record_that_is_in_no_doubt_adopts_the_fences_of_its_owner() {
     answers[0].attachments = later.clone();
     let settled = settle(&record, WARM, &answers, Answered).record;
     assert_eq!(settled.unwrap().attachments, later);
+}
+
+#[test]
+fn a_record_without_an_epoch_gets_one_before_it_becomes_provisional() {
+    // The disk was created and moved after the backup, and its owner is waived.
+    let answers = [stale(owner(ASH, at(1, 5)))];
+    let mut record = common::uninitialized_disk();
+    while let Some(next) = settle(&record, COLD, &answers, Waived).record {
+        assert!(next.is_written_off(), "{next:?}");
+        assert!(next.epoch > Epoch::UNINITIALIZED, "{next:?}");
+        record = next;
+    }
+    assert_eq!(record.generation, COLD);
+
+    let answers = [answers[0].clone(), owner(BIRCH, at(2, 9))];
+    let record = settle(&record, COLD, &answers, Answered).record.unwrap();
+    assert_eq!((record.epoch, record.owner), (Epoch(2), location(BIRCH)));
+}
+
+#[test]
+fn a_record_without_an_epoch_waits_for_every_host_if_its_owner_has_rebooted() {
+    let answers = [rebooted(owner(ASH, at(1, 5)))];
+    let settled = settle(&common::uninitialized_disk(), COLD, &answers, Silent);
+    assert_eq!(
+        (settled.record, settled.wait),
+        (None, Some(Wait::EveryHost))
+    );
 }

@@ -123,6 +123,11 @@ pub(crate) fn unrecorded_grants(cluster: &Cluster) -> Vec<Grant> {
         .collect()
 }
 
+/// Returns whether some copy of `disk` can prove that it has won an epoch.
+pub(crate) fn has_been_granted(cluster: &Cluster, disk: DiskId) -> bool {
+    reported_copies(cluster, disk).any(|(at, copy)| has_proof(cluster, at, copy))
+}
+
 /// Returns whether a record that is in no doubt has neither reached this epoch nor kept its copy.
 pub(crate) fn lacks_grant(cluster: &Cluster, (disk, copy, won): Grant) -> bool {
     cluster.catalog.disks.get(&disk).is_some_and(|record| {

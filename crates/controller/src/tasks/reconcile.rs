@@ -10,7 +10,7 @@ use tidewater_ownership::{Change, DiskId, DiskRecord, Move, Refusal};
 
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, HostEntry, RegistryUpdate, Versioned};
-use crate::{assess, decide};
+use crate::{assess, decide, roll_call};
 
 /// A promotion that has come no closer to its handoff for this long is aborted, because an operator
 /// is waiting for it. The value is a judgement, and was not measured.
@@ -25,7 +25,8 @@ pub(super) fn failed_creations(cluster: &Cluster) -> Vec<(DiskId, String)> {
         .catalog
         .records(&cluster.catalog.index.uninitialized);
     let failed = uninitialized
-        .filter(|record| cluster.catalog.is_settled(record))
+        .filter(|record| cluster.catalog.is_settled(record) && record.provisional.is_none())
+        .filter(|record| !roll_call::has_been_granted(cluster, record.id))
         .filter_map(|record| {
             let host = &record.owner.host;
             let error = cluster

@@ -241,7 +241,8 @@ impl DiskRecord {
     /// Returns whether the owner's copy may act on this record, and so claim an epoch. `doubt` is
     /// as in [`Answer::doubt`].
     pub fn approves_owner(&self, doubt: Option<u64>) -> bool {
-        self.provisional.is_none() && !self.doubts(doubt)
+        self.provisional.is_none()
+            && (self.epoch == Epoch::UNINITIALIZED || !self.has_yet_to_approve(doubt))
     }
 
     /// Returns whether `copy` may hold flushed writes that the owner lacks, although this record
@@ -274,10 +275,15 @@ impl DiskRecord {
         candidates
     }
 
-    /// Returns whether an owner with this `doubt` has yet to be approved. A disk's first copy has no
-    /// earlier state to which it could have gone back.
-    fn doubts(&self, doubt: Option<u64>) -> bool {
-        doubt.is_some() && doubt != self.approved && self.epoch > Epoch::UNINITIALIZED
+    /// Returns whether `owner` has yet to be approved. A disk's first copy has no earlier state to
+    /// which it could have gone back, until it has won an epoch. A restored record may not know that.
+    fn doubts(&self, owner: &Answer) -> bool {
+        self.has_yet_to_approve(owner.doubt)
+            && (self.epoch > Epoch::UNINITIALIZED || owner.has_owned())
+    }
+
+    fn has_yet_to_approve(&self, doubt: Option<u64>) -> bool {
+        doubt.is_some() && doubt != self.approved
     }
 
     /// Returns whether the last copy that `owner` has had marked as in sync, in its present epoch, is not

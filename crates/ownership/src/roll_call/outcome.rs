@@ -91,9 +91,7 @@ impl DiskRecord {
             if has_heard_all && call.answers.iter().all(has_no_data) {
                 next.confirm(call);
             } else {
-                // The disk may have been created and moved since, so it must not be created again.
-                next.owner.copy = (call.new_copy_id)();
-                next.mark_owner_unknown();
+                next.forget_first_owner(call);
             }
             return None;
         }
@@ -104,6 +102,10 @@ impl DiskRecord {
             }
             Err(obstacle) if self.other_claimants(call).next().is_some() => {
                 Some(Wait::Operator(obstacle))
+            }
+            Err(_) if self.epoch == Epoch::UNINITIALIZED => {
+                next.forget_first_owner(call);
+                None
             }
             Err(obstacle) => match self.unreadable_copy(call) {
                 // Going on without that copy would forget the move, and the copy may yet be opened.
@@ -162,7 +164,7 @@ impl DiskRecord {
         if is_new_owner {
             next.owner_since = next.epoch;
         }
-        if is_overruled || skips_epoch || self.doubts(owner.doubt) {
+        if is_overruled || skips_epoch || self.doubts(owner) {
             next.approve(owner, is_overruled);
         }
         next.confirm(call);
@@ -318,6 +320,14 @@ impl DiskRecord {
             let retired = self.retire(old, Some(self.epoch), call.now);
             retired.kept = may_have_last_writes.then_some(KeepReason::Diverged);
         }
+    }
+
+    /// Gives a record that has no epoch an owner that does not exist, and leaves the rest to the next
+    /// roll call. The disk may have been created and moved since, so it must neither be created again
+    /// nor be taken for a creation that has failed.
+    fn forget_first_owner(&mut self, call: &RollCall) {
+        self.owner.copy = (call.new_copy_id)();
+        self.mark_owner_unknown();
     }
 
     /// Says that the disk may exist, although no host is known to have owned it. The owner must be

@@ -94,7 +94,7 @@ impl DiskRecord {
     fn is_certainly_latest(&self, owner: &Answer, call: &RollCall) -> bool {
         call.has_answered(&owner.location.host)
             && self.is_proven(owner)
-            && !self.doubts(owner.doubt)
+            && !self.doubts(owner)
             && self.epoch_of(owner) >= self.known_epoch().max(Epoch::UNINITIALIZED.next())
             && !self.may_have_successor(owner, call)
     }
@@ -180,7 +180,7 @@ impl DiskRecord {
         };
         let is_behind = epoch < self.known_epoch()
             || self.witnesses(owner, call).any(has_later_epoch)
-            || (self.doubts(owner.doubt) && owner.position < self.known_position(owner, call));
+            || (self.doubts(owner) && owner.position < self.known_position(owner, call));
         if is_behind {
             return Some(Obstacle::Behind(owner.location.host.clone()));
         }
@@ -209,7 +209,7 @@ impl DiskRecord {
 
     /// Returns whether a roll call has approved `owner`, and it has won no epoch since.
     fn was_approved(&self, owner: &Answer) -> bool {
-        owner.location == self.owner && self.approved.is_some() && !self.doubts(owner.doubt)
+        owner.location == self.owner && self.approved.is_some() && !self.doubts(owner)
     }
 
     /// Returns the highest epoch that the disk is known to have had.

@@ -163,6 +163,25 @@ fn a_standby_is_replaced_after_an_operator_has_overruled_the_roll_call() {
     .keeps_every_promise();
 }
 
+/// The registry may go back to a record that has no epoch.
+#[test]
+fn a_disk_is_created_and_moved() {
+    let scenario = Scenario {
+        begins_unborn: true,
+        ..story(&[], &[Move(BIRCH)], 0)
+    };
+    scenario.keeps_every_promise();
+}
+
+#[test]
+fn random_walks_from_before_the_first_epoch() {
+    let seeds = Vec::from_iter(0..20_000 * 10_u64.pow(depth().into()));
+    assert_walks_keep_every_promise(&seeds, |random| Scenario {
+        begins_unborn: true,
+        ..random_scenario(random)
+    });
+}
+
 fn random_scenario(random: &mut Random) -> Scenario {
     Scenario {
         takes_any_order: true,
@@ -180,9 +199,13 @@ fn long_random_walks() {
     // These once found a broken promise that the first 100,000 did not.
     let rare = [2_325_606, 5_812_124, 7_275_966, 9_146_567, 9_159_202];
     let seeds = Vec::from_iter((0..100_000 * 10_u64.pow(depth().into())).chain(rare));
-    let mut failures = in_parallel(&seeds, |seed| {
+    assert_walks_keep_every_promise(&seeds, random_scenario);
+}
+
+fn assert_walks_keep_every_promise(seeds: &[u64], scenario: fn(&mut Random) -> Scenario) {
+    let mut failures = in_parallel(seeds, |seed| {
         let random = &mut Random(*seed);
-        let scenario = random_scenario(random);
+        let scenario = scenario(random);
         let path = walk(&scenario, 20 + random.below(100), random)?;
         Some(format!("Seed {seed}: {scenario:?}\n{path}"))
     });

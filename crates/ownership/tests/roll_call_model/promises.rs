@@ -1,7 +1,8 @@
 //! What must hold in every state, and the bookkeeping that the checks need.
 
 use tidewater_ownership::{
-    AttachmentNumber, Attachments, Attendance, CopyId, DiskRecord, Move, MoveId, Outcome, Role,
+    AttachmentNumber, Attachments, Attendance, CopyId, DiskRecord, Epoch, Move, MoveId, Outcome,
+    Role,
 };
 
 use crate::controller::{EVERYONE, Roll};
@@ -23,6 +24,7 @@ pub(crate) const SERVED_AGAIN: Promise = "the disk is served again, if any copy 
 pub(crate) const RECOVERABLE: Promise = "a disk that cannot be served can be recovered";
 pub(crate) const NO_OPERATOR: Promise = "only a rollback or a copy out of reach needs an operator";
 pub(crate) const WAITS_END: Promise = "nothing waits for a host that has answered or is waived";
+pub(crate) const HAS_EPOCH: Promise = "a disk that may exist does not look like a new one";
 pub(crate) const FIXED_POINT: Promise = "the record stops changing";
 
 /// No path changes the record this often, unless it would go on for ever.
@@ -90,6 +92,8 @@ impl World {
         }
         if let Some(record) = &self.record {
             ledger.note(FIXED_POINT, record.version < VERSIONS_MAX);
+            let has_epoch = record.epoch > Epoch::UNINITIALIZED;
+            ledger.note(HAS_EPOCH, has_epoch || record.provisional.is_none());
         }
         self.ledger = ledger;
     }

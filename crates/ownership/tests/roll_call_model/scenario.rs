@@ -11,6 +11,8 @@ pub(crate) const HOSTS: [HostId; 3] = [ASH, BIRCH, CEDAR];
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Scenario {
+    /// Whether the search begins before the disk has its first epoch.
+    pub begins_unborn: bool,
     /// Orders that are carried out before the search begins.
     pub setup: Vec<Order>,
     /// Orders that are given one after the other, each at any moment.

@@ -224,6 +224,9 @@ impl World {
 
     /// Returns the state from which a search of `scenario` begins.
     pub(crate) fn set_up(scenario: &Scenario) -> Self {
+        if scenario.begins_unborn {
+            return Self::new();
+        }
         let come_to_rest = |mut world: Self| {
             while let Some((_, next)) = world.due(EVERYONE, scenario).pop() {
                 world = next;
