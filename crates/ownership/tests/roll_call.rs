@@ -61,6 +61,7 @@ fn replica(copy: CopyId, position: Position) -> Answer {
         is_serving: false,
         has_point: true,
         has_proof: false,
+        may_predate_registry: true,
         notes: Default::default(),
         kept: None,
         no_loss_since: None,
@@ -450,4 +451,66 @@ fn a_record_without_an_epoch_waits_for_every_host_if_its_owner_has_rebooted() {
         (settled.record, settled.wait),
         (None, Some(Wait::EveryHost))
     );
+}
+
+fn unproven_owner(copy: CopyId, position: Position) -> Answer {
+    Answer {
+        has_proof: false,
+        ..owner(copy, position)
+    }
+}
+
+#[test]
+fn a_host_without_proof_gets_no_disk_that_the_registry_has_made() {
+    let answers = [unproven_owner(CEDAR, at(9, 0))];
+    let mut written_off = common::uninitialized_disk();
+    written_off.mark_owner_unknown();
+    let lost = with_standby_in_sync();
+    for record in [common::uninitialized_disk(), lost, written_off] {
+        let settled = settle(&record, COLD, &answers, Answered);
+        let owner = &settled.record.as_ref().unwrap_or(&record).owner;
+        assert_eq!(owner.host, host(ASH));
+        let wait = Wait::Operator(Obstacle::Unproven(host(CEDAR)));
+        assert_eq!(settled.wait, Some(wait));
+    }
+}
+
+#[test]
+fn only_a_host_from_before_the_registry_needs_no_proof_for_a_disk_that_the_registry_lacks() {
+    let mut record = common::uninitialized_disk();
+    record.size_bytes = 0;
+    record.mark_owner_unknown();
+    let mut answers = [unproven_owner(CEDAR, at(9, 0))];
+    let settled = settle(&record, COLD, &answers, Answered).record.unwrap();
+    assert_eq!(settled.owner, location(CEDAR));
+
+    answers[0].may_predate_registry = false;
+    let wait = Wait::Operator(Obstacle::Unproven(host(CEDAR)));
+    assert_eq!(settle(&record, COLD, &answers, Answered).wait, Some(wait));
+}
+
+#[test]
+fn a_stranger_cannot_take_the_id_of_a_copy_that_a_move_has_yet_to_make() {
+    let mut record = record_after(&[start_move(FIRST, BIRCH)]);
+    let job = record.moving.as_mut().unwrap();
+    job.admitted = false;
+    for copy in [job.successor, job.to.copy] {
+        let mut stranger = replica(CEDAR, at(0, 0));
+        stranger.location.copy = copy;
+        let answers = [owner(ASH, at(1, 5)), stranger];
+        assert_eq!(settle(&record, WARM, &answers, Answered).record, None);
+    }
+}
+
+#[test]
+fn a_stranger_cannot_have_the_move_of_a_sound_owner_forgotten() {
+    let record = record_after(&[start_move(FIRST, BIRCH)]);
+    let mut stranger = replica(CEDAR, at(7, 0));
+    stranger.notes.seen.generation = u64::MAX;
+    let answers = [owner(ASH, at(1, 5)), replica(BIRCH, at(1, 5)), stranger];
+    let settled = settle(&record, COLD, &answers, Answered).record.unwrap();
+    assert_eq!(settled.moving, record.moving);
+    // That roll call has listed the stranger's copy, which gives it no more weight.
+    let settled = settle(&settled, COLD + 1, &answers, Answered).record;
+    assert_eq!(settled.unwrap().moving, record.moving);
 }

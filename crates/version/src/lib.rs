@@ -102,6 +102,9 @@ impl Version {
     /// The first version whose owners make guests wait for both a sync standby and its replacement.
     pub const ENROLLED_REPLACEMENTS: Self = Self(9);
 
+    /// The first version whose proofs of grants cover the disk's name, and that stores which hosts need them.
+    pub const NAMED_PROOFS: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

@@ -125,10 +125,9 @@ impl HostStatus {
     /// Whether `report` lists the changes since this report, so that the two together are complete.
     pub(crate) fn is_base_of(&self, report: &Report) -> bool {
         (report.incarnation, report.changed_since) == (self.incarnation, Some(self.number))
-            && report
-                .copies
-                .iter()
-                .all(|copy| self.copies.contains_key(&copy.copy))
+            && report.copies.iter().all(|copy| {
+                (self.copies.get(&copy.copy)).is_some_and(|known| known.disk == copy.disk)
+            })
     }
 
     /// Whether `report` was sent before this one, and so must be ignored. Incarnations have no

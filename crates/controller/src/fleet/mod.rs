@@ -542,6 +542,11 @@ impl Fleet {
             }
         }
         for (location, _) in before.into_iter().flat_map(DiskRecord::copies) {
+            // Any host can have a copy listed under any id, even one that another disk uses.
+            let retired = before.and_then(|before| before.retired_copy(location.copy));
+            if retired.is_some_and(|retired| retired.was_found) {
+                continue;
+            }
             let role = after.and_then(|after| after.role(location.copy));
             if role != Some(Role::Standby) {
                 self.lags.remove(&location.copy);

@@ -1,6 +1,7 @@
 //! The calls through which agents send their reports and get their orders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
@@ -20,7 +21,7 @@ use crate::controller::{CONFLICTS_MAX, Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::inbox::IngestResult;
 use crate::store::{HostEntry, RegistryUpdate, Waiver, generation_after};
-use crate::{decide, render};
+use crate::{decide, render, roll_call};
 
 /// How long a long poll for orders lasts. It is random, so that agents which started together do
 /// not keep polling together.
@@ -29,6 +30,8 @@ pub(super) const POLL_SECONDS: std::ops::Range<u64> = 18..22;
 const REGISTRATION_BYTES_MAX: usize = 4096;
 /// Bounds its list of drives likewise. A longer list would not fit in a drive's label either.
 const DRIVE_LIST_BYTES_MAX: usize = 8192;
+/// Bounds each path and each error in a report. Linux opens no longer path.
+const TEXT_BYTES_MAX: usize = 4096;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -84,7 +87,8 @@ pub(super) async fn check(
     host: &HostName,
     body: &[u8],
 ) -> ApiResult<Report> {
-    let report = parse(controller, host, body).await?;
+    let mut report = parse(controller, host, body).await?;
+    tidy(&mut report);
     // A generation that cannot be followed would fail every round of roll calls. The clock clears
     // nearly every report, so that the lock need not be taken.
     let seen = report.seen.generation;
@@ -93,6 +97,23 @@ pub(super) async fn check(
         generation_after(last, seen)
     })?;
     Ok(report)
+}
+
+/// Leaves one entry for each copy, and bounds the texts that may end up in the registry. A report is
+/// not refused for these faults, because its host's other disks would then count as down.
+fn tidy(report: &mut Report) {
+    let mut listed = HashSet::new();
+    report.copies.retain(|copy| listed.insert(copy.copy));
+    let is_too_long = |path: &mut PathBuf| path.as_os_str().len() > TEXT_BYTES_MAX;
+    for copy in &mut report.copies {
+        copy.imported_path.take_if(is_too_long);
+    }
+    let errors = (report.copies.iter_mut().map(|copy| &mut copy.error))
+        .chain(report.moves.iter_mut().map(|job| &mut job.error))
+        .chain(report.standbys.iter_mut().map(|standby| &mut standby.error));
+    for error in errors.flatten() {
+        error.truncate(error.floor_char_boundary(TEXT_BYTES_MAX));
+    }
 }
 
 /// Decodes a report. A report of a version that the cluster does not admit is refused as such, even
@@ -161,6 +182,8 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
         has_libvirt: known.is_some_and(|entry| entry.has_libvirt),
+        needs_proofs: known.is_some_and(|entry| entry.needs_proofs)
+            || roll_call::comes_to_need_proofs(cluster, host, report),
     };
     let edit = cluster
         .new_update()

@@ -126,7 +126,7 @@ async fn swap_each(
                 won: true,
                 grant: request.change.target_epoch().map(|epoch| Grant {
                     epoch,
-                    proof: generation.proof(record.id, &record.owner, epoch),
+                    proof: generation.grant(&record, epoch),
                 }),
                 located: located(controller, record, &generation, revision),
             },

@@ -11,11 +11,13 @@ mod updates;
 
 use std::collections::BTreeSet;
 
-use tidewater_api::agent::{CopyReport, CopyState};
+use tidewater_api::agent::{CopyReport, CopyState, Report};
 use tidewater_ownership::{
-    Answer, Attendance, CopyId, CopyLocation, DiskId, DiskRecord, Epoch, HostName, RollCall,
+    Answer, Attendance, CopyId, CopyLocation, DiskId, DiskName, DiskRecord, DriveId, Epoch,
+    HostName, RollCall,
 };
-pub(crate) use updates::{record_unknown_disk, store_settlement};
+use tidewater_version::Version;
+pub(crate) use updates::{UnprovenRecords, record_unknown_disk, store_settlement};
 
 use crate::cluster::Cluster;
 use crate::fleet::{Seconds, UP_SECONDS};
@@ -64,7 +66,9 @@ pub(crate) fn reported_copies<'a>(
     disk: DiskId,
 ) -> impl Iterator<Item = (&'a CopyLocation, &'a CopyReport)> {
     let locations = cluster.fleet.roll_calls.copies_of(disk);
-    locations.filter_map(|location| Some((location, cluster.copy_report(location)?)))
+    locations
+        .filter_map(|location| Some((location, cluster.copy_report(location)?)))
+        .filter(move |(_, copy)| copy.disk == disk)
 }
 
 /// Returns the hosts that `record` names, that have a copy of the disk, or that some copy has noted.
@@ -154,7 +158,19 @@ pub(crate) fn hold<T>(
     let mut everyone = absentees.everyone;
     let mut answers = Vec::new();
     let mut unreadable = Vec::new();
-    for (location, copy) in reported_copies(cluster, record.id) {
+    // A disk whose first copy is still being filled has no other, whatever any host says. And a claim
+    // that nothing supports must not hold a disk up after its host has been waived.
+    let is_unborn = cluster.filling(record).is_some() && is_evidence(&record.owner.host);
+    let copies = reported_copies(cluster, record.id).filter(|(at, copy)| {
+        let is_doubted = is_unborn
+            || (copy.epochs.won > Epoch::UNINITIALIZED
+                && !may_predate_registry(cluster, &at.host)
+                && attendance(&at.host) == Attendance::Waived);
+        !is_doubted
+            || record.copies().any(|(named, _)| named == *at)
+            || has_proof(cluster, at, copy)
+    });
+    for (location, copy) in copies {
         everyone = everyone.max(attendance(&location.host));
         if !is_evidence(&location.host) {
             continue;
@@ -188,9 +204,56 @@ pub(crate) fn hold<T>(
 
 /// Returns whether `copy` can prove that the registry granted it the epoch that it says it has won.
 fn has_proof(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> bool {
-    let generation = cluster.catalog.generation.as_ref();
-    let proof = generation.map(|generation| generation.proof(copy.disk, location, copy.epochs.won));
-    proof.is_some() && proof == copy.proof
+    // A copy that was made while its disk had a spare name reports that name, even after a restore.
+    let recorded = (cluster.catalog.disks.get(&copy.disk)).map(|record| &record.name);
+    let mut names = [Some(&copy.name), None, recorded].into_iter();
+    names.any(|name| is_proof_for(cluster, location, copy, name))
+}
+
+/// Returns whether `copy` can prove that the registry knew its disk by the name that it reports.
+fn has_proof_of_name(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> bool {
+    let name = (cluster.catalog.cluster_version() >= Version::NAMED_PROOFS).then_some(&copy.name);
+    is_proof_for(cluster, location, copy, name)
+}
+
+fn is_proof_for(
+    cluster: &Cluster,
+    location: &CopyLocation,
+    copy: &CopyReport,
+    name: Option<&DiskName>,
+) -> bool {
+    let known = cluster.catalog.generation.as_ref().zip(copy.proof);
+    known.is_some_and(|(generation, proof)| {
+        proof == generation.proof(copy.disk, name, location, copy.epochs.won)
+    })
+}
+
+/// Returns whether `host` may have disks from an earlier registry that this one has yet to take in.
+fn may_predate_registry(cluster: &Cluster, host: &HostName) -> bool {
+    (cluster.catalog.hosts.get(host)).is_some_and(|entry| !entry.needs_proofs)
+}
+
+/// Returns whether `report` shows that `host` has no disk from an earlier registry left, and the
+/// registry has yet to store that. See [`crate::store::HostEntry::needs_proofs`].
+pub(crate) fn comes_to_need_proofs(cluster: &Cluster, host: &HostName, report: &Report) -> bool {
+    let catalog = cluster.catalog;
+    let known = catalog.hosts.get(host);
+    if known.is_some_and(|entry| entry.needs_proofs)
+        || catalog.cluster_version() < Version::NAMED_PROOFS
+    {
+        return false;
+    }
+    let is_taken_in = |copy: &CopyReport| match catalog.disks.get(&copy.disk) {
+        Some(record) => !record.is_hearsay(),
+        None => catalog.tombstones.contains_key(&copy.disk),
+    };
+    let mut drives = report.registration.drives.clone();
+    known.inspect(|entry| drives.merge(&entry.drives));
+    let is_present = |id: &DriveId| report.drives.iter().any(|drive| drive.id == Some(*id));
+    report.changed_since.is_none()
+        && report.copies.iter().all(is_taken_in)
+        && report.drives.iter().all(|drive| drive.problem.is_none())
+        && drives.in_use.keys().all(is_present)
 }
 
 fn answer(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> Answer {
@@ -203,6 +266,7 @@ fn answer(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> Answ
         is_serving: copy.state == CopyState::Serving,
         has_point: copy.point_taken_at.is_some(),
         has_proof: has_proof(cluster, location, copy),
+        may_predate_registry: may_predate_registry(cluster, &location.host),
         notes: copy.notes.clone(),
         kept: copy.kept,
         no_loss_since: copy.no_loss_since,

@@ -1,16 +1,40 @@
 //! Builds the registry updates that store what roll calls have decided.
 
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
-    CopyLocation, DiskId, DiskName, DiskRecord, KeepReason, Origin, Outcome, Position, Retired,
-    RollCall,
+    CopyLocation, DiskId, DiskName, DiskRecord, HostName, KeepReason, Origin, Outcome, Position,
+    Retired, RollCall,
 };
 
-use super::{has_proof, reported_copies};
+use super::{has_proof, has_proof_of_name, may_predate_registry, reported_copies};
 use crate::changes::{new_copy_on, reported_figures};
 use crate::clock;
 use crate::cluster::Cluster;
 use crate::store::{LostStandby, MoveEntry, NameEntry, RegistryUpdate, Tombstone, Versioned};
+
+/// A host that is named in this many records gets no further one made on its word alone. The value
+/// is a judgement, far above the disks of any real host.
+const RECORDS_WITHOUT_PROOF_MAX: usize = 4000;
+
+/// Counts the records that one round makes for disks without a proof, by the host that reports them.
+#[derive(Debug, Default)]
+pub(crate) struct UnprovenRecords(HashMap<HostName, usize>);
+
+impl UnprovenRecords {
+    /// Returns whether `host` may have one more.
+    fn admit(&mut self, cluster: &Cluster, host: &HostName) -> bool {
+        let made = self.0.entry(host.clone()).or_default();
+        let room = RECORDS_WITHOUT_PROOF_MAX.saturating_sub(cluster.catalog.count_on(host));
+        if *made == room {
+            tracing::warn!(%host, "a host reports too many unknown disks that it has no proof of, so some get no record");
+        }
+        *made += 1;
+        *made <= room
+    }
+}
 
 /// Adds to `update` that the record `read` is replaced by `next`, which `call` has made of it.
 pub(crate) fn store_settlement(
@@ -75,13 +99,28 @@ pub(crate) fn store_settlement(
 ///
 /// The new record's owner is a copy that does not exist, so nothing is served until a roll call has
 /// found the true one.
-pub(crate) fn record_unknown_disk(cluster: &Cluster, disk: DiskId) -> Option<RegistryUpdate> {
+pub(crate) fn record_unknown_disk(
+    cluster: &Cluster,
+    disk: DiskId,
+    unproven: &mut UnprovenRecords,
+) -> Option<RegistryUpdate> {
     let tombstone = cluster.catalog.tombstones.get(&disk);
-    let (location, copy) = reported_copies(cluster, disk).find(|(_, copy)| {
+    let copies = reported_copies(cluster, disk).filter(|(_, copy)| {
         copy.state != CopyState::Missing
             && copy.furthest > Position::default()
             && tombstone.is_none_or(|tombstone| !tombstone.covers(copy))
+    });
+    // The record takes its name from the copy whose word counts most.
+    let (location, copy) = copies.min_by_key(|(at, copy)| {
+        let (name, grant) = (
+            has_proof_of_name(cluster, at, copy),
+            has_proof(cluster, at, copy),
+        );
+        Reverse((name, grant, may_predate_registry(cluster, &at.host)))
     })?;
+    if !has_proof(cluster, location, copy) && !unproven.admit(cluster, &location.host) {
+        return None;
+    }
     let owner = new_copy_on(&location.host);
     let mut record = DiskRecord::new(disk, copy.name.clone(), 0, Origin::Zeroes, owner);
     let mut update = cluster.new_update().expect(&disk, tombstone);
@@ -108,14 +147,14 @@ pub(crate) fn record_unknown_disk(cluster: &Cluster, disk: DiskId) -> Option<Reg
         return Some(update.replace(&disk, None, &record));
     }
     record.mark_owner_unknown();
-    let is_proven = reported_copies(cluster, disk).any(|(at, copy)| has_proof(cluster, at, copy));
+    let is_proven = has_proof_of_name(cluster, location, copy);
+    let is_believed = may_predate_registry(cluster, &location.host);
     match cluster.catalog.named(&copy.name) {
         None => {}
-        // The older disk of this name must have been deleted, if it has no owner or if the registry
-        // really made the newer one. Disk ids sort by their time of creation.
+        // The older disk of this name must have been deleted, if the registry really made the newer
+        // one, or if both are from before the registry and the older has no owner. Disk ids sort by their time of creation.
         Some(namesake)
-            if namesake.id < disk
-                && (is_proven || namesake.provisional.is_some() || namesake.is_written_off()) =>
+            if namesake.id < disk && (is_proven || (is_believed && namesake.is_hearsay())) =>
         {
             let mut renamed = namesake.value.clone();
             renamed.name = spare_name(namesake);

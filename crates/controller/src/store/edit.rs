@@ -86,7 +86,7 @@ impl RegistryUpdate {
     }
 
     /// Whether the two updates are independent, and fit into one transaction.
-    pub(super) fn can_join(&self, other: &Self) -> bool {
+    pub(crate) fn can_join(&self, other: &Self) -> bool {
         self.run == other.run && self.transaction.can_join(&other.transaction)
     }
 

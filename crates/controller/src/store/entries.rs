@@ -268,6 +268,12 @@ pub(crate) struct HostEntry {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub has_libvirt: bool,
+    /// Set once this registry has taken in every disk that the host had, which for a new host is at
+    /// once. Until then the host may own disks whose proofs were lost with an earlier registry's key,
+    /// so its word that it owns a disk which the registry lacks is believed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub needs_proofs: bool,
 }
 
 /// The cap on what a rack's hosts together may send to other racks. A rack without a cap has no
@@ -314,12 +320,29 @@ impl Generation {
     /// The id of the only generation entry.
     pub(crate) const ID: &str = "current";
 
+    /// The proof for the owner of `record`, which has just won `epoch`. It leaves out a name that
+    /// a restore has given the disk, because the disk's copies go on reporting their first.
+    pub(crate) fn grant(&self, record: &DiskRecord, epoch: Epoch) -> u64 {
+        let is_renamed = (record.name.as_str()).ends_with(&record.id.simple().to_string());
+        let has_name = self.cluster_version >= Version::NAMED_PROOFS && !is_renamed;
+        let name = has_name.then_some(&record.name);
+        self.proof(record.id, name, &record.owner, epoch)
+    }
+
     /// The proof that this registry gave `epoch` of `disk` to the copy at `owner`. It needs no
-    /// stored state, so it can be checked after the registry has forgotten that epoch.
-    pub(crate) fn proof(&self, disk: DiskId, owner: &CopyLocation, epoch: Epoch) -> u64 {
+    /// stored state, so it can be checked after the registry has forgotten that epoch. With a
+    /// `name`, it also proves that the disk had that name.
+    pub(crate) fn proof(
+        &self,
+        disk: DiskId,
+        name: Option<&DiskName>,
+        owner: &CopyLocation,
+        epoch: Epoch,
+    ) -> u64 {
         let [first, second] = self.secret;
+        let name = name.map_or_else(String::new, |name| format!(" {name}"));
         let grant = format!(
-            "{first} {second} {disk} {} {} {epoch}",
+            "{first} {second} {disk} {} {} {epoch}{name}",
             owner.host, owner.copy
         );
         let hash = blake3::hash(grant.as_bytes());

@@ -10,6 +10,7 @@ use tidewater_ownership::HostName;
 use crate::cluster::State;
 use crate::controller::Controller;
 use crate::inbox::{IngestResult, WaitingReport};
+use crate::roll_call;
 
 /// In a larger fleet, hosts with idle standbys report once a second and not twice. That halves the
 /// controllers' load, and adds up to half a second to an idle disk's lag (`journal/scale.md`).
@@ -45,6 +46,7 @@ fn receive(
     host: &HostName,
     report: Report,
 ) -> IngestResult {
+    let is_entry_outdated = roll_call::comes_to_need_proofs(&state.current(), host, &report);
     let State { catalog, fleet, .. } = state;
     // A report may list only the copies that have changed since an earlier report. If this leader
     // does not have that earlier report, it asks for a full one.
@@ -58,7 +60,7 @@ fn receive(
             entry.registration == report.registration
                 && entry.protocol_version == report.protocol_version
         });
-        if !is_registered || catalog.waivers.contains_key(host) {
+        if !is_registered || is_entry_outdated || catalog.waivers.contains_key(host) {
             return IngestResult::Returned(Box::new(report));
         }
         if !fleet.has_heard(host) {

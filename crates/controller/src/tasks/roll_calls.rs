@@ -12,7 +12,7 @@ use crate::controller::Controller;
 use crate::failure::ApiResult;
 use crate::fleet::{OpenRollCall, Question};
 use crate::render;
-use crate::roll_call::{self, Absentees};
+use crate::roll_call::{self, Absentees, UnprovenRecords};
 use crate::store::{RegistryUpdate, Versioned};
 
 /// The shortest pause between two rounds. It is a judgement: a guest may be waiting for the next
@@ -104,8 +104,9 @@ fn record_unknown_disks(state: &mut State) -> Vec<RegistryUpdate> {
     let unknown = BTreeSet::from_iter(due(cluster).filter(is_unknown).copied());
     let mut updates = Vec::new();
     let mut finished = Vec::new();
+    let mut unproven = UnprovenRecords::default();
     for disk in unknown {
-        let update = roll_call::record_unknown_disk(cluster, disk);
+        let update = roll_call::record_unknown_disk(cluster, disk, &mut unproven);
         // The update may conflict, or wait for another disk of the same name. So it is tried again.
         let is_reported = roll_call::reported_copies(cluster, disk).next().is_some();
         if update.is_none() && !(is_reported && cluster.catalog.unsettled().next().is_some()) {
@@ -120,13 +121,10 @@ fn record_unknown_disks(state: &mut State) -> Vec<RegistryUpdate> {
     updates
 }
 
-/// Holds the roll call of each of `disks` once, and returns the update that follows.
-fn settle_disks(
-    state: &mut State,
-    absentees: &Absentees,
-    disks: &[DiskId],
-) -> Option<RegistryUpdate> {
-    let mut settled = None;
+/// Holds the roll call of each of `disks` once, and returns the updates that follow. They share
+/// as few transactions as their size allows.
+fn settle_disks(state: &mut State, absentees: &Absentees, disks: &[DiskId]) -> Vec<RegistryUpdate> {
+    let mut settled = Vec::<RegistryUpdate>::new();
     for &disk in disks {
         let earlier = state.fleet.roll_calls.open.remove(&disk);
         state.fleet.roll_calls.unaccounted.remove(&disk);
@@ -142,10 +140,13 @@ fn settle_disks(
             let waiting = render::waiting(cluster, record, absentees, since, call, &settlement);
             is_owner_unfinished = record.is_owner_unfinished(call);
             if let Some(next) = settlement.record.clone() {
-                let update = settled.take().unwrap_or_else(|| cluster.new_update());
-                settled = Some(roll_call::store_settlement(
-                    cluster, update, record, next, call,
-                ));
+                let update = cluster.new_update();
+                let update = roll_call::store_settlement(cluster, update, record, next, call);
+                let update = match settled.pop_if(|last| last.can_join(&update)) {
+                    Some(last) => last.and(update),
+                    None => update,
+                };
+                settled.push(update);
             }
             (settlement, waiting)
         });

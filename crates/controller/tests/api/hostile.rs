@@ -4,9 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use reqwest::Method;
-use tidewater_api::agent::Report;
+use tidewater_api::agent::{CopyReport, Report};
 use tidewater_api::*;
+use tidewater_ownership::{AttachMode, Change, CopyId, DiskId, DiskRecord, Origin};
+use tidewater_registry::Transaction;
 
+use crate::agent::claim;
 use crate::cluster::{Cluster, Kind, name, patiently, until};
 
 /// Gives every gauge a value from one end of its range or the other.
@@ -112,6 +115,163 @@ async fn no_number_in_a_report_stops_the_controller() {
                 .filter(has_ended)
         })
         .await;
+    })
+    .await;
+}
+
+/// Starts a cluster with `db` on `ash` and a later disk on `birch`, whose epoch is the higher.
+/// Returns what `birch` reports of its own disk, and a backup from before that disk was made.
+async fn start_with_two_disks() -> (Cluster, CopyReport, serde_json::Value) {
+    let cluster = Cluster::start(Kind::Embedded).await;
+    cluster.create("db", "ash").await;
+    let backup = cluster.backup().await;
+    cluster.create("own", "birch").await;
+    let (birch, record) = (&cluster.agents["birch"], cluster.record("own").await);
+    let answer = birch.compare_and_swap(&record, claim(&record)).await;
+    assert!(answer.unwrap().won);
+    let own = birch.copies()[&record.owner.copy].clone();
+    (cluster, own, backup)
+}
+
+/// Returns a copy of a disk that no registry has made.
+fn invented(model: &CopyReport, number: u64) -> CopyReport {
+    CopyReport {
+        disk: DiskId::from_u128(number.into()),
+        name: name(&format!("invented-{number}")),
+        copy: CopyId(number),
+        ..model.clone()
+    }
+}
+
+/// Waits until a roll call has dealt with the disk's record.
+async fn until_judged(cluster: &Cluster, disk: &str) -> Disk {
+    let is_judged = |disk: &Disk| disk.serving || disk.waiting.is_some();
+    cluster.disk_until(disk, is_judged).await
+}
+
+async fn stored_records(cluster: &Cluster) -> Vec<DiskRecord> {
+    let mut records = Vec::new();
+    for disk in cluster.client.disks(&Default::default()).await.unwrap() {
+        let entry = cluster.registry.get(&format!("disk/{}", disk.id)).await;
+        records.push(serde_json::from_slice(&entry.unwrap().unwrap().value).unwrap());
+    }
+    records
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_proof_of_one_disk_does_not_count_for_another() {
+    patiently(async {
+        let (mut cluster, own, _) = start_with_two_disks().await;
+        let db = cluster.record("db").await;
+        let backup = cluster.backup().await;
+        cluster.kill_controllers().await;
+        cluster.agent("ash").stop().await;
+        cluster.agents["birch"].script(move |report| {
+            let disk = db.id;
+            report.copies = vec![
+                CopyReport {
+                    disk,
+                    ..own.clone()
+                },
+                own.clone(),
+            ];
+        });
+        cluster.restore(Some(&backup)).await;
+        // The owner answers last, so the roll call has heard the lie.
+        until_judged(&cluster, "db").await;
+        cluster.agent("ash").start();
+        let is_settled = async || cluster.client.locate(&name("db")).await.ok();
+        assert_eq!(until(is_settled).await.record.owner, db.owner);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_grant_that_a_restore_has_forgotten_does_not_win_another_disks_name() {
+    patiently(async {
+        let (mut cluster, own, backup) = start_with_two_disks().await;
+        let db = cluster.record("db").await;
+        cluster.kill_controllers().await;
+        let rename = |report: &mut Report| report.copies[0].name = name("db");
+        cluster.agents["birch"].script(rename);
+        cluster.restore(Some(&backup)).await;
+        let is_listed = |disks: &Vec<Disk>| disks.iter().any(|disk| disk.id == own.disk);
+        let all = DiskFilter::default();
+        until(async || cluster.client.disks(&all).await.ok().filter(is_listed)).await;
+        assert_eq!(cluster.record("db").await.id, db.id);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn invented_disks_are_attached_to_nobody() {
+    patiently(async {
+        let (mut cluster, own, _) = start_with_two_disks().await;
+        let attach = Change::Attach(name("ash"), AttachMode::Exclusive);
+        let attached = cluster.record("own").await.apply(&attach, 0).unwrap();
+        let mut copy = invented(&own, 1);
+        copy.attachments = attached.record.attachments;
+        cluster.agents["birch"].script(move |report| report.copies.push(copy.clone()));
+        assert!(!until_judged(&cluster, "invented-1").await.serving);
+        assert_eq!(cluster.stored_record("invented-1").await.attached, []);
+
+        // The operator can get rid of them, once their host is shut out.
+        cluster.stop_until_down("birch").await;
+        cluster.waive("birch").await;
+        cluster.until_settled().await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_host_can_invent_only_so_many_disks() {
+    patiently(async {
+        let (cluster, own, _) = start_with_two_disks().await;
+        let copies = Vec::from_iter((1..=4100).map(|number| invented(&own, number)));
+        cluster.agents["birch"].script(move |report| report.copies.clone_from(&copies));
+        let count = async || Some(cluster.client.status().await.ok()?.disks);
+        until(async || count().await.filter(|count| *count > 4000)).await;
+        // The round that records this disk begins after the one that was counting has ended.
+        let last = invented(&own, 5000);
+        cluster.agents["beech"].script(move |report| report.copies.push(last.clone()));
+        cluster.disk_until("invented-5000", |_| true).await;
+        assert_eq!(until(count).await, 4002);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_path_that_no_file_can_have_is_not_stored() {
+    patiently(async {
+        let (mut cluster, _, backup) = start_with_two_disks().await;
+        cluster.agents["birch"]
+            .script(|report| report.copies[0].imported_path = Some("/x".repeat(300_000).into()));
+        cluster.restore(Some(&backup)).await;
+        cluster.until_served_by("own", "birch").await;
+        assert!(cluster.record("own").await.origin == Origin::Zeroes);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn records_that_are_too_large_for_one_transaction_are_settled_apart() {
+    patiently(async {
+        let (mut cluster, ..) = start_with_two_disks().await;
+        cluster.create("third", "ash").await;
+        let records = stored_records(&cluster).await;
+        cluster.kill_controllers().await;
+        for mut record in records {
+            record.origin = Origin::Qcow2 {
+                path: "/x".repeat(300_000).into(),
+            };
+            let json = serde_json::to_vec(&record).unwrap();
+            let put = Transaction::new().put(format!("disk/{}", record.id), json);
+            let _ = cluster.registry.commit(put).await.unwrap();
+        }
+        cluster.start_controllers().await;
+        let backup = cluster.backup().await;
+        cluster.restore(Some(&backup)).await;
+        cluster.until_settled().await;
     })
     .await;
 }

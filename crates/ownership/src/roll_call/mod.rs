@@ -23,6 +23,13 @@
 //!    [`DiskRecord::force_start`]. Every copy that may then hold writes which the owner lacks is
 //!    kept, also if it turns up later.
 //!
+//! # Whose word counts
+//!
+//! Any host can report a copy of any disk. So a copy that the record does not name as the owner
+//! takes the disk only with the registry's proof of its epoch, or by an operator's choice. The one
+//! exception is a disk from before the registry, whose key was lost with the old one. And if the
+//! owner is certainly the latest, a copy that nobody vouches for is only listed.
+//!
 //! # A roll call that confirms no owner
 //!
 //! If the recorded owner is lost, and no other copy says that it owns the disk, the record becomes
@@ -43,7 +50,7 @@ use crate::attachments::Attachments;
 use crate::gaps::Gaps;
 use crate::ids::{CopyId, Epoch, HostName, Position};
 use crate::machine::ownership::{DurableEpochs, Validity};
-use crate::record::{CopyLocation, DiskRecord, KeepReason, UnixSeconds};
+use crate::record::{CopyLocation, DiskRecord, KeepReason, Origin, UnixSeconds};
 
 /// One version of a disk's record. Later versions compare as greater.
 #[derive(
@@ -95,6 +102,9 @@ pub struct Answer {
     pub has_point: bool,
     /// Whether the copy can prove that the registry granted it the epoch that it says it has won.
     pub has_proof: bool,
+    /// Whether the copy's host may have brought it from an earlier registry, whose proofs this one
+    /// cannot check.
+    pub may_predate_registry: bool,
     /// What the copy has noted about its replicas.
     pub notes: ReplicaNotes,
     /// Why a record has kept this copy, if one has.
@@ -255,6 +265,12 @@ impl DiskRecord {
             && (won > self.last_epoch_of(copy) || self.gaps.contain(furthest))
     }
 
+    /// Returns whether this record was made from hosts' reports, and no owner has been found for it
+    /// yet. Only an owner can give such a record its size.
+    pub fn is_hearsay(&self) -> bool {
+        self.is_written_off() && self.size_bytes == 0 && self.origin == Origin::Zeroes
+    }
+
     /// Returns the copies that an operator may choose as the owner, the newest first. A stale copy
     /// never serves again, and a move's destination is incomplete until its handoff has begun.
     pub fn candidates<'a>(&self, call: &RollCall<'a>) -> Vec<&'a Answer> {
@@ -305,12 +321,41 @@ impl DiskRecord {
         answers.filter(|answer| answer.kept.is_none() && !self.disregards(answer))
     }
 
+    /// Returns the copies in use whose word on the record's history counts. A roll call whose owner
+    /// is certainly the latest does not wait for other hosts, so it can do without what they say.
+    fn credible_copies<'a>(&self, call: &RollCall<'a>) -> impl Iterator<Item = &'a Answer> {
+        let owner = self.certain_owner(call);
+        self.copies_in_use(call).filter(move |answer| {
+            owner.is_none_or(|owner| {
+                answer.location == owner.location
+                    || self.vouches_for(answer)
+                    || owner.notes.replicas.contains(&answer.location)
+            })
+        })
+    }
+
+    /// Returns whether the registry has given this copy a part in the disk.
+    fn vouches_for(&self, answer: &Answer) -> bool {
+        let retired = self.retired_copy(answer.location.copy);
+        let is_named = self.places().any(|place| place == answer.location);
+        answer.has_proof || (is_named && retired.is_none_or(|retired| !retired.was_found))
+    }
+
+    /// Returns where the record has copies, and where its move is going to make them.
+    fn places(&self) -> impl Iterator<Item = CopyLocation> {
+        let reserved = self.moving.iter().flat_map(|job| {
+            let (host, copy) = (self.owner.host.clone(), job.successor);
+            [job.to.clone(), CopyLocation { host, copy }]
+        });
+        self.copies().map(|(at, _)| at.clone()).chain(reserved)
+    }
+
     /// Returns whether nothing that this copy says can change the record. Either the record keeps
-    /// it already, or its id belongs to a copy on another host.
+    /// it already, or its id belongs to a copy on another host, or is reserved for one.
     fn disregards(&self, answer: &Answer) -> bool {
         let CopyLocation { host, copy } = &answer.location;
-        let is_elsewhere = |(at, _): (&CopyLocation, _)| at.copy == *copy && at.host != *host;
+        let is_elsewhere = |at: CopyLocation| at.copy == *copy && at.host != *host;
         let retired = self.retired_copy(*copy);
-        retired.is_some_and(|retired| retired.kept.is_some()) || self.copies().any(is_elsewhere)
+        retired.is_some_and(|retired| retired.kept.is_some()) || self.places().any(is_elsewhere)
     }
 }

@@ -66,7 +66,7 @@ impl DiskRecord {
             && ((lacks_answers && !has_witness)
                 || self.unreadable_copy(call).is_some()
                 || self.is_outdated(call)
-                || self.copies_in_use(call).any(has_later_epoch))
+                || self.credible_copies(call).any(has_later_epoch))
     }
 
     fn succeeded_by(&self, mut next: Self, call: &RollCall) -> Self {
@@ -287,7 +287,7 @@ impl DiskRecord {
     /// Returns whether some copy has seen this record get further than it is now.
     fn is_outdated(&self, call: &RollCall) -> bool {
         self.is_in_doubt(call)
-            && self.copies_in_use(call).any(|answer| {
+            && self.credible_copies(call).any(|answer| {
                 let has_role = matches!(
                     self.role(answer.location.copy),
                     Some(Role::Owner | Role::Standby | Role::Incoming)

@@ -16,13 +16,13 @@ pub(super) struct Verdict<'a> {
 impl DiskRecord {
     /// Returns the verdict of `call`, or the hosts that it still needs.
     pub(super) fn verdict<'a>(&self, call: &RollCall<'a>) -> Result<Verdict<'a>, Wait> {
-        let owner = self.likeliest_owner(call);
-        if let Some(owner) = owner.filter(|owner| self.is_certainly_latest(owner, call)) {
+        if let Some(owner) = self.certain_owner(call) {
             return Ok(Verdict {
                 owner: Ok(owner),
                 is_overruled: false,
             });
         }
+        let owner = self.likeliest_owner(call);
         let is_overruled = self.check_attendance(owner, call)? == Attendance::Waived;
         let owner = match (owner, self.other_claimants(call).next()) {
             (Some(owner), _) => self.obstacle_to(owner, call).map_or(Ok(owner), Err),
@@ -58,18 +58,23 @@ impl DiskRecord {
     }
 
     /// Returns the live owner with the highest epoch. One host's word cannot take another host's
-    /// disk, so a claimant needs the registry's proof, unless the recorded owner has given up.
+    /// disk, so a claimant needs the registry's proof, unless the disk may be from before the registry.
     fn likeliest_owner<'a>(&self, call: &RollCall<'a>) -> Option<&'a Answer> {
         let has_answered = call.has_answered(&self.owner.host);
         let recorded = self
             .copies_in_use(call)
             .find(|answer| has_answered && answer.location == self.owner && answer.is_live());
-        let has_given_up = self.is_written_off()
-            || (has_answered && recorded.is_none() && !call.unreadable.contains(&self.owner));
+        let needs_no_proof = |claimant: &Answer| self.is_hearsay() && claimant.may_predate_registry;
         self.other_claimants(call)
-            .filter(|claimant| claimant.has_proof || has_given_up)
+            .filter(|claimant| claimant.has_proof || needs_no_proof(claimant))
             .chain(recorded)
             .max_by_key(|owner| (self.is_proven(owner), self.epoch_of(owner)))
+    }
+
+    /// Returns the owner that has every write whatever the other hosts say, if there is one.
+    pub(super) fn certain_owner<'a>(&self, call: &RollCall<'a>) -> Option<&'a Answer> {
+        let owner = self.likeliest_owner(call);
+        owner.filter(|owner| self.is_certainly_latest(owner, call))
     }
 
     /// Returns whether the registry has made `owner` an owner, by this record or by its proof.

@@ -35,6 +35,7 @@ impl LocalCopy {
             is_serving: self.machine.serving().is_some(),
             has_point: self.has_point,
             has_proof: self.has_proof,
+            may_predate_registry: true,
             notes: self.notes.clone(),
             kept: self.kept,
             no_loss_since: None,

@@ -8,7 +8,6 @@ use tidewater_ownership::{
     ReplicaNotes, Sequence, Validity,
 };
 
-use crate::controller::Roll;
 use crate::scenario::{HOSTS, HostId, Scenario};
 use crate::search::{Random, wander};
 use crate::world::{SIZE_BYTES, World, location, name};
@@ -52,6 +51,7 @@ fn lie(liar: HostId, world: &World, near: Epoch, random: &mut Random) -> Answer 
         is_serving: random.one_in(2),
         has_point: random.one_in(2),
         has_proof: false,
+        may_predate_registry: true,
         notes: ReplicaNotes {
             in_sync: Some((noted.copy, random.pick(&epochs))),
             replicas: Vec::from_iter(random.one_in(2).then_some(noted)),
@@ -66,15 +66,6 @@ fn lie(liar: HostId, world: &World, near: Epoch, random: &mut Random) -> Answer 
         size_bytes: SIZE_BYTES,
         attachments: Default::default(),
     }
-}
-
-/// Returns whether the recorded owner may still serve, for all that the roll call knows.
-fn may_serve(record: &DiskRecord, roll: Roll, answers: &[Answer]) -> bool {
-    let is_heard = |host| name(host) == record.owner.host && roll[host] == Attendance::Answered;
-    let is_live = |answer: &Answer| {
-        answer.location == record.owner && answer.epochs.validity == Validity::Live
-    };
-    !record.is_written_off() && (!HOSTS.into_iter().any(is_heard) || answers.iter().any(is_live))
 }
 
 /// Holds a roll call in which one host lies, and panics if the result is not safe.
@@ -116,7 +107,7 @@ pub(crate) fn check_lies(scenario: &Scenario, random: &mut Random) {
         let Some(next) = next else { return };
         assert!(has_one_role_each(&next), "{}", story());
         if next.owner.host == name(liar) && record.owner.host != name(liar) {
-            assert!(!may_serve(&record, roll, &answers), "{}", story());
+            assert!(record.is_hearsay(), "{}", story());
         } else {
             let trusts = |record: &DiskRecord| record.trusts(name(liar).as_str());
             let is_attached = next.attached.contains(&name(liar));

@@ -1,0 +1,26 @@
+# Any host could rename a healthy disk, and put its own under that name
+
+Date: 2027-01-05. Finding: security 3. Status: fixed.
+
+## How it showed
+
+A host reported an unknown disk with the victim's name, and with the proof of another disk (`lab/defects/security/host_takes_a_disks_name.py`). A real grant that a restore had
+forgotten did the same, and no proof at all was needed if the victim had no owner.
+
+## Cause
+
+Beside the mismatch of security 2, a proof did not cover the disk's name.
+
+## Fix
+
+A proof now covers the name, and only such a proof takes a name from another disk. Without one, a name changes hands only between two disks from before the registry.
+A record that is made again takes its name from the copy with the best proof. A proof without a name still shows ownership. It is given to a disk that a restore
+has renamed, because its copies go on reporting the first name.
+
+## Test
+
+`a_grant_that_a_restore_has_forgotten_does_not_win_another_disks_name` in `crates/controller/tests/api/hostile.rs`.
+
+## Cost
+
+A cluster at version 8 goes on issuing and accepting proofs without names. A forgotten disk of which only a standby is left no longer takes its name from an older one.

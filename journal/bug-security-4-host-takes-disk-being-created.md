@@ -1,0 +1,26 @@
+# Any host could take a disk that was being created, with no proof
+
+Date: 2027-01-05. Finding: security 4. Status: fixed.
+
+## How it showed
+
+A host began a generation and claimed a disk that another was filling from a template. `disk create` exited 0 (`lab/defects/security/host_takes_disk_being_created.py`).
+The same claim won any disk whose owner's copy was lost or written off.
+
+## Cause
+
+A claimant without a proof was believed whenever the recorded owner had no live copy.
+
+## Fix
+
+A claimant needs a proof, unless both the record was made from reports and the claimant's host may have come from an earlier registry. A host's entry says once that it
+has no such disk left (`needs_proofs`). While the first copy is being filled, other hosts' unproven copies are ignored, so the creation goes on.
+
+## Test
+
+`a_host_without_proof_gets_no_disk_that_the_registry_has_made` in `crates/ownership/tests/roll_call.rs`. The model's lying host may now take only a record that was made from reports.
+
+## Cost
+
+A copy stores its proof just after it has won its epoch. If it crashes between the two, and the registry is then restored to before that epoch, an operator must start it.
+A host's entry has one new field, which is stored only from version 9 on.
