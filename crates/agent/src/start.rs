@@ -1,12 +1,13 @@
 //! Starts the agent's services, and stops them. A start that fails leaves every copy as it was.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use tidewater_api::agent::Registration;
+use tidewater_api::agent::{AgentId, AgentKey, Registration};
 use tidewater_api::drives::DriveList;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
@@ -24,6 +25,9 @@ use crate::export::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
 use crate::host::{drive_watch, reserve};
 use crate::{copy, metrics, peer};
+
+/// The file in the data directory that holds its id.
+const ID_FILE: &str = "id";
 
 /// Why the agent could not start. Each message tells the operator what to do.
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +68,7 @@ pub enum Error {
     )]
     /// The certificate under `--tls` is not a host certificate for this name.
     Certificate(HostName),
-    /// The controller rejected the agent's first report.
+    /// The controller rejected the agent's first report, or has given its name to another agent.
     #[error("the cluster turned this agent away: {0}")]
     Refused(ClientError),
 }
@@ -125,7 +129,9 @@ pub async fn run(
 
     let registration = register(&config, peer_address, nbd_address);
     let revocations = Revocations::load(&config.data, &security);
-    let client = Client::for_host(controllers, &security);
+    let agent = identify(&config.data, &reserve);
+    let key = AgentKey::new(agent.directory, &registration);
+    let client = Client::for_host(controllers, &security).with_key(key);
     let context = Arc::new(Context::new(config, security.clone(), client, reserve));
     let found = drive_watch::attach_all(&context).await.map_err(unusable)?;
     let host = Host::new(context);
@@ -164,7 +170,7 @@ pub async fn run(
     services.spawn(orders::follow(Arc::clone(&host), revocations));
     let reporting = async {
         drive_watch::await_opened(&host.context, &opening).await;
-        report::keep_reporting(Arc::clone(&host), registration).await
+        report::keep_reporting(Arc::clone(&host), registration, agent).await
     };
     let result = tokio::select! {
         () = shutdown => Ok(()),
@@ -240,6 +246,33 @@ fn open_host_file(config: &Config) -> io::Result<HostName> {
     // The data directory may be new too, so its own name must be made durable.
     sync_parents(&config.data);
     Ok(config.name.clone())
+}
+
+/// Returns the ids of the data directory and of this boot. A directory without an id gets one.
+///
+/// If that cannot be stored, the next start makes up another. The cluster then takes the agent for a new
+/// one, which only delays it by a few seconds.
+fn identify(data: &Path, reserve: &Reserve) -> AgentId {
+    let path = data.join(ID_FILE);
+    let stored = fs::read_to_string(&path).ok();
+    let stored = stored.and_then(|text| text.strip_suffix('\n')?.parse().ok());
+    let directory = stored.unwrap_or_else(|| {
+        let id = fastrand::u64(..);
+        let store = || {
+            fs::write(&path, format!("{id}\n"))?;
+            fs::File::open(&path)?.sync_all()?;
+            fs::File::open(data)?.sync_all()
+        };
+        if let Err(error) = reserve.spend(4096, store) {
+            tracing::warn!(%error, "cannot store the data directory's id");
+        }
+        id
+    });
+    let boot = fs::read("/proc/sys/kernel/random/boot_id");
+    let boot = boot.map_or(0, |id| {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(id)
+    });
+    AgentId { directory, boot }
 }
 
 /// Describes this host to the controller. A wildcard address is replaced by the machine's name.

@@ -46,6 +46,38 @@ pub struct Registration {
     pub drives: DriveList,
 }
 
+/// What tells an agent from another that has been given the same name, and perhaps the same address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AgentId {
+    /// A random number that the data directory got when it was first used.
+    pub directory: u64,
+    /// A hash of the kernel's id of this boot, or zero if that is unknown.
+    pub boot: u64,
+}
+
+/// Says which agent a request for orders or for a compare-and-swap comes from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AgentKey(pub String);
+
+impl AgentKey {
+    /// The key of the agent with this [`AgentId::directory`] and this registration.
+    pub fn new(directory: u64, registration: &Registration) -> Self {
+        Self(format!("{directory:x}-{}", Self::address(registration)))
+    }
+
+    /// Whether this is the key of the registered agent. Its `directory` is not stored before version 9.
+    pub fn is_of(&self, directory: Option<u64>, registration: &Registration) -> bool {
+        match directory {
+            Some(directory) => *self == Self::new(directory, registration),
+            None => self.0.ends_with(&Self::address(registration)),
+        }
+    }
+
+    fn address(registration: &Registration) -> String {
+        blake3::hash(registration.peer_address.as_bytes()).to_hex()[..16].to_owned()
+    }
+}
+
 /// A host's heartbeat, which carries all its soft state.
 ///
 /// An agent reports every second, more often while it owns a disk with a standby or a move, and at
@@ -56,6 +88,10 @@ pub struct Report {
     pub protocol_version: Version,
     /// The agent's settings. The first report registers the host.
     pub registration: Registration,
+    /// Which agent this is. An agent of version 8 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub agent: Option<AgentId>,
     /// A random number that is chosen each time the agent starts.
     pub incarnation: u64,
     /// Rises with each report of an incarnation. A report that arrives after a later one is

@@ -14,10 +14,10 @@ use serde::de::DeserializeOwned;
 use tidewater_ownership::{AttachMode, DiskName, HostName, MoveId};
 use tidewater_transport::Security;
 
-use crate::agent::{CasRequest, CasResponse, LocatedRecord, Orders, Receipt, Report};
+use crate::agent::{AgentKey, CasRequest, CasResponse, LocatedRecord, Orders, Receipt, Report};
 use crate::failover::{Controllers, RetryPolicy};
 use crate::operator::*;
-use crate::wire::{ClientError, ProblemKind};
+use crate::wire::{AGENT_HEADER, ClientError, ProblemKind};
 
 type ClientResult<T> = Result<T, ClientError>;
 
@@ -26,7 +26,7 @@ type ClientResult<T> = Result<T, ClientError>;
 /// It keeps asking the controller that last gave a final response. Clones share their connections
 /// and that preference.
 #[derive(Clone, Debug)]
-pub struct Client(Arc<Controllers>);
+pub struct Client(Arc<Controllers>, Option<AgentKey>);
 
 /// Calls for agents. Each makes one pass over the controllers, and leaves retrying to the caller.
 impl Client {
@@ -35,6 +35,19 @@ impl Client {
     pub fn for_host(mut controllers: Vec<String>, security: &Security) -> Self {
         fastrand::shuffle(&mut controllers);
         Self::new(controllers, security)
+    }
+
+    /// Makes the requests for orders and for compare-and-swaps say which agent they come from.
+    #[must_use]
+    pub fn with_key(self, key: AgentKey) -> Self {
+        Self(self.0, Some(key))
+    }
+
+    fn signed(&self, request: RequestBuilder) -> RequestBuilder {
+        match &self.1 {
+            Some(key) => request.header(AGENT_HEADER, &key.0),
+            None => request,
+        }
     }
 
     /// Brings a client from [`Client::for_host`] back to the controller that it started with, whenever
@@ -63,7 +76,10 @@ impl Client {
     pub async fn orders(&self, host: &HostName, token: Option<u64>) -> ClientResult<Orders> {
         let path = format!("/v1/agents/{host}/orders");
         self.call(RetryPolicy::Poll, Method::GET, &path, |request| {
-            request.query(&[("token", token)])
+            let agent = self.1.as_ref().map(|key| &key.0);
+            request
+                .query(&[("token", token)])
+                .query(&[("agent", agent)])
         })
         .await
     }
@@ -76,7 +92,7 @@ impl Client {
     ) -> ClientResult<CasResponse> {
         let path = format!("/v1/agents/{host}/swap");
         self.call(RetryPolicy::Brief, Method::POST, &path, |request| {
-            request.json(cas)
+            self.signed(request).json(cas)
         })
         .await
     }
@@ -91,7 +107,7 @@ impl Client {
     ) -> ClientResult<Vec<Option<CasResponse>>> {
         let path = format!("/v1/agents/{host}/claims");
         self.call(RetryPolicy::Brief, Method::POST, &path, |request| {
-            request.json(claims)
+            self.signed(request).json(claims)
         })
         .await
     }
@@ -115,7 +131,7 @@ impl Client {
 impl Client {
     /// Makes a client for `controllers`, each of which is `NAME:PORT`. It connects when first used.
     pub fn new(controllers: Vec<String>, security: &Security) -> Self {
-        Self(Arc::new(Controllers::new(&controllers, security)))
+        Self(Arc::new(Controllers::new(&controllers, security)), None)
     }
 
     /// A summary of the cluster.

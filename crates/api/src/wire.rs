@@ -21,6 +21,9 @@ pub const RETRY_HEADER: &str = "tidewater-retry";
 /// header a controller can tell whether the result of an earlier try may have been lost.
 pub const FIRST_MARK_HEADER: &str = "tidewater-first-mark";
 
+/// Carries an agent's [`AgentKey`](crate::agent::AgentKey) with a compare-and-swap.
+pub const AGENT_HEADER: &str = "tidewater-agent";
+
 /// Marks a change that the dashboard's page asks for. A browser lets no other site's page send it.
 pub const DASHBOARD_HEADER: &str = "tidewater-dashboard";
 
@@ -65,6 +68,8 @@ pub enum ProblemKind {
     Conflict,
     /// The outcome is unknown: a change may or may not take effect. Retry the request.
     Unavailable,
+    /// Another agent has the caller's name. Only agents get this.
+    Superseded,
 }
 
 /// Why a call of [`crate::Client`] failed.

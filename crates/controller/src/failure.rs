@@ -34,6 +34,11 @@ impl ApiError {
         Self::new(ProblemKind::Conflict, message)
     }
 
+    /// Another agent has the caller's name.
+    pub(crate) fn superseded(message: impl Display) -> Self {
+        Self::new(ProblemKind::Superseded, message)
+    }
+
     /// The controller could not decide the request, and the caller should send it again.
     pub(crate) fn unavailable(message: impl Display) -> Self {
         Self::new(ProblemKind::Unavailable, message)

@@ -105,6 +105,9 @@ impl Version {
     /// The first version whose proofs of grants cover the disk's name, and that stores which hosts need them.
     pub const NAMED_PROOFS: Self = Self(9);
 
+    /// The first version that stores which data directory has a host's name.
+    pub const AGENT_IDS: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

@@ -201,6 +201,7 @@ impl Agent {
         });
         Report {
             protocol_version: Version::CURRENT,
+            agent: None,
             registration: self.registration.clone(),
             incarnation,
             number,

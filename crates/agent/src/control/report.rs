@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
-    CopyReport, CopyState, MonotonicTimestamp, Phase, Registration, Report, StandbyReport,
+    AgentId, CopyReport, CopyState, MonotonicTimestamp, Phase, Registration, Report, StandbyReport,
 };
 use tidewater_api::{ClientError, ProblemKind};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Position, ReplicaNotes};
@@ -40,6 +40,7 @@ const INTERVAL_MIN: Duration = Duration::from_millis(10);
 pub(crate) struct Reporter {
     host: Arc<Host>,
     registration: Registration,
+    agent: Option<AgentId>,
     number: u64,
     /// The leader's timestamp on the last receipt, and when that receipt arrived.
     receipt: Option<(MonotonicTimestamp, Instant)>,
@@ -52,10 +53,16 @@ pub(crate) struct Reporter {
 }
 
 /// Reports for as long as the agent runs. It returns only if the cluster rejects the agent before
-/// it has accepted any report.
-pub(crate) async fn keep_reporting(host: Arc<Host>, registration: Registration) -> ClientError {
+/// it has accepted any report, or has given its name to another. Such an agent gets no orders, and so
+/// would never learn that its copies have been replaced.
+pub(crate) async fn keep_reporting(
+    host: Arc<Host>,
+    registration: Registration,
+    agent: AgentId,
+) -> ClientError {
     let context = Arc::clone(&host.context);
     let mut reporter = Reporter::new(host, registration);
+    reporter.agent = Some(agent);
     let mut positions = Positions::default();
     let mut is_failing = false;
     let mut wants_fewer_reports = false;
@@ -98,6 +105,12 @@ pub(crate) async fn keep_reporting(host: Arc<Host>, registration: Registration) 
             ) if reporter.receipt.is_none() => {
                 return error;
             }
+            Err(
+                error @ ClientError::Refused {
+                    kind: ProblemKind::Superseded,
+                    ..
+                },
+            ) => return error,
             Err(error) => {
                 if !std::mem::replace(&mut is_failing, true) {
                     tracing::warn!(%error, "cannot report to a controller. Guests and mirrors carry on, except that a guest which has just migrated waits for one");
@@ -151,6 +164,7 @@ impl Reporter {
         Self {
             host,
             registration,
+            agent: None,
             number: 0,
             receipt: None,
             last_sent: None,
@@ -205,6 +219,7 @@ impl Reporter {
         let mut report = Report {
             protocol_version: Version::CURRENT,
             registration: self.registration.clone(),
+            agent: self.agent,
             incarnation: context.incarnation,
             number: self.number,
             echo: self.receipt.map(|(stamp, at)| (stamp, micros(at))),

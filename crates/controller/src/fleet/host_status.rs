@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 
 use tidewater_api::Filling;
-use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Report, StandbyReport};
+use tidewater_api::agent::{AgentId, CopyReport, CopyState, MoveReport, Report, StandbyReport};
 use tidewater_api::drives::DriveReport;
 use tidewater_ownership::{AttachmentNumber, CopyId, DiskId, DiskName, HostName, MoveId};
 
@@ -28,6 +28,7 @@ pub(crate) struct HostStatus {
     /// comes from the leader's timestamp that the report echoes, so the first report to a leader
     /// has none.
     pub measured: Option<Seconds>,
+    pub agent: Option<AgentId>,
     /// A random number that identifies one run of the agent.
     incarnation: u64,
     /// The report's sequence number within that run.
@@ -91,6 +92,7 @@ impl HostStatus {
         Self {
             received,
             measured,
+            agent: report.agent,
             incarnation: report.incarnation,
             number: report.number,
             former_incarnation,

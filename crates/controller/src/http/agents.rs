@@ -8,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
-use tidewater_api::agent::{Orders, Receipt, Registration, Report};
+use tidewater_api::agent::{AgentKey, Orders, Receipt, Registration, Report};
 use tidewater_api::drives::DriveList;
 use tidewater_ownership::HostName;
 use tidewater_version::Version;
@@ -153,13 +153,16 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         ));
     }
     let known = cluster.catalog.hosts.get(host);
-    if let Some(old) = known
-        .map(|entry| &entry.registration)
-        .filter(|old| !is_same_agent(old, new))
-    {
-        let at = &old.peer_address;
-        if cluster.is_up(host) {
-            return Err(ApiError::conflict(format!(
+    if let Some(old) = known.filter(|old| !is_same_agent(cluster, host, old, report)) {
+        let at = &old.registration.peer_address;
+        // A machine that has just been set up again at its old address waits until it counts as down.
+        let may_be_successor = *at == new.peer_address && report.echo.is_none();
+        if cluster.is_up(host) && !may_be_successor {
+            let refusal = match report.agent {
+                Some(_) => ApiError::superseded,
+                None => ApiError::conflict,
+            };
+            return Err(refusal(format!(
                 "another agent is running as {host}, at {at}. Give this one another --name, or \
                  stop the other and wait 5 seconds"
             )));
@@ -179,6 +182,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
     let entry = HostEntry {
         drives,
         registration: new.clone(),
+        directory: cluster.catalog.directory_to_store(report),
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
         has_libvirt: known.is_some_and(|entry| entry.has_libvirt),
@@ -202,9 +206,28 @@ fn drive_list_bytes(list: &DriveList) -> usize {
     paths.sum::<usize>() + (list.in_use.len() + list.retired.len()) * size_of::<u64>()
 }
 
-/// Whether two registrations are of one agent. Two agents can share neither an address nor, on one
-/// machine, a data directory.
-fn is_same_agent(old: &Registration, new: &Registration) -> bool {
+/// Whether `report` is from the agent that `entry` has registered, or from one that has provably taken its
+/// place. An address alone proves nothing, because a machine that replaces another often gets its name.
+fn is_same_agent(cluster: &Cluster, host: &HostName, entry: &HostEntry, report: &Report) -> bool {
+    let (old, new) = (&entry.registration, &report.registration);
+    let last_heard = cluster.host_status(host).and_then(|status| status.agent);
+    match entry.directory.zip(report.agent) {
+        // In one boot of a machine, no two agents listen at one address. So the data directory has been
+        // emptied, or the entry has been rolled back.
+        Some((registered, agent)) if registered != agent.directory => {
+            last_heard.is_some_and(|last| {
+                last == agent
+                    || (agent.boot != 0
+                        && last.boot == agent.boot
+                        && old.peer_address == new.peer_address)
+            })
+        }
+        _ => is_same_place(old, new),
+    }
+}
+
+/// Whether two registrations have one address or, on one machine, one data directory.
+fn is_same_place(old: &Registration, new: &Registration) -> bool {
     let machine = |registration: &'_ Registration| {
         registration
             .peer_address
@@ -221,23 +244,31 @@ pub(super) struct OrdersQuery {
     pub token: Option<u64>,
 }
 
+#[derive(Deserialize, utoipa::IntoParams)]
+struct AgentQuery {
+    /// Says which agent is asking. Only the one that is registered under the host's name gets orders.
+    agent: Option<String>,
+}
+
 /// All that a host should be doing, once that differs from what it has or after about 20 seconds.
-#[utoipa::path(get, path = "/v1/agents/{host}/orders", tag = "agents", params(("host" = String, Path), OrdersQuery),
+#[utoipa::path(get, path = "/v1/agents/{host}/orders", tag = "agents", params(("host" = String, Path), OrdersQuery, AgentQuery),
     responses((status = OK, body = Object)))]
 async fn orders(
     State(controller): Shared,
     Path(host): Path<HostName>,
     Query(known): Query<OrdersQuery>,
+    Query(AgentQuery { agent }): Query<AgentQuery>,
 ) -> Reply<Orders> {
+    let key = agent.map(AgentKey);
     let deadline = Instant::now() + Duration::from_secs(fastrand::u64(POLL_SECONDS));
     controller.catch_up_together().await?;
     // Orders wait until the host is registered. They also wait for its report, which says
     // which unsettled disks it has.
-    let is_ready = |cluster: &Cluster| {
-        cluster.catalog.hosts.contains_key(&host) && cluster.fleet.has_heard(&host)
+    let is_registered = |cluster: &Cluster| {
+        (cluster.catalog.hosts.get(&host)).is_some_and(|entry| entry.admits(key.as_ref()))
     };
+    let is_ready = |cluster: &Cluster| is_registered(cluster) && cluster.fleet.has_heard(&host);
     let not_reported = || ApiError::unavailable(format!("it waits for a report from {host}"));
-    let is_registered = |cluster: &Cluster| cluster.catalog.hosts.contains_key(&host);
     if !controller.read_briefly(is_registered)
         && !(controller.wait_at_most(deadline - Instant::now(), is_registered)).await
     {

@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::http::HeaderMap;
 use tidewater_api::agent::{
-    CLAIMS_MAX, CasRequest, CasResponse, Grant, LocatedRecord, RegistryMark,
+    AgentKey, CLAIMS_MAX, CasRequest, CasResponse, Grant, LocatedRecord, RegistryMark,
 };
+use tidewater_api::wire::AGENT_HEADER;
 use tidewater_ownership::{Change, DiskName, DiskRecord, HostName, NewcomerStep, Refusal};
 use tidewater_registry::Revision;
 use tokio::time::timeout;
@@ -21,7 +23,7 @@ use crate::cluster::no_such_disk;
 use crate::controller::{CONFLICTS_MAX, Controller};
 use crate::decide::machines::{Takeover, take_over};
 use crate::failure::{ApiError, ApiResult};
-use crate::store::{Generation, NameEntry, RegistryUpdate, Tombstone, Versioned};
+use crate::store::{Generation, HostEntry, NameEntry, RegistryUpdate, Tombstone, Versioned};
 
 /// How long a claim waits for a permit. It is less than the second after which an agent asks
 /// another controller too, which would double the work.
@@ -40,13 +42,14 @@ pub(super) fn routes() -> Routes {
 async fn swap(
     State(controller): Shared,
     Path(host): Path<HostName>,
+    headers: HeaderMap,
     Json(request): Json<CasRequest>,
 ) -> Reply<CasResponse> {
     request
         .change
         .requesting_copy()
         .ok_or_else(|| not_its_own(&host))?;
-    let mut results = swap_each(&controller, &host, &[request]).await?;
+    let mut results = swap_each(&controller, &host, &headers, &[request]).await?;
     results.remove(0).map(Json)
 }
 
@@ -56,6 +59,7 @@ async fn swap(
 async fn claims(
     State(controller): Shared,
     Path(host): Path<HostName>,
+    headers: HeaderMap,
     Json(requests): Json<Vec<CasRequest>>,
 ) -> Reply<Vec<Option<CasResponse>>> {
     // Two claims for one disk would be decided from the same record, and both would win.
@@ -65,7 +69,7 @@ async fn claims(
             "this call takes only claims, for at most {CLAIMS_MAX} different disks"
         )));
     }
-    let results = swap_each(&controller, &host, &requests).await?;
+    let results = swap_each(&controller, &host, &headers, &requests).await?;
     Ok(Json(results.into_iter().map(Result::ok).collect()))
 }
 
@@ -78,6 +82,7 @@ fn is_claim(request: &CasRequest) -> bool {
 async fn swap_each(
     controller: &Controller,
     host: &HostName,
+    headers: &HeaderMap,
     requests: &[CasRequest],
 ) -> ApiResult<Vec<ApiResult<CasResponse>>> {
     let busy = |_| ApiError::unavailable("it is busy with other hosts' claims");
@@ -92,16 +97,24 @@ async fn swap_each(
     let store = &controller.store;
     let disks = Vec::from_iter(requests.iter().map(|request| request.disk));
     let seen = requests.iter().map(|request| request.seen).max();
+    let key = headers.get(AGENT_HEADER);
+    let key = key.map(|key| AgentKey(String::from_utf8_lossy(key.as_bytes()).into()));
     for _ in 0..CONFLICTS_MAX {
-        let ((generation, head), records) = tokio::try_join!(
+        let ((generation, head), records, entry) = tokio::try_join!(
             current_generation(controller),
-            store.get_each::<DiskRecord>(&disks)
+            store.get_each::<DiskRecord>(&disks),
+            store.get::<HostEntry>(host)
         )?;
         controller.expect_run(&generation).await?;
         if let Some(seen) = seen.filter(|seen| *seen > mark(&generation, head)) {
             let why = format!("{host} has seen a later state of it");
             store.begin_generation(seen.generation, &why).await?;
             continue;
+        }
+        if entry.as_ref().is_some_and(|it| !it.admits(key.as_ref())) {
+            return Err(ApiError::superseded(format!(
+                "another agent is registered as {host}"
+            )));
         }
         let mut updates = Vec::new();
         let mut decisions = Vec::new();
@@ -115,7 +128,10 @@ async fn swap_each(
             });
         }
         let revision = match updates.into_iter().reduce(RegistryUpdate::and) {
-            Some(update) => store.commit(update, &format!("host {host}")).await?,
+            Some(update) => {
+                let update = update.expect(host, entry.as_ref());
+                store.commit(update, &format!("host {host}")).await?
+            }
             None => Some(head),
         };
         let Some(revision) = revision else {

@@ -278,6 +278,12 @@ impl Catalog {
         generation.map_or_else(Version::default, |it| it.cluster_version)
     }
 
+    /// The id of the reporting agent's data directory, if the cluster's version lets it be stored.
+    pub(crate) fn directory_to_store(&self, report: &tidewater_api::agent::Report) -> Option<u64> {
+        let agent = (report.agent).filter(|_| self.cluster_version() >= Version::AGENT_IDS);
+        agent.map(|agent| agent.directory)
+    }
+
     /// Whether the stored result of a request may have been lost since its first try, which was
     /// sent when the registry was at `first_mark`. Without that mark, any cold start may have lost it.
     pub(crate) fn may_have_lost_results(&self, first_mark: Option<RegistryMark>) -> bool {

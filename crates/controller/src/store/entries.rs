@@ -11,6 +11,7 @@ use std::ops::Deref;
 use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tidewater_api::agent::AgentKey;
 use tidewater_api::agent::{CopyReport, Registration};
 use tidewater_api::drives::DriveList;
 use tidewater_api::libvirt::Definition;
@@ -274,6 +275,17 @@ pub(crate) struct HostEntry {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub needs_proofs: bool,
+    /// The id of the registered agent's data directory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub directory: Option<u64>,
+}
+
+impl HostEntry {
+    /// Whether a call with this `key` is from the registered agent. An agent of version 8 sends none.
+    pub(crate) fn admits(&self, key: Option<&AgentKey>) -> bool {
+        key.is_none_or(|key| key.is_of(self.directory, &self.registration))
+    }
 }
 
 /// The cap on what a rack's hosts together may send to other racks. A rack without a cap has no

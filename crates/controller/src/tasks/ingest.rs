@@ -58,6 +58,7 @@ fn receive(
     if !wants_every_copy {
         let is_registered = catalog.hosts.get(host).is_some_and(|entry| {
             entry.registration == report.registration
+                && entry.directory == catalog.directory_to_store(&report)
                 && entry.protocol_version == report.protocol_version
         });
         if !is_registered || is_entry_outdated || catalog.waivers.contains_key(host) {

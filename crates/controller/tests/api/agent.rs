@@ -436,6 +436,7 @@ impl State {
             attachments: Default::default(),
             sockets: Default::default(),
             protocol_version: tidewater_version::Version::CURRENT,
+            agent: None,
             changed_since: None,
             registration,
             incarnation,

@@ -36,6 +36,7 @@ mod monitoring;
 mod moves;
 mod namesakes;
 mod protected_vms;
+mod replaced_hosts;
 mod restores;
 mod standbys;
 mod upgrades;

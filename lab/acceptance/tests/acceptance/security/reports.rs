@@ -19,6 +19,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
     Report {
         lag_bounds: Default::default(),
         protocol_version: tidewater_version::Version::CURRENT,
+        agent: None,
         changed_since: None,
         registration: Registration {
             rack: "south".into(),

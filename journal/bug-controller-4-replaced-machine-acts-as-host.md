@@ -1,0 +1,30 @@
+# A machine whose name was given to another went on acting as that host
+
+Date: 2027-01-05. Finding: controller 4. Status: fixed.
+
+## How it showed
+
+A host was cut off, and a new machine was installed under its name. The old one came back, fetched that host's orders, and won an epoch of a new disk
+with an empty image.
+
+## Cause
+
+Only reports checked which agent was asking, and only by its address, which the new machine may share. An agent that had once been accepted only logged a refusal.
+
+## Fix
+
+Each data directory has a random id, which the host's entry stores. Requests for orders and compare-and-swaps name that id and the agent's address, and are refused
+unless the entry has them. A compare-and-swap checks this in its own transaction. An agent whose report is refused for this reason stops, because without orders
+it could go on serving a copy that has been replaced.
+
+An agent with another id takes the name only once the host is down. The exception is one at the same address in the same boot, which proves that the old one has gone.
+
+## Test
+
+`replaced_hosts::a_machine_that_was_replaced_at_its_own_address_cannot_claim_a_disk` in the controller's API tests.
+
+## Cost
+
+A compare-and-swap reads one more entry, in parallel with the others. Reports and hosts' entries gain an optional field, the API the error kind `superseded`, and
+data directories the file `id`. The id is not stored while the cluster has version 8, when only the address is checked. The guests of a replaced machine lose their disks
+when its agent stops. Its files are left as they are.
