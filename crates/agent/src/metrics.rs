@@ -163,7 +163,7 @@ fn guests(host: &Host, report: &Report, scrape: &mut Scrape) {
     let mut of_owners = |name, help, measure: fn(&Volume) -> f64| {
         let values = owners
             .iter()
-            .map(|copy| (&copy.volume.identity().name, measure(&copy.volume)));
+            .map(|copy| (copy.disk_name(), measure(&copy.volume)));
         scrape.counters(name, help, "disk", values);
     };
     of_owners(
@@ -185,7 +185,7 @@ fn guests(host: &Host, report: &Report, scrape: &mut Scrape) {
 }
 
 fn requests(owners: &[Arc<LocalCopy>], scrape: &mut Scrape) {
-    let sample = |copy: &Arc<LocalCopy>| (copy.volume.identity().name.clone(), copy.io_stats());
+    let sample = |copy: &Arc<LocalCopy>| (copy.disk_name(), copy.io_stats());
     let samples = BTreeMap::from_iter(owners.iter().map(sample));
     let series = || {
         samples.iter().flat_map(|(disk, io)| {

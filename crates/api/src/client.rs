@@ -11,7 +11,7 @@ use std::sync::Arc;
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidewater_ownership::{AttachMode, DiskName, HostName, MoveId};
+use tidewater_ownership::{AttachMode, DiskId, DiskName, HostName, MoveId};
 use tidewater_transport::Security;
 
 use crate::agent::{AgentKey, CasRequest, CasResponse, LocatedRecord, Orders, Receipt, Report};
@@ -123,6 +123,23 @@ impl Client {
         let path = format!("/v1/disks/{disk}/location");
         self.call(RetryPolicy::Brief, Method::GET, &path, |request| request)
             .await
+    }
+
+    /// Like [`Client::locate`], for the disk `id`, whatever its name is now. A controller of version 8 goes by
+    /// the `name` that the caller knows, but the result is never another disk's record.
+    pub async fn locate_id(&self, id: DiskId, name: &DiskName) -> ClientResult<LocatedRecord> {
+        let path = format!("/v1/disks/{name}/location");
+        let fill = |request: RequestBuilder| request.query(&[("id", id)]);
+        let located: LocatedRecord = self
+            .call(RetryPolicy::Brief, Method::GET, &path, fill)
+            .await?;
+        if located.record.id != id {
+            return Err(ClientError::Refused {
+                kind: ProblemKind::NotFound,
+                message: format!("{name} is now the name of another disk"),
+            });
+        }
+        Ok(located)
     }
 }
 

@@ -43,12 +43,13 @@ impl CachedRecord {
 }
 
 impl RecordCache {
-    /// Caches the record and wakes the subscribers, unless a newer record is known.
+    /// Caches the record and wakes the subscribers, unless a newer record is known or it is another disk's.
     pub(crate) fn learn(&self, cached_record: CachedRecord) {
         self.newest.send_if_modified(|known| {
-            let is_new = known
-                .as_ref()
-                .is_none_or(|known| cached_record.recency() >= known.recency());
+            let is_new = known.as_ref().is_none_or(|known| {
+                known.record.id == cached_record.record.id
+                    && cached_record.recency() >= known.recency()
+            });
             if is_new {
                 *known = Some(cached_record);
             }

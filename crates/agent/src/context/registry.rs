@@ -58,8 +58,21 @@ impl Context {
             .is_some_and(|at| at.elapsed() < IN_TOUCH_FOR)
     }
 
-    /// Reads a disk's current record from the registry. Any thread may call this.
+    /// Reads the current record of the disk `id`, which was last known as `name`. Any thread may call this.
     pub(crate) async fn locate(
+        self: &Arc<Self>,
+        id: DiskId,
+        name: &DiskName,
+    ) -> Result<CachedRecord, ClientError> {
+        let (context, name) = (Arc::clone(self), name.clone());
+        self.decide(
+            async move { Ok(context.cache_located(context.client.locate_id(id, &name).await?)) },
+        )
+        .await
+    }
+
+    /// Reads the record of whichever disk has this name now. It is only for names that come from outside.
+    pub(crate) async fn locate_name(
         self: &Arc<Self>,
         disk: &DiskName,
     ) -> Result<CachedRecord, ClientError> {

@@ -118,7 +118,9 @@ async fn is_running(copy: &LocalCopy, attachment: &Attachment) -> bool {
     let context = &copy.context;
     let identity = copy.volume.identity();
     if attachment.host == *context.name() {
-        return context.guests.is_running(&identity.name, attachment.number);
+        return context
+            .guests
+            .is_running(&copy.disk_name(), attachment.number);
     }
     let hello = PeerHello {
         disk: identity.disk,

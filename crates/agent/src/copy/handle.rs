@@ -6,13 +6,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidewater_api::ClientError;
 use tidewater_api::IoStats;
 use tidewater_api::agent::Grant;
 use tidewater_device::{Error, Reply, Request};
 use tidewater_mirror::{DriveShare, LaneTable, Mirror, StandbySeed};
 use tidewater_ownership::{
-    BackupId, CopyId, CopyLocation, DiskRecord, Epoch, Event, HandoffAbort, MoveId, MoveStats,
-    Requester,
+    BackupId, CopyId, CopyLocation, DiskName, DiskRecord, Epoch, Event, HandoffAbort, MoveId,
+    MoveStats, Requester,
 };
 use tidewater_volume::{MoveBaseline, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -23,7 +24,7 @@ use super::io_counters::IoCounters;
 use super::limiter::Limiter;
 use super::seed::SeedSlot;
 use super::task::Command;
-use crate::context::{Context, RecordCache};
+use crate::context::{CachedRecord, Context, RecordCache};
 use crate::drives::Drive;
 use crate::peer::handshake::{PeerHello, PeerRequest};
 
@@ -314,6 +315,18 @@ impl LocalCopy {
             copy: to.copy,
             request,
         }
+    }
+
+    /// The disk's name. The copy's own files have the name at its creation, which a restore can change.
+    pub(crate) fn disk_name(&self) -> DiskName {
+        let record = self.record_cache.record();
+        record.map_or_else(|| self.volume.identity().name.clone(), |it| it.name.clone())
+    }
+
+    /// Reads the disk's current record from the registry.
+    pub(super) async fn locate(&self) -> Result<CachedRecord, ClientError> {
+        let id = self.volume.identity().disk;
+        self.context.locate(id, &self.disk_name()).await
     }
 
     pub(super) fn span(&self) -> tracing::Span {

@@ -240,7 +240,7 @@ fn command_failed(error: CommandError) -> HandoffAbort {
 
 /// Checks that a controller can be reached, and has the destination get ready for the cutover.
 async fn prepare(copy: &LocalCopy, attempt: Attempt) -> Result<(), HandoffAbort> {
-    let located = copy.context.locate(&copy.volume.identity().name).await;
+    let located = copy.locate().await;
     copy.record_cache
         .learn(located.map_err(|error| HandoffAbort::NoController(error.to_string()))?);
     let mirror = outgoing_move(copy, attempt)?.mirror;

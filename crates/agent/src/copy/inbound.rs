@@ -258,7 +258,7 @@ impl Receiver {
 impl HandoffTarget for Receiver {
     async fn prepare(&self, from: Epoch) -> io::Result<()> {
         crash::point("destination-before-prepare");
-        let located = self.0.context.locate(&self.0.volume.identity().name).await;
+        let located = self.0.locate().await;
         let cached_record = located.map_err(CopyError::NoController)?;
         let is_current = cached_record.record.epoch == from;
         let record = Arc::clone(&cached_record.record);

@@ -110,7 +110,7 @@ async fn check_controller(copy: &LocalCopy) -> EnrollmentEvent {
         tracing::debug!("the lost standby is kept while guests wait for this copy's device");
         return EnrollmentEvent::Failed;
     }
-    match copy.context.locate(&copy.volume.identity().name).await {
+    match copy.locate().await {
         Ok(cached_record) => {
             copy.record_cache.learn(cached_record);
             EnrollmentEvent::Finished

@@ -105,8 +105,8 @@ pub(crate) async fn lend_template(
 async fn until_unwanted(context: &Arc<Context>, new: &DiskRecord) {
     loop {
         sleep(WANTED_CHECK_INTERVAL).await;
-        match context.locate(&new.name).await {
-            Ok(now) if now.record.id != new.id || now.record.epoch > Epoch::UNINITIALIZED => return,
+        match context.locate(new.id, &new.name).await {
+            Ok(now) if now.record.epoch > Epoch::UNINITIALIZED => return,
             Err(error) if error.is_not_found() => return,
             _ => {}
         }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
-use tidewater_ownership::{ConnectionNumber, ConnectionOrder, DiskName, Requester};
+use tidewater_ownership::{ConnectionNumber, ConnectionOrder, DiskId, Requester};
 use tidewater_transport::LivenessProbe;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -25,7 +25,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The groups of connections through which guests' requests reach this agent.
 #[derive(Debug, Default)]
 pub(crate) struct Connections {
-    groups: Mutex<HashMap<(DiskName, Requester), Weak<Group>>>,
+    groups: Mutex<HashMap<(DiskId, Requester), Weak<Group>>>,
     /// The last number that was given to a connection or to a session. It is shared by all groups,
     /// so that a group which is forgotten and made again goes on with higher numbers.
     last_number: Arc<AtomicU64>,
@@ -59,8 +59,8 @@ fn next(last_number: &AtomicU64) -> u64 {
 }
 
 impl Connections {
-    pub(super) fn group(&self, disk: &DiskName, requester: Requester) -> Arc<Group> {
-        let key = (disk.clone(), requester);
+    pub(super) fn group(&self, disk: DiskId, requester: Requester) -> Arc<Group> {
+        let key = (disk, requester);
         let mut groups = self.groups.lock();
         groups.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             let group = Arc::new(Group {
@@ -77,7 +77,7 @@ impl Connections {
 
     /// Adds a connection that uses `device` on behalf of `requester`. The caller must see a sign
     /// of life before any write, which an NBD client gives by waiting for its handshake's answer.
-    pub(crate) fn add<D>(&self, disk: &DiskName, requester: Requester, device: D) -> Ordered<D> {
+    pub(crate) fn add<D>(&self, disk: DiskId, requester: Requester, device: D) -> Ordered<D> {
         let number = ConnectionNumber(next(&self.last_number));
         Ordered {
             device,

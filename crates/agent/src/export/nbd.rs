@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 use tidewater_nbd::{Peer, Refusal};
 use tidewater_ownership::{
-    AttachmentNumber, BackupId, DiskName, DiskRecord, Requester, Role, WriteSession,
+    AttachmentNumber, BackupId, DiskId, DiskName, DiskRecord, Requester, Role, WriteSession,
 };
 use tokio::time::timeout;
 
@@ -109,13 +109,19 @@ impl tidewater_nbd::Exports for Exports {
             Kind::Follow(proxy) => proxy.requester(),
             Kind::Own(_) | Kind::Snapshot(_) | Kind::Backup(_) => Requester::Plain,
         };
+        let disk = match &kind {
+            Kind::Follow(proxy) => proxy.record().id,
+            Kind::Own(own) => own.disk(),
+            // These are never written, so their order does not matter.
+            Kind::Snapshot(_) | Kind::Backup(_) => DiskId::nil(),
+        };
         let export = Export {
             kind,
             thread_group,
             guest: self.0.context.guests.add(&name),
             _counted: self.0.count_guest(&name),
         };
-        Ok(self.0.connections.add(&name, requester, export))
+        Ok(self.0.connections.add(disk, requester, export))
     }
 
     fn dirty_bitmap(&self, export: &str, peer: &Peer) -> Option<String> {
@@ -137,7 +143,9 @@ impl tidewater_nbd::Exports for Exports {
 
 impl Exports {
     pub(super) fn find(&self, name: &DiskName) -> Option<(Arc<Disk>, Arc<DiskRecord>)> {
-        self.0.records().find(|(_, record)| record.name == *name)
+        // A disk that has been deleted stays known until its copies have gone.
+        let named = self.0.records().filter(|(_, record)| record.name == *name);
+        named.min_by_key(|(disk, _)| disk.deleted.is_cancelled())
     }
 
     /// Returns a backup that one of this host's copies of the disk exports, with its group of threads.
@@ -269,7 +277,7 @@ impl Exports {
         {
             return Ok((cached_record, true));
         }
-        match self.0.context.locate(name).await {
+        match self.0.context.locate_name(name).await {
             Ok(cached_record) => Ok((cached_record, true)),
             Err(error) if error.is_not_found() => Err(Refusal::NotFound(error.to_string())),
             Err(error) => cached_record

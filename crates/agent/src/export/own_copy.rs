@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_device::{BlockDevice, Error, Reply, Request};
+use tidewater_ownership::DiskId;
 use tidewater_ownership::Requester;
 use tokio_util::sync::CancellationToken;
 
@@ -18,6 +19,10 @@ pub(crate) struct OwnCopy {
 }
 
 impl OwnCopy {
+    pub(super) fn disk(&self) -> DiskId {
+        self.copy.volume.identity().disk
+    }
+
     pub(crate) fn new(copy: Arc<LocalCopy>, requester: Requester) -> Self {
         Self {
             copy,

@@ -113,7 +113,7 @@ impl OwnerProxy {
     pub(super) fn new(host: &Arc<Host>, cached_record: CachedRecord, requester: Requester) -> Self {
         let size_bytes = cached_record.record.size_bytes;
         let write_session = cached_record.record.write_session();
-        let group = (host.connections).group(&cached_record.record.name, requester);
+        let group = (host.connections).group(cached_record.record.id, requester);
         let record_cache = RecordCache::default();
         record_cache.learn(cached_record);
         Self {
@@ -195,10 +195,8 @@ impl OwnerProxy {
     /// has been deleted.
     async fn refresh(&self) -> Result<(), Error> {
         let record = self.record();
-        match self.host.context.locate(&record.name).await {
-            Ok(cached_record) if cached_record.record.id == record.id => {
-                self.record_cache.learn(cached_record)
-            }
+        match self.host.context.locate(record.id, &record.name).await {
+            Ok(cached_record) => self.record_cache.learn(cached_record),
             Err(error) if !error.is_not_found() => {}
             _ => return Err(must_disconnect("the disk has been deleted")),
         }

@@ -287,7 +287,7 @@ impl tidewater_vhost::Disk for Hypervisor {
             .disk
             .host
             .connections
-            .add(&self.disk.record().name, requester, proxy);
+            .add(self.disk.record().id, requester, proxy);
         device.set_socket(Arc::clone(&self.socket));
         // The guest's requests were queued before this connection got its number.
         if check_open(self.socket.as_fd()).is_err() {

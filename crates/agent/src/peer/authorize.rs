@@ -204,7 +204,7 @@ impl PeerAuthorizer {
         template: DiskId,
         peer: Option<&Identity>,
     ) -> Result<Arc<DiskRecord>, PeerResponse> {
-        let located = self.host.context.locate(name).await;
+        let located = self.host.context.locate_name(name).await;
         let new = (located.map_err(|error| PeerResponse::Refused(error.to_string()))?).record;
         let is_requested = new.is_being_filled()
             && matches!(new.origin, Origin::Template { disk, .. } if disk == template)
@@ -360,8 +360,7 @@ impl PeerAuthorizer {
         };
         let record = known()?;
         if !suffices(&record)
-            && let Ok(cached_record) = self.host.context.locate(&record.name).await
-            && cached_record.record.id == record.id
+            && let Ok(cached_record) = self.host.context.locate(record.id, &record.name).await
         {
             disk.record_cache.learn(cached_record);
         }

@@ -87,8 +87,9 @@ impl Sessions {
         };
         let drive = copy.drive.device;
         let requester = open.session.requester;
+        let disk = copy.volume.identity().disk;
         let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
-        let device = connections.add(&open.disk, requester, device);
+        let device = connections.add(disk, requester, device);
         threads::FORWARDED
             .serve(drive, connection, async move |mut connection| {
                 device.set_socket(connection.as_fd().try_clone_to_owned()?.into());
@@ -104,7 +105,7 @@ impl Sessions {
         let ended = CancellationToken::new();
         let open = Arc::new(OpenSession {
             session,
-            disk: copy.volume.identity().name.clone(),
+            disk: copy.disk_name(),
             copy: copy.id(),
             stop: CancellationToken::new(),
             _ends_when_dropped: ended.clone().drop_guard(),

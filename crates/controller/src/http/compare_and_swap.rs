@@ -6,13 +6,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
+use serde::Deserialize;
 use tidewater_api::agent::{
     AgentKey, CLAIMS_MAX, CasRequest, CasResponse, Grant, LocatedRecord, RegistryMark,
 };
 use tidewater_api::wire::AGENT_HEADER;
-use tidewater_ownership::{Change, DiskName, DiskRecord, HostName, NewcomerStep, Refusal};
+use tidewater_ownership::{Change, DiskId, DiskName, DiskRecord, HostName, NewcomerStep, Refusal};
 use tidewater_registry::Revision;
 use tokio::time::timeout;
 use utoipa_axum::routes;
@@ -273,17 +274,28 @@ fn mark(generation: &Generation, at: Revision) -> RegistryMark {
     }
 }
 
+#[derive(Deserialize, utoipa::IntoParams)]
+struct LocationQuery {
+    /// The disk's id. If it is given, the name in the path does not matter.
+    #[param(value_type = Option<String>)]
+    id: Option<DiskId>,
+}
+
 /// A disk's record as it is now, and the addresses of the hosts in it.
-#[utoipa::path(get, path = "/v1/disks/{disk}/location", tag = "agents", params(("disk" = String, Path)),
+#[utoipa::path(get, path = "/v1/disks/{disk}/location", tag = "agents", params(("disk" = String, Path), LocationQuery),
     responses((status = OK, body = Object)))]
-async fn locate(State(controller): Shared, Path(disk): Path<DiskName>) -> Reply<LocatedRecord> {
+async fn locate(
+    State(controller): Shared,
+    Path(disk): Path<DiskName>,
+    Query(query): Query<LocationQuery>,
+) -> Reply<LocatedRecord> {
     let store = &controller.store;
     let ((generation, head), name) = tokio::try_join!(
         current_generation(&controller),
         store.get::<NameEntry>(&disk)
     )?;
-    let record = match name {
-        Some(name) => store.get::<DiskRecord>(&name.0).await?,
+    let record = match query.id.or(name.map(|name| name.0)) {
+        Some(id) => store.get::<DiskRecord>(&id).await?,
         None => None,
     };
     controller.expect_run(&generation).await?;

@@ -164,5 +164,5 @@ async fn expect_serving(
 }
 
 fn not_serving(copy: &LocalCopy) -> BackupError {
-    BackupError::NotServing(copy.volume.identity().name.clone())
+    BackupError::NotServing(copy.disk_name())
 }

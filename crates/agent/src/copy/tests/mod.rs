@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use tidewater_device::{Error, Request};
-use tidewater_ownership::Change;
+use tidewater_ownership::{Change, DiskId};
 use tidewater_volume::WriteOp;
 
 use self::cluster::{Cluster, MOVE, Node, until};
@@ -45,6 +45,22 @@ async fn a_handoff_passes_on_a_write_that_was_never_flushed() {
     until("birch serves", || cluster.birch.is_serving()).await;
     assert_eq!(cluster.birch.read().await, 7);
     assert!(matches!(cluster.ash.write(8).await, Err(Error::NotOwner)));
+}
+
+#[tokio::test]
+async fn a_disk_whose_name_another_has_taken_is_moved_all_the_same() {
+    let cluster = Cluster::start().await;
+    let mut namesake = cluster.registry.record();
+    namesake.id = DiskId::max();
+    namesake.epoch = namesake.epoch.next().next();
+    *cluster.registry.namesake.lock() = Some(namesake);
+    cluster.hold_move(&cluster.birch).await;
+    cluster.ash.write(7).await.unwrap();
+
+    cluster.registry.order(&Change::ReleaseHold(MOVE));
+
+    until("birch serves", || cluster.birch.is_serving()).await;
+    assert_eq!(cluster.birch.read().await, 7);
 }
 
 #[tokio::test]

@@ -12,6 +12,8 @@ use tokio::sync::watch;
 
 /// The disk's record, and the hosts' addresses. It makes no decisions of its own.
 pub(super) struct Registry {
+    /// Another disk, which has taken the name of the one in `record`.
+    pub namesake: Mutex<Option<DiskRecord>>,
     pub record: watch::Sender<DiskRecord>,
     pub peers: Mutex<BTreeMap<HostName, String>>,
     pub address: String,
@@ -23,6 +25,7 @@ impl Registry {
         let registry = Arc::new(Self {
             record: watch::Sender::new(record),
             peers: Mutex::default(),
+            namesake: Mutex::default(),
             address: listener.local_addr().unwrap().to_string(),
         });
         let serving = Arc::clone(&registry);
@@ -79,7 +82,9 @@ impl Registry {
         let mut connection = BufReader::new(connection);
         let mut request = Vec::new();
         let mut line = String::new();
+        let mut is_by_id = false;
         while connection.read_line(&mut line).await? > "\r\n".len() {
+            is_by_id |= line.contains("?id=");
             if let Some(length) = line.trim().strip_prefix("content-length: ") {
                 request.resize(length.parse().unwrap(), 0);
             }
@@ -87,7 +92,11 @@ impl Registry {
         }
         connection.read_exact(&mut request).await?;
         let body = if request.is_empty() {
-            serde_json::to_string(&self.locate())?
+            let mut located = self.locate();
+            if !is_by_id && let Some(namesake) = self.namesake.lock().clone() {
+                located.record = namesake;
+            }
+            serde_json::to_string(&located)?
         } else {
             let request: CasRequest = serde_json::from_slice(&request)?;
             let won = self.compare_and_swap(&request.change);

@@ -63,7 +63,7 @@ impl Disk {
         name: DiskName,
         find: &Finder,
     ) -> Result<Stored, StoreError> {
-        let located = self.context.locate(&name).await.ok();
+        let located = self.context.locate(disk, &name).await.ok();
         // Blocks can be shared only within one file system.
         let local = located.and_then(|template| find(template.record.owner.copy));
         let beside = local.as_ref().map(|copy| (&copy.drive, 0));
@@ -112,8 +112,8 @@ impl Template {
 
     /// Has the template's present owner take an instant, for the disk of `new`.
     async fn freeze(&self, new: &DiskRecord) -> Result<Frozen, FillError> {
-        let owner = match self.context.locate(&self.name).await {
-            Ok(located) if located.record.id == self.disk => located.record.owner.clone(),
+        let owner = match self.context.locate(self.disk, &self.name).await {
+            Ok(located) => located.record.owner.clone(),
             Err(error) if !error.is_not_found() => return Err(unreadable(error)),
             _ => return Err(FillError::TemplateDeleted(self.name.clone())),
         };
