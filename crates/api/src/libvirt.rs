@@ -58,9 +58,11 @@ pub struct Domain {
     pub disks: Vec<DiskName>,
     /// The domain's UUID.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub uuid: Option<String>,
     /// Whether libvirt has yet to show the domain's definition, so that its memory and disks are unknown.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub is_unread: bool,
 }
 
@@ -135,6 +137,7 @@ pub struct Orders {
     pub residents: BTreeMap<String, Resident>,
     /// How to recognise the domain of each VM that concerns this host. The service leaves namesakes alone.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub identities: BTreeMap<String, Identity>,
 }
 
@@ -304,5 +307,6 @@ pub struct Admission {
     pub is_migration: bool,
     /// The domain's UUID.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub uuid: Option<String>,
 }

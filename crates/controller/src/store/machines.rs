@@ -40,8 +40,10 @@ pub(crate) struct VmEntry {
     pub adoption: Option<Adoption>,
     /// The domain's UUID, and the disks that it was last seen to use. They tell it from its namesakes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub uuid: Option<String>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
     pub disks: BTreeSet<DiskId>,
     /// A disk that the definition names, but that lacks the guest's latest writes. Those are in other
     /// storage on `host`, so the machine must not be started anywhere else.
