@@ -614,3 +614,11 @@ fn a_move_is_no_obstacle_only_until_it_is_activated() {
         assert_eq!(refusal(&activated, &change), Refusal::Moving(FIRST));
     }
 }
+
+#[test]
+fn a_copy_that_is_in_use_is_not_discarded_although_it_is_also_listed_as_retired() {
+    let mut record = after(&[start_move(FIRST, BIRCH), commit(BIRCH, 1)]);
+    record.retired[0].location = location(BIRCH);
+    let discard = Change::Discard { copy: BIRCH };
+    assert_eq!(refusal(&record, &discard), Refusal::Copy(BIRCH));
+}

@@ -514,3 +514,18 @@ fn a_stranger_cannot_have_the_move_of_a_sound_owner_forgotten() {
     let settled = settle(&settled, COLD + 1, &answers, Answered).record;
     assert_eq!(settled.unwrap().moving, record.moving);
 }
+
+#[test]
+fn a_queued_move_does_not_go_to_a_copy_that_a_roll_call_has_retired() {
+    let queued = tidewater_ownership::Move {
+        admitted: false,
+        ..common::job(FIRST, BIRCH)
+    };
+    let record = record_after(&[Change::StartMove(queued)]);
+    let answers = [owner(ASH, at(1, 5)), replica(BIRCH, at(0, 0))];
+    let settled = settle(&record, COLD, &answers, Answered).record.unwrap();
+    assert_eq!(settled.role(BIRCH), Some(Role::Retired));
+    let destination = settled.moving.unwrap().to;
+    assert_eq!(destination.host, host(BIRCH));
+    assert_ne!(destination.copy, BIRCH);
+}

@@ -118,7 +118,10 @@ impl Disk {
     pub(crate) fn roles(&self, record: &DiskRecord) -> Vec<(CopyId, Role)> {
         let here = record
             .copies()
-            .filter(|(location, _)| location.host == *self.context.name());
+            .filter(|(location, _)| location.host == *self.context.name())
+            .filter(|(location, role)| {
+                *role != Role::Discarded || !record.is_in_use(location.copy)
+            });
         let is_spared = |id| {
             self.copy(id).is_some_and(|copy| {
                 let furthest = copy.volume.highest_known_position();

@@ -323,6 +323,15 @@ impl DiskRecord {
             .map(|(_, role)| role)
     }
 
+    /// Returns whether `copy` has a role other than a retired one, or is the destination of a queued
+    /// move. Such a copy must never be deleted.
+    pub fn is_in_use(&self, copy: CopyId) -> bool {
+        matches!(
+            self.role(copy),
+            Some(Role::Owner | Role::Incoming | Role::Standby)
+        ) || self.moving.as_ref().is_some_and(|job| job.to.copy == copy)
+    }
+
     /// Returns the retired copies whose change records the owner should keep.
     pub fn tracked_retired_copies(&self) -> impl Iterator<Item = CopyId> {
         let tracked = |retired: &&Retired| retired.is_tracked && retired.is_expendable();

@@ -34,6 +34,12 @@ impl DiskRecord {
             self.forget_move(call);
         }
         let role = self.role(location.copy);
+        if let Some(job) =
+            (self.moving.as_mut()).filter(|job| job.to == *location && role.is_none())
+        {
+            // The record has forgotten that this move was admitted. Its old destination is about to be retired.
+            job.to.copy = (call.new_copy_id)();
+        }
         if let Some(reason) = self.why_keep(answer, left) {
             self.keep_copy(location, won.max(answer.furthest.epoch), reason, call);
         } else if role.is_none() {

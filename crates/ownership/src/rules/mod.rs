@@ -38,6 +38,8 @@ impl DiskRecord {
         require(!self.deleted || concerns_retired_copy, Refusal::Deleted)?;
         let mut record = self.clone();
         record.version += 1;
+        // An older build could store such a record. The live role is the one that counts.
+        (record.retired).retain(|retired| !self.is_in_use(retired.location.copy));
         let ended = record.change(change, now)?;
         let ended = ended.or_else(|| record.fail_move_to_differing_copy(now));
         assert!(
@@ -57,6 +59,10 @@ impl DiskRecord {
         record.discard_pointless_rebuild(now);
         record.keep_differing_copies();
         record.dismiss_needless_standbys(&self.owner);
+        let mut retired = record.retired.iter().map(|retired| retired.location.copy);
+        if let Some(copy) = retired.find(|copy| record.is_in_use(*copy)) {
+            return Err(Refusal::Copy(copy));
+        }
         Ok(Applied { record, ended })
     }
 

@@ -1,0 +1,25 @@
+# After a restore, the owner could also be listed as abandoned, and was deleted
+
+Date: 2027-01-05. Finding: ownership 1. Status: fixed.
+
+## How it showed
+
+The registry was restored to when a move was queued, although its destination had been made since. The move completed. When the abandoned entry expired, the host deleted the owner's image.
+
+## Cause
+
+A queued move gives its destination no role, so the roll call retired a copy that the move still named. Nothing checked that a copy is listed once.
+
+## Fix
+
+The roll call gives such a move a new destination on the same host. Every change of a record is refused if it would leave a copy both in use and retired, and
+a record that is like that already loses the retired entry at its next change. An agent never deletes a copy that is in use.
+
+## Test
+
+`a_queued_move_does_not_go_to_a_copy_that_a_roll_call_has_retired` in `ownership/tests/roll_call.rs`, and
+`a_copy_that_is_in_use_is_not_discarded_although_it_is_also_listed_as_retired` in `record.rs`.
+
+## Cost
+
+None.
