@@ -24,7 +24,7 @@ pub(crate) fn may_lack_owner(cluster: &Cluster, record: &DiskRecord) -> bool {
 }
 
 /// The changes that keep each replica which `after` no longer has, if that replica may hold flushed
-/// writes which the owner has lost. A standby that is in sync makes the other replicas expendable,
+/// writes that no owner can serve. A standby that is in sync makes the other replicas expendable,
 /// and whoever deletes a disk gives up its standby too.
 pub(super) fn keep_dropped_replicas(
     cluster: &Cluster,
@@ -40,8 +40,15 @@ pub(super) fn keep_dropped_replicas(
         }
     };
     let may_hold_data = |copy: &CopyReport| copy.allocated_bytes > 0 || copy.is_unreadable;
+    // A standby is a whole copy, and may be the last one even if the owner is only out of reach.
+    let may_be_last = |replica: &CopyLocation| {
+        after.standby.is_none()
+            && !after.deleted
+            && before.standby_locations().any(|at| at == replica)
+            && may_lack_owner(cluster, before)
+    };
     let dropped = before.replicas().filter(|replica| {
-        cluster.may_have_lost_writes(before)
+        (cluster.may_have_lost_writes(before) || may_be_last(replica))
             && is_needed(replica)
             && after.replicas().all(|remaining| remaining != *replica)
             && after.keep_reason(replica.copy).is_none()

@@ -28,6 +28,7 @@ on_both_registries! {
     a_standby_that_goes_with_its_host_raises_an_alert_until_an_operator_acts,
     a_copy_that_was_kept_before_the_registry_was_lost_is_no_lost_standby,
     a_standby_in_its_owners_rack_raises_an_alert,
+    a_standby_that_is_removed_just_after_its_owner_has_died_is_kept,
 }
 
 async fn a_standby_goes_to_another_rack_and_exchanges_roles_on_promotion(cluster: Cluster) {
@@ -536,4 +537,15 @@ async fn a_standby_in_its_owners_rack_raises_an_alert(cluster: Cluster) {
             .disk,
         Some(name("db"))
     );
+}
+
+async fn a_standby_that_is_removed_just_after_its_owner_has_died_is_kept(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    let standby = cluster.record("db").await.standby.unwrap().location;
+    cluster.agent("ash").stop().await;
+    cluster.client.remove_standby(&name("db")).await.unwrap();
+    let record = cluster.record("db").await;
+    assert_eq!(record.standby, None);
+    assert!(record.keep_reason(standby.copy).is_some(), "{record:?}");
 }
