@@ -48,7 +48,12 @@ pub(super) async fn recover_vm(
         let (record, standby) = choose_standby(cluster, &vm)?;
         let age_seconds = assess::measured_lag(cluster, record, standby);
         let taken_at = assess::point_taken_at(cluster, standby);
-        let copies = assess::standbys_on(cluster, record, &standby.host);
+        let copies = assess::standbys_on(cluster, record, &standby.host).or_else(|| {
+            // A disk that has joined the VM may have no standby there yet.
+            let there = assess::unit(cluster, record).flat_map(|it| it.standby_locations());
+            let there = there.filter(|at| at.host == standby.host);
+            (request.partial).then(|| there.map(|at| at.copy).collect())
+        });
         let copies = copies.ok_or_else(|| refusal(&vm, "its standbys are not all on one host"))?;
         Ok((standby.host.clone(), copies, age_seconds, taken_at))
     });
@@ -104,7 +109,11 @@ fn choose_standby<'a>(
         .filter(|record| !record.protected_with.is_empty());
     let standbys =
         members.filter_map(|record| Some((&record.value, &record.standby.as_ref()?.location)));
-    let best = standbys.min_by_key(|(record, at)| assess::lacks_common_point(cluster, record, at));
+    let best = standbys.min_by_key(|(record, at)| {
+        let has_point =
+            (cluster.copy_report(at)).is_some_and(|it| it.common_point_taken_at.is_some());
+        (assess::lacks_common_point(cluster, record, at), !has_point)
+    });
     let (record, standby) =
         best.ok_or_else(|| refusal(vm, "it has no standbys from `tidewater vm protect`"))?;
     decide::expect_up(cluster, &standby.host)?;
