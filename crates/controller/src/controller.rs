@@ -131,6 +131,8 @@ pub(crate) struct Caller {
     pub first_mark: Option<RegistryMark>,
     /// Where the registry stood when this attempt first made a change, or found an earlier result.
     pub decided_at: Arc<OnceLock<RegistryMark>>,
+    /// Set once this attempt has stored a result under the request's id, or has found one.
+    pub has_result: Arc<OnceLock<()>>,
     /// The certificate that the request was made with. There is none without TLS.
     pub certificate: Option<Identity>,
 }
@@ -141,6 +143,7 @@ impl Caller {
     pub(crate) fn without_request(&self) -> Self {
         Self {
             request: None,
+            has_result: Arc::default(),
             ..self.clone()
         }
     }
@@ -284,6 +287,7 @@ impl Controller {
                     .and_then(|id| cluster.catalog.requests.get(&id))
                 {
                     caller.decided_at.get_or_init(|| mark);
+                    caller.has_result.get_or_init(|| ());
                     return serde_json::from_value(earlier.result.clone().map_err(ApiError)?)
                         .map_err(|_| {
                             ApiError::invalid("this request id was used for another request")
@@ -325,6 +329,7 @@ impl Controller {
             }
             if let Some(revision) = self.store.commit(update, &caller.name).await? {
                 caller.decided_at.get_or_init(|| mark);
+                caller.has_result.get_or_init(|| ());
                 self.reach(revision).await?;
                 return outcome;
             }

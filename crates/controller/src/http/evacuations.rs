@@ -226,11 +226,10 @@ async fn return_evacuation(
     controller.await_hosts().await;
     // The hosts are opened first, so that a request which is cut short is completed by its retry.
     let uncordons = controller.read_current(|cluster| {
-        let entry = cluster.evacuation_entry(&id)?;
-        Ok(match decide::existing_return(cluster, entry)? {
-            Some(_) => Vec::new(),
-            None => decide::uncordons(cluster, entry),
-        })
+        // Any refusal is left to the decision, which knows what to do about a repeated request.
+        let entry = cluster.evacuation_entry(&id).ok();
+        let due = entry.filter(|it| matches!(decide::existing_return(cluster, it), Ok(None)));
+        Ok(due.map_or_else(Vec::new, |entry| decide::uncordons(cluster, entry)))
     });
     controller
         .commit_all(uncordons.await?, &caller.name)

@@ -125,7 +125,11 @@ pub(super) async fn admit(
     let is_retried_change = caller.is_retry && is_change;
     let first_mark = caller.first_mark;
     let decided_at = caller.decided_at.clone();
-    parts.extensions.insert(caller);
+    // An earlier try may arrive after a later one was refused, and must then do nothing at all.
+    if is_change && let Some(refusal) = stored_refusal(&controller, &caller) {
+        return Err(refusal);
+    }
+    parts.extensions.insert(caller.clone());
     // A leader's soft state is dropped when its term ends. A response is therefore valid only if
     // the term outlasts the handler.
     let leads = route != RouteTo::Here && *leader.borrow_and_update() == Leader::This;
@@ -160,7 +164,38 @@ pub(super) async fn admit(
              whether an earlier try took effect",
         ));
     }
+    if is_retried_change && response.status().is_client_error() && caller.has_result.get().is_none()
+    {
+        return Err(store_refusal(&controller, &caller, response).await);
+    }
     as_problem(response).await
+}
+
+/// Returns the refusal that another try of the caller's request has stored, if there is one.
+fn stored_refusal(controller: &Controller, caller: &Caller) -> Option<ApiError> {
+    controller.read_briefly(|cluster| {
+        let earlier = cluster.catalog.requests.get(&caller.request?)?;
+        earlier.result.as_ref().err().cloned().map(ApiError)
+    })
+}
+
+/// Stores the refusal of a retry that its handler has not stored, so that no earlier try can take effect
+/// afterwards. Returns the error for the caller, which is no refusal if an earlier try has taken effect.
+async fn store_refusal(controller: &Controller, caller: &Caller, response: Response) -> ApiError {
+    let refusal = match as_problem(response).await {
+        Err(refusal) => refusal,
+        Ok(response) => {
+            let body = to_bytes(response.into_body(), BODY_BYTES_MAX).await;
+            let problem = serde_json::from_slice(&body.unwrap_or_default());
+            problem.map_or_else(ApiError::unavailable, ApiError)
+        }
+    };
+    let stored = controller.decide::<serde_json::Value>(caller, |_| Err(refusal.clone()));
+    stored.await.err().unwrap_or_else(|| {
+        ApiError::unavailable(format!(
+            "an earlier try has taken effect, and its answer cannot be given again, because {refusal}"
+        ))
+    })
 }
 
 /// Returns once the registry is found to be unavailable. A change such as `disk create` waits for
@@ -290,6 +325,7 @@ fn authorize(parts: &Parts) -> ApiResult<Caller> {
         is_idempotent: access::is_idempotent(method, path),
         first_mark,
         decided_at: Default::default(),
+        has_result: Default::default(),
         certificate,
     })
 }

@@ -21,6 +21,8 @@ on_both_registries! {
     a_repeated_detach_is_not_refused_because_a_guest_has_come_since,
     a_replaced_registry_repeats_a_retried_change_only_if_it_is_idempotent,
     a_change_is_not_refused_because_the_registry_forgets_it_before_the_response,
+    a_repeated_deletion_is_not_refused_because_it_has_taken_effect,
+    a_deletion_whose_retry_was_refused_does_not_happen_later,
 }
 
 async fn a_client_gets_past_dead_and_paused_controllers(mut cluster: Cluster) {
@@ -262,4 +264,26 @@ async fn relay(
         controller.write_all(&request).await?;
         client.write_all(&response).await?;
     }
+}
+
+async fn a_repeated_deletion_is_not_refused_because_it_has_taken_effect(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.stop_until_down("birch").await;
+    for path in ["/v1/disks/db", "/v1/hosts/birch"] {
+        let first = cluster.request(Method::DELETE, path);
+        let first = first.header(REQUEST_ID_HEADER, uuid::Uuid::new_v4().to_string());
+        let retry = first.try_clone().unwrap().header(RETRY_HEADER, "1");
+        assert_eq!(first.send().await.unwrap().status(), StatusCode::OK);
+        assert_eq!(retry.send().await.unwrap().status(), StatusCode::OK);
+    }
+}
+
+async fn a_deletion_whose_retry_was_refused_does_not_happen_later(cluster: Cluster) {
+    let first = cluster.request(Method::DELETE, "/v1/disks/db");
+    let first = first.header(REQUEST_ID_HEADER, uuid::Uuid::new_v4().to_string());
+    let retry = first.try_clone().unwrap().header(RETRY_HEADER, "1");
+    assert_eq!(retry.send().await.unwrap().status(), StatusCode::NOT_FOUND);
+    cluster.create("db", "ash").await;
+    assert_eq!(first.send().await.unwrap().status(), StatusCode::NOT_FOUND);
+    cluster.client.disk(&name("db")).await.unwrap();
 }

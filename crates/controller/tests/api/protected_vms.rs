@@ -10,6 +10,7 @@ on_both_registries! {
     standbys_that_have_lost_their_common_point_have_an_unknown_lag_under_any_leader,
     standbys_are_replaced_only_once_the_new_host_reports_a_common_point,
     a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_move,
+    a_repeated_recovery_names_the_point_of_its_disks,
 }
 
 const DISKS: [&str; 2] = ["web-data", "web-log"];
@@ -122,4 +123,34 @@ async fn a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_m
     cluster.agents["beech"].script(with_common_point);
     let has_arrived = |standby: &Standby| standby.host.as_str() == "beech";
     cluster.standby_until(DISKS[0], has_arrived).await;
+}
+
+async fn a_repeated_recovery_names_the_point_of_its_disks(cluster: Cluster) {
+    let point_at = |millis: u64| {
+        cluster.agents["birch"].script(move |report| {
+            for copy in &mut report.copies {
+                copy.point_taken_at = copy.point_taken_at.and(Some(millis));
+                copy.error = copy.point_taken_at.map(|at| at.to_string());
+            }
+        });
+        let error = Some(millis.to_string());
+        cluster.standby_until(DISKS[0], move |standby| standby.error == error)
+    };
+    cluster.create_for(Some("web"), DISKS[0], "ash").await;
+    protect(&cluster, "birch").await;
+    let request = RecoverVm {
+        new_name: name("new"),
+        partial: false,
+    };
+    let first = cluster.request(reqwest::Method::POST, "/v1/vms/web/recover");
+    let first = first.header(wire::REQUEST_ID_HEADER, uuid::Uuid::new_v4().to_string());
+    let first = first.json(&request);
+    let retry = first.try_clone().unwrap().header(wire::RETRY_HEADER, "1");
+    let mut points = Vec::new();
+    for (millis, request) in [(1000, first), (2000, retry)] {
+        point_at(millis).await;
+        let vm: Vm = request.send().await.unwrap().json().await.unwrap();
+        points.push(vm.recovered_from.unwrap().point_taken_at.unwrap());
+    }
+    assert_eq!(points[0], points[1]);
 }

@@ -96,10 +96,13 @@ async fn delete_disk(
     Query(DeleteOptions { force }): Query<DeleteOptions>,
 ) -> Reply<Disk> {
     controller.await_hosts().await;
-    if !force {
-        await_guest_counts(&controller, &disk).await?;
-    }
+    // Any refusal is left to the decision, which knows what to do about a repeated request.
+    let counted = match force {
+        true => Ok(()),
+        false => await_guest_counts(&controller, &disk).await,
+    };
     let decision = controller.decide(&caller, |cluster| {
+        counted.clone()?;
         let record = cluster.record(&disk)?;
         decide::machines::expect_not_being_adopted(cluster, record)?;
         if !force {

@@ -57,32 +57,39 @@ pub(super) async fn recover_vm(
         let copies = copies.ok_or_else(|| refusal(&vm, "its standbys are not all on one host"))?;
         Ok((standby.host.clone(), copies, age_seconds, taken_at))
     });
-    let (host, standbys, age_seconds, own_point_taken_at) = source.await?;
-    let held = match standbys.len() > 1 {
-        true => Some(hold_common_point(&controller, &vm, &host, standbys).await?),
-        false => None,
+    let prepared = async {
+        let (host, standbys, age_seconds, own_point_taken_at) = source.await?;
+        let held = match standbys.len() > 1 {
+            true => Some(hold_common_point(&controller, &vm, &host, standbys).await?),
+            false => None,
+        };
+        let cut_taken_at = (held.as_ref()).map(|(_, cut)| clock::from_unix_millis(cut.taken_at));
+        let from = RecoveredFrom {
+            host,
+            role: CopyRole::Standby,
+            point_taken_at: cut_taken_at.or(own_point_taken_at),
+            age_seconds,
+            is_unfinished: false,
+            may_be_overtaken: false,
+        };
+        ApiResult::Ok((held, from))
     };
-    let cut = held.as_ref().map(|(_, cut)| cut);
+    let prepared = prepared.await;
+    // A repeated request gets the first one's disks and point, whatever it has found itself.
     let decision = controller.decide(&caller, |cluster| {
-        new_disks(cluster, &vm, &request, &host, cut)
+        let (held, from) = prepared.as_ref().map_err(Clone::clone)?;
+        let cut = held.as_ref().map(|(_, cut)| cut);
+        let (update, disks) = new_disks(cluster, &vm, &request, &from.host, cut)?;
+        Ok((update, (disks, from.clone())))
     });
-    let disks = decision.await?;
+    let (disks, from) = decision.await?;
     for (id, name) in &disks {
         if let Err(error) = await_created(&controller, *id, name).await {
             delete_all(&controller, &caller, &disks).await?;
             return Err(error);
         }
     }
-    let recovered_from = Some(RecoveredFrom {
-        host,
-        role: CopyRole::Standby,
-        point_taken_at: cut
-            .map(|cut| clock::from_unix_millis(cut.taken_at))
-            .or(own_point_taken_at),
-        age_seconds,
-        is_unfinished: false,
-        may_be_overtaken: false,
-    });
+    let recovered_from = Some(from);
     let shown = controller.read(|cluster| render::vm(cluster, request.new_name.as_str()));
     Ok(Json(Vm {
         recovered_from,
