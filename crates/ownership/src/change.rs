@@ -220,6 +220,12 @@ pub enum Change {
         /// The replacement's copy.
         with: CopyId,
     },
+    /// Takes back the discard of a retired copy that its host has not deleted yet.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Spare {
+        /// The retired copy.
+        copy: CopyId,
+    },
     /// Ends the stream to a retired standby, because guests no longer wait for it.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Dismiss {

@@ -10,7 +10,7 @@ use std::{fs, io};
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use tidewater_api::Filling;
-use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, Origin, Position, Role};
+use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, Origin, Position, Retired, Role};
 use tidewater_volume::storage::failed_flushes;
 use tidewater_volume::{Identity, Volume, unblock};
 use tokio::sync::{Notify, watch};
@@ -49,7 +49,10 @@ pub(crate) struct Disk {
     pub unopened: Mutex<Vec<Identity>>,
     /// The progress of a new disk whose first contents are being copied.
     pub filling: Arc<Mutex<Option<Filling>>>,
-    /// Notified when a copy's storage has failed, so that the copy is opened again.
+    /// The last replica on this host to which the owner has tried to open a stream.
+    called: Mutex<Option<CopyId>>,
+    /// Notified when a copy's storage has failed, so that the copy is opened again, or when a replica
+    /// that was put off can be made.
     pub attention: Notify,
     /// Held while the copies are being changed.
     busy: tokio::sync::Mutex<()>,
@@ -68,6 +71,7 @@ impl Disk {
             missing: Mutex::default(),
             unopened: Mutex::default(),
             filling: Arc::default(),
+            called: Mutex::default(),
             attention: Notify::new(),
             opened: CancellationToken::new(),
             deleted: CancellationToken::new(),
@@ -86,6 +90,13 @@ impl Disk {
         let id = identity.copy;
         if self.copy(id).is_none() && unopened.iter().all(|found| found.copy != id) {
             unopened.push(identity);
+        }
+    }
+
+    /// Notes that the owner is opening a stream to the replica `id`, which may therefore be made.
+    pub(crate) fn expect_stream(&self, id: CopyId) {
+        if self.copy(id).is_none() && self.called.lock().replace(id) != Some(id) {
+            self.attention.notify_one();
         }
     }
 
@@ -115,6 +126,9 @@ impl Disk {
     /// Returns the roles that `record` gives this host's copies. A copy that may hold writes
     /// which the record knows nothing of counts as retired even if it is discarded, so it is neither
     /// deleted nor reused.
+    ///
+    /// So does a former owner that is to seed a new replica, until the present owner opens a stream. That
+    /// owner may have died, and the seed is then all that is left. The replica is left out meanwhile.
     pub(crate) fn roles(&self, record: &DiskRecord) -> Vec<(CopyId, Role)> {
         let here = record
             .copies()
@@ -128,11 +142,24 @@ impl Disk {
                 record.overlooks(id, copy.volume.epochs().won, furthest)
             })
         };
-        here.map(|(location, role)| match role {
+        let mut roles = Vec::from_iter(here.map(|(location, role)| match role {
             Role::Discarded if is_spared(location.copy) => (location.copy, Role::Retired),
             _ => (location.copy, role),
-        })
-        .collect()
+        }));
+        let is_seed =
+            |id| record.retired_copy(id).is_some_and(Retired::is_seed) && self.copy(id).is_some();
+        let is_put_off = |id| {
+            record.replicas().any(|replica| replica.copy == id)
+                && !record.retired.iter().any(|old| old.successor == Some(id))
+                && self.copy(id).is_none()
+                && *self.called.lock() != Some(id)
+        };
+        if roles.iter().any(|(id, _)| is_seed(*id)) && roles.iter().any(|(id, _)| is_put_off(*id)) {
+            roles.retain(|(id, _)| !is_put_off(*id));
+            let seeds = roles.iter_mut().filter(|(id, _)| is_seed(*id));
+            seeds.for_each(|(_, role)| *role = Role::Retired);
+        }
+        roles
     }
 
     pub(crate) fn is_idle(&self) -> bool {

@@ -268,6 +268,9 @@ impl PeerAuthorizer {
                     .expect("the host keeps the sender alive"),
             }
         };
+        if let PeerRequest::Mirror { .. } = hello.request {
+            disk.expect_stream(hello.copy);
+        }
         let copy = disk.await_copy(hello.copy).await;
         let copy = copy.ok_or_else(|| PeerResponse::Refused(disk.why_missing(hello.copy)))?;
         match hello.request {

@@ -5,7 +5,7 @@
 
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
-    Change, CopyLocation, DiskName, DiskRecord, Epoch, HostName, KeepReason, Retired,
+    Change, CopyLocation, DiskName, DiskRecord, Epoch, HostName, KeepReason, Position, Retired,
 };
 
 use crate::assess;
@@ -59,6 +59,60 @@ pub(super) fn keep_dropped_replicas(
     dropped
         .map(|replica| keep(replica, before.epoch, KeepReason::AheadOfOwner))
         .collect()
+}
+
+/// The changes that take back the seeds of the replicas which `after` no longer has, if those replicas
+/// were never made. The seeds are then ordinary stale copies again.
+pub(super) fn spare_unused_seeds(
+    cluster: &Cluster,
+    before: &DiskRecord,
+    after: &DiskRecord,
+) -> Vec<Change> {
+    let is_unused = |seed: &&Retired| {
+        seed.is_seed()
+            && !after.deleted
+            && is_untouched_seed(cluster, before, seed)
+            && after.replicas().all(|at| at.host != seed.location.host)
+    };
+    let spare = |seed: &Retired| Change::Spare {
+        copy: seed.location.copy,
+    };
+    after.retired.iter().filter(is_unused).map(spare).collect()
+}
+
+/// The change that saves a former owner's image from becoming a seed, because the present owner is lost.
+///
+/// The image is an ordinary stale copy again. But one that a failover has left is kept, once the owner's
+/// host has reported less than that image holds.
+pub(crate) fn save_seed(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
+    cluster.is_owner_lost(record).then_some(())?;
+    let untouched = |old: &&Retired| is_untouched_seed(cluster, record, old);
+    record.retired.iter().filter(untouched).find_map(|old| {
+        let furthest = cluster.copy_report(&old.location)?.furthest;
+        let is_newest = !old.stopped_first
+            && record.in_sync().is_none()
+            && cluster.is_up(&record.owner.host)
+            && cluster.copy_report(&record.owner)?.durable < furthest;
+        let copy = old.location.copy;
+        match is_newest {
+            true => Some(keep(&old.location, old.owned?, KeepReason::AheadOfOwner)),
+            false => old.discard.then_some(Change::Spare { copy }),
+        }
+    })
+}
+
+/// Whether `old` is a former owner that its host still has, while the replica there has received nothing.
+fn is_untouched_seed(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> bool {
+    let is_empty = |replica: &CopyLocation| {
+        (cluster.copy_report(replica)).is_none_or(|copy| copy.furthest == Position::default())
+    };
+    old.owned.is_some()
+        && old.kept.is_none()
+        && old.successor.is_none()
+        && cluster.is_up(&old.location.host)
+        && cluster.copy_report(&old.location).is_some()
+        && !cluster.is_missing(&old.location)
+        && (record.replicas()).any(|at| at.host == old.location.host && is_empty(at))
 }
 
 /// The changes that delete a disk. An operator who deletes a disk on a dead host has given it up

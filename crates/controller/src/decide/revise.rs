@@ -3,7 +3,7 @@
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Role};
 
 use super::checks::expect_settled;
-use super::kept::{keep_dropped_replicas, may_lack_owner};
+use super::kept::{keep_dropped_replicas, may_lack_owner, spare_unused_seeds};
 use super::machines::fence_outdated_guest;
 use super::preparation::discard_prepared_copies;
 use crate::changes;
@@ -26,6 +26,7 @@ pub(crate) fn revise(
 /// - A record that is not settled is not changed.
 /// - A replica that may be newer than its owner is kept, not dropped.
 /// - A new replica goes only to a registered host, and reuses a retired copy there as its seed.
+/// - A seed that was never used is a stale copy again.
 /// - A copy that was only prepared is discarded when its move ends.
 /// - A migrated guest whose memory may be out of date does not become the writer.
 /// - A copy is not discarded while a disk is being recovered from it.
@@ -47,6 +48,7 @@ pub(crate) fn revise_within(
 
     changes.extend(fence_outdated_guest(cluster, record, &changes, &after)?);
     changes.extend(keep_dropped_replicas(cluster, record, &after));
+    changes.extend(spare_unused_seeds(cluster, record, &after));
     changes.extend(discard_prepared_copies(cluster, record, &after));
 
     let is_new = |(location, role): &(&CopyLocation, Role)| {

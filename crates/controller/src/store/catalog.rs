@@ -73,6 +73,8 @@ pub(crate) struct Index {
     pub in_units: BTreeSet<DiskId>,
     /// Disks whose standby is being replaced by one on another host, or has been and is still awaited.
     pub rehoming: BTreeSet<DiskId>,
+    /// Disks with a replica on a host that still has a former owner.
+    pub reusing: BTreeSet<DiskId>,
     /// Disks with a retired copy that is to expire, and is not discarded yet.
     pub retaining: BTreeSet<DiskId>,
     /// Disks, deleted ones included, with a copy that only an operator may discard.
@@ -457,6 +459,11 @@ impl Index {
             (
                 &mut self.rehoming,
                 record.standby_locations().count() > 1 || record.awaited_copies().next().is_some(),
+            ),
+            (
+                &mut self.reusing,
+                (record.retired.iter().filter(|old| old.owned.is_some()))
+                    .any(|old| record.replicas().any(|at| at.host == old.location.host)),
             ),
             (
                 &mut self.retaining,

@@ -85,6 +85,11 @@ pub(super) fn reconcile(
         }
         updates.extend(decide::replace_standbys(cluster, record));
     }
+    for record in catalog.records(&catalog.index.reusing) {
+        if let Some(change) = decide::save_seed(cluster, record) {
+            updates.extend(decide::revise(cluster, record, &[change]));
+        }
+    }
     for record in catalog.records(&catalog.index.in_units) {
         updates.extend(
             decide::prune_unit(cluster, record).or_else(|| decide::follow_unit(cluster, record)),

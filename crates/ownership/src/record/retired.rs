@@ -48,6 +48,12 @@ impl Retired {
         self.owned.is_none() && !self.is_tracked
     }
 
+    /// Returns whether the copy is a former owner whose image a new replica on its host may overwrite.
+    /// That does not include an image which becomes a standby together with its recovery point.
+    pub fn is_seed(&self) -> bool {
+        self.discard && self.kept.is_none() && self.owned.is_some() && self.successor.is_none()
+    }
+
     /// Returns whether the copy is not discarded, kept or awaited, so that it may expire or seed a new
     /// copy.
     pub fn is_expendable(&self) -> bool {

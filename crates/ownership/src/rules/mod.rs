@@ -143,6 +143,7 @@ impl DiskRecord {
 
             Change::Verified { equal, found } => self.store_verification(equal, found),
             Change::Discard { copy } => self.discard(*copy)?,
+            Change::Spare { copy } => self.retired_mut(*copy)?.discard = false,
             Change::Keep {
                 location,
                 owned,

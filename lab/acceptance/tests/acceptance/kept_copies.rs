@@ -218,3 +218,44 @@ fn a_whole_stale_copy_is_recovered_from_before_an_unfinished_one_on_its_host() -
         Ok(())
     })
 }
+
+#[test]
+fn a_stale_copy_is_not_given_up_as_a_seed_for_an_owner_that_has_just_died() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.operate("disk create db --size 16M --host ash")?;
+        write_mark(cluster, "db", "ash", 1)?;
+        cluster.move_to("db", "birch")?;
+        cluster.node("birch").kill();
+        cluster.operate("standby add db --to ash")?;
+        await_alert(cluster, "host_down", "birch")?;
+        wait_for("the stale copy to be recovered", TIMEOUT, || {
+            cluster.operate("disk recover db --as saved --from ash")
+        })?;
+        assert_eq!(read_mark(cluster, "saved", "ash")?, 1);
+        Ok(())
+    })
+}
+
+#[test]
+fn an_owner_that_was_failed_over_is_kept_if_its_successor_has_lost_its_copy() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.operate("disk create db --size 16M --host ash")?;
+        cluster.operate("standby add db --to birch --sync")?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        write_mark(cluster, "db", "ash", 1)?;
+        cluster.node("ash").kill();
+        cluster.cli().standby_promote("db")?;
+        let shown = cluster.operate("disk show db")?;
+        let image = std::path::Path::new(shown["copies"][0]["path"].as_str().unwrap_or_default());
+        cluster.node("birch").kill();
+        std::fs::remove_dir_all(image.parent().unwrap_or(image))?;
+        cluster.node("birch").start()?;
+        cluster.node("ash").start()?;
+        await_alert(cluster, "copy_kept", "--from ash")?;
+        cluster.operate("disk recover db --as saved --from ash")?;
+        assert_eq!(read_mark(cluster, "saved", "ash")?, 1);
+        Ok(())
+    })
+}
