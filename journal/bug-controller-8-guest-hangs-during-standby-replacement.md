@@ -15,10 +15,13 @@ The old standby lost its stream as soon as the record had retired it. Guests sti
 A replaced sync standby is retired as *awaited*, and so is an enrolled replacement that is called off. Such a copy keeps its stream and its files. The owner stops waiting
 for it when it sees the record, without a controller, because guests also wait for the other copy. The leader dismisses the copy once the owner reports that.
 
+`standby remove` could hang a guest in the same way, so a removed sync standby is awaited too, until the owner has won the epoch that releases its guests.
+
 ## Test
 
 `guests_pass_from_a_standby_to_its_replacement_without_another_request_to_a_controller` in `ownership/tests/machine.rs`, and
-`a_standby_that_guests_may_wait_for_keeps_its_stream_until_it_is_dismissed` in `record.rs`.
+`a_standby_that_guests_may_wait_for_keeps_its_stream_until_it_is_dismissed` in `record.rs`. For the removal,
+`a_removed_standby_keeps_its_stream_while_guests_wait_for_it` in `controller/tests/api/standbys.rs`.
 
 ## Cost
 

@@ -226,6 +226,12 @@ pub enum Change {
         /// The retired copy.
         copy: CopyId,
     },
+    /// Lets a sync standby that has just been removed keep its stream, until it is dismissed.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Await {
+        /// The retired standby.
+        copy: CopyId,
+    },
     /// Ends the stream to a retired standby, because guests no longer wait for it.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Dismiss {

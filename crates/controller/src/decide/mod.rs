@@ -47,7 +47,7 @@ pub(crate) use promotion::{
     start_promotion,
 };
 pub(crate) use protection::{
-    dismiss_standby, follow_unit, protect, prune_unit, replace_standbys,
+    await_removed_standby, dismiss_standby, follow_unit, protect, prune_unit, replace_standbys,
     reseed_differing_replacement, standby_changes,
 };
 pub(crate) use removal::{removal_steps, removed_hosts};

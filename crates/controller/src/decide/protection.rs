@@ -138,6 +138,15 @@ pub(crate) fn reseed_differing_replacement(record: &DiskRecord) -> Option<Vec<Ch
     Some([rehome].into_iter().chain(order).collect())
 }
 
+/// The change that follows the removal of the record's standby, if guests may be waiting for it. Only a
+/// new epoch releases them, so they would hang if the controllers were lost before that.
+pub(crate) fn await_removed_standby(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
+    let standby = record.standby.as_ref().filter(|it| it.mode == Mode::Sync)?;
+    let copy = standby.location.copy;
+    let can_await = cluster.catalog.cluster_version() >= Version::ENROLLED_REPLACEMENTS;
+    (can_await && cluster.is_serving(record)).then_some(Change::Await { copy })
+}
+
 /// The change that ends the stream to a retired standby, if the owner serves without that standby.
 pub(crate) fn dismiss_standby(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
     let owner = cluster.copy_report(&record.owner)?;

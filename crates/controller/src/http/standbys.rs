@@ -114,7 +114,8 @@ async fn remove_standby(
             let note = format!("{disk} needs no standby");
             return Ok((edit.delete::<LostStandby>(&record.id).note(note), ()));
         }
-        let changes = Vec::from_iter([Change::RemoveStandby].into_iter().chain(leave_unit));
+        let mut changes = Vec::from_iter([Change::RemoveStandby].into_iter().chain(leave_unit));
+        changes.extend(decide::await_removed_standby(cluster, record));
         Ok((decide::revise(cluster, record, &changes)?, ()))
     });
     decision.await?;

@@ -9,6 +9,7 @@ use tidewater_ownership::{Epoch, KeepReason, Sequence};
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
 on_both_registries! {
+    a_removed_standby_keeps_its_stream_while_guests_wait_for_it,
     a_standby_goes_to_another_rack_and_exchanges_roles_on_promotion,
     lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clears,
     a_lag_alert_outlasts_a_report_of_unknown_age,
@@ -548,4 +549,20 @@ async fn a_standby_that_is_removed_just_after_its_owner_has_died_is_kept(mut clu
     let record = cluster.record("db").await;
     assert_eq!(record.standby, None);
     assert!(record.keep_reason(standby.copy).is_some(), "{record:?}");
+}
+
+async fn a_removed_standby_keeps_its_stream_while_guests_wait_for_it(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    let standby = cluster.record("db").await.standby.unwrap().location.copy;
+    cluster.agents["ash"].script(move |report| {
+        for copy in &mut report.copies {
+            copy.awaited_standby = Some(standby);
+        }
+    });
+    cluster.client.remove_standby(&name("db")).await.unwrap();
+    assert!(cluster.record("db").await.is_awaited(standby));
+
+    cluster.agents["ash"].script(|_| {});
+    until(async || cluster.record("db").await.retired.is_empty().then_some(())).await;
 }
