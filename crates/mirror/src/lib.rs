@@ -48,7 +48,7 @@ pub use sender::driver::{LaneDialer, OutgoingLane, Route};
 pub use sender::error::{CommandError, Error};
 pub use sender::handle::{Mirror, MirrorConfig, MirrorStats, Purpose, Status};
 pub use sender::move_queue::{MoveQueue, Place};
-pub use sender::planner::{IdleState, Item, Outbound, SendAllowance};
+pub use sender::planner::{IdleState, Item, Outbound, SendAllowance, Settlement};
 pub use sender::reader::Reader;
 pub use sender::verification::{
     Comparison, HashedStep, SCRUB_PART_BYTES, StepReader, VerifyAction, VerifyMode,

@@ -253,7 +253,7 @@ fn a_verification_leaves_out_only_the_blocks_that_were_written_during_their_step
                 pair.owner
                     .write_blocking(&WriteOp::Data {
                         offset,
-                        data: vec![3; 512].into(),
+                        data: vec![3; 4096].into(),
                     })
                     .unwrap();
                 pair.owner.apply_staged().unwrap();
@@ -268,6 +268,73 @@ fn a_verification_leaves_out_only_the_blocks_that_were_written_during_their_step
         comparison.bytes_compared,
         DISK_BYTES - DISK_BYTES / MIB * BLOCK_BYTES
     );
+}
+
+/// Verifies while the guest makes a `write` during every step, and returns the result.
+fn verify_beside_writes(pair: &mut Pair, write: impl Fn(u8) -> WriteOp) -> Comparison {
+    let mut version = 2;
+    loop {
+        let action = (pair.outbound).verify(VerifyMode::Count, pair.now, 0, &pair.allowance);
+        match action.unwrap() {
+            VerifyAction::Wait => {}
+            VerifyAction::Read(reader) => {
+                pair.outbound.hashed(reader.run().unwrap());
+                version += 1;
+                pair.owner.write_blocking(&write(version)).unwrap();
+                pair.owner.apply_staged().unwrap();
+            }
+            VerifyAction::Finish(comparison) => return comparison,
+        }
+        pair.exchange();
+    }
+}
+
+#[test]
+fn a_block_that_the_guest_keeps_writing_in_part_is_compared_all_the_same() {
+    // The first 512 bytes are damaged, and only the last of these writes replaces them.
+    for (offset, length, bytes_different) in [
+        (512, 512, BLOCK_BYTES),
+        (4000, 9000, BLOCK_BYTES),
+        (0, 512, 0),
+    ] {
+        let mut pair = Pair::with_damaged_standby();
+        let comparison = verify_beside_writes(&mut pair, |version| match version % 2 {
+            0 => WriteOp::zero(offset..offset + length),
+            _ => WriteOp::Data {
+                offset,
+                data: vec![version; length.try_into().unwrap()].into(),
+            },
+        });
+        assert_eq!(comparison.bytes_different, bytes_different, "at {offset}");
+    }
+}
+
+#[test]
+fn a_repair_is_settled_only_once_the_standby_has_its_blocks_for_good() {
+    let mut pair = Pair::with_damaged_standby();
+    pair.allowance.may_copy = false;
+    for bytes_different in [BLOCK_BYTES, 0] {
+        let comparison = loop {
+            match pair.advance_verification() {
+                Some(comparison) => break comparison,
+                None => pair.exchange(),
+            }
+        };
+        assert_eq!(comparison.bytes_different, bytes_different);
+    }
+    let plan = |pair: &mut Pair| {
+        (pair.outbound)
+            .plan_settlement(pair.now, 0, &pair.allowance)
+            .unwrap()
+    };
+    assert!(plan(&mut pair).is_none(), "the block has yet to be sent");
+
+    pair.allowance.may_copy = true;
+    pair.exchange();
+    let settlement = plan(&mut pair).unwrap();
+    assert!(!pair.outbound.is_settled(settlement));
+    pair.exchange();
+    assert!(pair.outbound.is_settled(settlement));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Compares an owner with each of its replicas, for `tidewater disk verify` and for scrubbing.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use tidewater_api::agent::{Comparison, ScrubSlice, Verified};
@@ -13,6 +14,10 @@ use super::handle::LocalCopy;
 /// How long to wait for a broken stream. This is a judgement that allows several reconnections.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How long a replica may come no closer to having caught up, before a verification stops waiting for it.
+/// It is a judgement. The replica then still counts as different.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// Why the copies of a disk could not be compared. The operator sees these messages.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum VerifyError {
@@ -22,11 +27,17 @@ pub(crate) enum VerifyError {
     Unreachable(HostName),
     #[error("the agent on {0} would not keep the blocks that are replaced; upgrade it first")]
     TooOld(HostName),
+    #[error(
+        "the copy on {0} is not catching up, so it may still differ in blocks that it has yet to be \
+         sent. Try again when it has caught up"
+    )]
+    Unsettled(HostName),
     #[error("it has no standby, or it is being moved")]
     NotScrubbable,
 }
 
-/// Compares each replica with the owner, one after another.
+/// Compares each replica with the owner, one after another. A replica that is known to differ is reported as
+/// equal only once it durably has the blocks that were not compared.
 pub(crate) async fn verify(copy: &LocalCopy, mode: VerifyMode) -> Result<Verified, VerifyError> {
     let record = copy
         .record_cache
@@ -38,7 +49,11 @@ pub(crate) async fn verify(copy: &LocalCopy, mode: VerifyMode) -> Result<Verifie
         // The destination of a move that waits for its turn has been sent nothing.
         let mirror = copy.mirror(replica.copy);
         if mirror.is_none_or(|mirror| !mirror.stats().is_waiting) {
-            compared.push(report(replica, compare(copy, replica, mode).await?));
+            let comparison = compare(copy, replica, mode).await?;
+            if comparison.bytes_different == 0 && record.differs(replica.copy) {
+                settle(copy, replica).await?;
+            }
+            compared.push(report(replica, comparison));
         }
     }
     Ok(Verified {
@@ -113,6 +128,21 @@ async fn compare(
             _ => unreachable(),
         }
     })
+}
+
+/// Waits until `replica` durably has every block that it lacks now, for as long as it makes progress.
+async fn settle(copy: &LocalCopy, replica: &CopyLocation) -> Result<(), VerifyError> {
+    let unreachable = || VerifyError::Unreachable(replica.host.clone());
+    let mirror = copy.mirror(replica.copy).ok_or_else(unreachable)?;
+    let mut settled = pin!(mirror.settle());
+    loop {
+        let remaining = mirror.stats().bytes_remaining;
+        match timeout(SETTLE_TIMEOUT, &mut settled).await {
+            Ok(settled) => return settled.map_err(|_| unreachable()),
+            Err(_) if mirror.stats().bytes_remaining < remaining => {}
+            Err(_) => return Err(VerifyError::Unsettled(replica.host.clone())),
+        }
+    }
 }
 
 fn report(replica: &CopyLocation, comparison: tidewater_mirror::Comparison) -> Comparison {

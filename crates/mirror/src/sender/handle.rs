@@ -111,6 +111,8 @@ pub(crate) enum Command {
         VerifyMode,
         oneshot::Sender<Result<Comparison, CommandError>>,
     ),
+    /// See [`Mirror::settle`].
+    Settle(oneshot::Sender<()>),
     /// The read for a step of a verification has ended, on another thread.
     Hashed(io::Result<HashedStep>),
 }
@@ -297,6 +299,12 @@ impl Mirror {
     /// Compares the peer with this copy.
     pub async fn verify(&self, mode: VerifyMode) -> Result<Comparison, CommandError> {
         self.request(|done| Command::Verify(mode, done)).await?
+    }
+
+    /// Waits until the peer durably has every block that it lacks now. That takes as long as it takes
+    /// to catch up, which may be for ever.
+    pub async fn settle(&self) -> Result<(), CommandError> {
+        self.request(Command::Settle).await
     }
 
     /// Gives a command to the running stream, and waits for its result.

@@ -5,15 +5,18 @@
 //!
 //! The price is that blocks can change under a step. The stream therefore tells the step of every
 //! block that it plans to send while the step is open. Those blocks and the dirty ones are left
-//! out, since the peer is getting them anew. Every other block must be equal on both ends.
+//! out, since the peer is getting them anew. But the peer gets only the written part of a block
+//! that the guest has written in part, so that write is laid over what the step has read. Every
+//! block that is not left out must be equal on both ends.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_ownership::Sequence;
 use tidewater_volume::{
-    BLOCK_BYTES, Backlog, BlockRange, BlockSet, PeerTracker, Runs, Volume, crash,
+    BLOCK_BYTES, Backlog, BlockRange, BlockSet, PeerTracker, Runs, Volume, WriteOp, crash,
 };
 
 use crate::protocol::message::{Blocks, HASH_BYTES, Key, hashes};
@@ -26,6 +29,9 @@ const STEP_SPANS_MAX: usize = 256;
 /// Bounds the memory of a step whose read hangs. At 75,000 writes a second it lasts for 50 ms.
 /// After that the step gives up the far end of its range, which a later step covers.
 const CHANGED_RUNS_MAX: usize = 4096;
+/// The same for the blocks that were written in part, each of which takes 8 KiB. It exceeds
+/// [`STEP_BLOCKS`], so that a step is cut short only where the image is sparse.
+const PATCHES_MAX: usize = 512;
 
 /// The steps in one part of a scrub. Each part has to find its place in the image's extents anew, so it has
 /// more than one. It still takes an SSD only about 10 ms.
@@ -84,12 +90,23 @@ pub struct StepReader {
 /// What a [`StepReader`] found in the image.
 #[derive(Debug)]
 pub struct HashedStep {
-    /// Adjacent runs of blocks, in order. Data has one hash for each block, and a hole has none.
-    spans: Vec<(BlockRange, Option<Bytes>)>,
+    /// Adjacent runs of blocks, in order. A hole has no contents.
+    spans: Vec<(BlockRange, Option<Contents>)>,
+    key: Key,
     data_end: u64,
     /// The newest batch of the guest's writes of which the read may have seen any part.
     sequence: Sequence,
 }
+
+/// The data of a run of blocks, and one hash for each block.
+#[derive(Debug)]
+struct Contents {
+    data: Bytes,
+    hashes: Bytes,
+}
+
+/// For each byte of a block, the latest value that was written to it, if any was.
+type Patch = Vec<Option<u8>>;
 
 /// The progress of one verification. It covers the blocks that the first pass had scanned when the
 /// verification began.
@@ -113,9 +130,12 @@ pub(crate) struct Verification {
 /// A step whose read has been ordered, and whose frame has not been planned.
 #[derive(Debug)]
 struct OpenStep {
-    /// `changed` is complete for these blocks, so the step may cover only these.
+    /// `changed` and `patches` are complete for these blocks, so the step may cover only these.
     watched: BlockRange,
+    /// The blocks that have been sent whole.
     changed: BlockSet,
+    /// What has been sent of the other blocks.
+    patches: BTreeMap<u64, Patch>,
     /// The peer must have applied this many frames before the step is planned. They include the
     /// copy batches that were open when the step began, whose blocks are not in `changed`.
     frames_before: u64,
@@ -137,7 +157,9 @@ impl StepReader {
                 let data = image.read(run.to_bytes(size_bytes))?;
                 blocks_left -= run.len();
                 self.blocks.start = run.end;
-                spans.push((run, Some(hashes(&self.key, &data).flatten().collect())));
+                let hashes = hashes(&self.key, &data).flatten().collect();
+                let data = Bytes::from(data);
+                spans.push((run, Some(Contents { data, hashes })));
                 continue;
             }
             let data = image
@@ -156,6 +178,7 @@ impl StepReader {
         let sequence = self.peer_tracker.backlog().begun_sequence();
         Ok(HashedStep {
             spans,
+            key: self.key,
             data_end: self.data_end,
             sequence,
         })
@@ -215,6 +238,7 @@ impl Verification {
         self.step = Some(OpenStep {
             watched: blocks,
             changed: BlockSet::default(),
+            patches: BTreeMap::new(),
             frames_before,
             hashed: None,
         });
@@ -228,7 +252,34 @@ impl Verification {
         }
     }
 
-    /// Call for all blocks that the stream plans to send, whether they are mirrored or copied.
+    /// Call for each write that the stream plans to mirror, in order.
+    pub(crate) fn note_mirrored(&mut self, write: &WriteOp) {
+        let (bytes, blocks) = (write.bytes(), write.blocks());
+        let whole = BlockRange::inside(bytes.clone());
+        self.note_sent(std::iter::once(whole).filter(|run| !run.is_empty()));
+        let Some(step) = self.step.as_mut().filter(|_| !bytes.is_empty()) else {
+            return;
+        };
+        for block in [blocks.start, blocks.end - 1] {
+            if whole.contains(block) || !step.watched.contains(block) {
+                continue;
+            }
+            let start = block * BLOCK_BYTES;
+            let patch = step.patches.entry(block);
+            let patch = patch.or_insert_with(|| vec![None; index(BLOCK_BYTES)]);
+            for at in bytes.start.max(start)..bytes.end.min(start + BLOCK_BYTES) {
+                // A write of zeroes has no payload.
+                let byte = write.payload().get(index(at - bytes.start));
+                patch[index(at - start)] = Some(byte.copied().unwrap_or(0));
+            }
+            if step.patches.len() > PATCHES_MAX {
+                let (last, _) = step.patches.pop_last().expect("the map is not empty");
+                step.watched.end = step.watched.end.min(last);
+            }
+        }
+    }
+
+    /// Call for all blocks that the stream plans to send whole.
     pub(crate) fn note_sent(&mut self, runs: impl Iterator<Item = BlockRange>) {
         let Some(OpenStep {
             watched, changed, ..
@@ -243,7 +294,7 @@ impl Verification {
             ));
             if changed.range_count() > CHANGED_RUNS_MAX {
                 let last = changed.iter().next_back().expect("the set is not empty");
-                watched.end = last.start;
+                watched.end = watched.end.min(last.start);
                 changed.remove(last);
             }
         }
@@ -275,13 +326,14 @@ impl Verification {
         let OpenStep {
             watched,
             changed,
+            patches,
             hashed,
             ..
         } = self.step.take()?;
         let hashed = hashed?;
         self.steps_left -= 1;
         let mut frame = Blocks::default();
-        for (span, hashes) in &hashed.spans {
+        for (span, contents) in &hashed.spans {
             let end = span.end.min(watched.end);
             while BlockRange::new(span.start, end).contains(self.remaining.start)
                 && frame.len() < STEP_SPANS_MAX
@@ -293,20 +345,35 @@ impl Verification {
                 ];
                 let skipped = skipped.into_iter().flatten().min_by_key(|run| run.start);
                 let skipped = skipped.unwrap_or(BlockRange::new(end, end));
-                self.remaining.start = skipped.end;
                 if start == skipped.start {
+                    self.remaining.start = skipped.end;
                     continue;
                 }
-                let bytes = BlockRange::new(start, skipped.start).to_bytes(size_bytes);
-                self.comparison.bytes_compared += bytes.end - bytes.start;
-                let place = |block: u64| {
-                    usize::try_from(block - span.start).expect("a step is short") * HASH_BYTES
+                let patched = patches.range(start..skipped.start).next();
+                let (end, patch) = match patched {
+                    Some((&block, patch)) if block == start => (start + 1, Some(patch)),
+                    Some((&block, _)) => (block, None),
+                    None => (skipped.start, None),
                 };
-                match hashes {
-                    Some(hashes) => {
-                        frame.expect_hashes(bytes, hashes.slice(place(start)..place(skipped.start)))
+                self.remaining.start = end;
+                let bytes = BlockRange::new(start, end).to_bytes(size_bytes);
+                let length = bytes.end - bytes.start;
+                self.comparison.bytes_compared += length;
+                let place = |block: u64| index(block - span.start) * HASH_BYTES;
+                match (patch, contents) {
+                    (Some(patch), _) => {
+                        let offset = index((start - span.start) * BLOCK_BYTES);
+                        let read = |at| contents.as_ref().map_or(0, |it| it.data[offset + at]);
+                        let block = (0..index(length)).map(|at| patch[at].unwrap_or(read(at)));
+                        let hash = hashes(&hashed.key, &Vec::from_iter(block))
+                            .flatten()
+                            .collect();
+                        frame.expect_hashes(bytes, hash);
                     }
-                    None => frame.expect_zeroes(bytes),
+                    (None, Some(Contents { hashes, .. })) => {
+                        frame.expect_hashes(bytes, hashes.slice(place(start)..place(end)));
+                    }
+                    (None, None) => frame.expect_zeroes(bytes),
                 }
             }
         }
@@ -314,7 +381,7 @@ impl Verification {
         let is_in_last_extent = hashed
             .spans
             .last()
-            .is_some_and(|(span, hashes)| hashes.is_some() && span.start <= self.remaining.start);
+            .is_some_and(|(span, data)| data.is_some() && span.start <= self.remaining.start);
         self.data_end = if is_in_last_extent {
             hashed.data_end
         } else {
@@ -332,4 +399,9 @@ impl Verification {
         let different = &mut self.comparison.bytes_different;
         *different = different.saturating_add(blocks.saturating_mul(BLOCK_BYTES));
     }
+}
+
+/// Converts an offset within a step's data or within a write.
+fn index(offset: u64) -> usize {
+    usize::try_from(offset).expect("the offset is within a buffer")
 }

@@ -83,6 +83,59 @@ fn a_move_does_not_hand_over_to_a_copy_that_differs_until_it_is_repaired() -> Re
 }
 
 #[test]
+fn a_difference_ends_only_once_its_repair_has_reached_the_replica() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.operate("disk create db --size 8M --host ash")?;
+        // Zeroes would be sent in no time.
+        let data = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(2 << 20));
+        Connection::open(&cluster.node("ash").copy_uri("db"))?.write(0, &data)?;
+        cluster.operate("move start db --to birch --hold --limit 1MB")?;
+        let read = || {
+            let mut found = vec![0; data.len()];
+            File::open(cluster.image("db", "birch")?)?.read_exact_at(&mut found, 0)?;
+            anyhow::Ok(found)
+        };
+        wait_until(
+            "the copy",
+            TIMEOUT,
+            || Ok(read().is_ok_and(|it| it == data)),
+        )?;
+        damage(cluster, "birch")?.write_all_at(&vec![1; data.len()], 0)?;
+
+        cluster.refusal("disk verify db --repair")?;
+        cluster.cli().disk_verify("db")?;
+        ensure!(
+            read()? == data,
+            "the difference has ended before its repair"
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn a_verification_does_not_take_the_result_of_one_that_began_before_it() -> Result<()> {
+    with_cluster(|cluster| {
+        // A verification of an empty disk has only one step.
+        cluster.operate("disk create db --size 8M --host ash")?;
+        add_sync_standby(cluster)?;
+        let owner = cluster.node("ash");
+        owner.stall_at("verify-before-read", Duration::from_secs(3))?;
+        let first = cluster.begin("disk verify db")?;
+        wait_until("the read to stall", TIMEOUT, || {
+            Ok(!owner.is_stall_pending("verify-before-read"))
+        })?;
+
+        owner.stall_at("verify-before-read", Duration::from_millis(1))?;
+        cluster.cli().disk_verify("db")?;
+        ensure!(
+            !owner.is_stall_pending("verify-before-read"),
+            "the second verification has read nothing"
+        );
+        finish(first).map(drop)
+    })
+}
+
+#[test]
 fn a_repair_that_the_owner_forgot_allows_neither_a_failover_nor_a_handoff() -> Result<()> {
     with_cluster(|cluster| {
         cluster.small_disk("db", "ash")?;

@@ -23,13 +23,10 @@ pub(super) async fn verify_disk(
     Query(VerifyOptions { repair }): Query<VerifyOptions>,
 ) -> Reply<Verification> {
     controller.await_hosts().await;
-    let (id, owner, epoch) = controller
-        .read_current(|cluster| {
-            cluster
-                .record(&disk)
-                .map(|record| (record.id, record.owner.clone(), record.epoch))
-        })
+    let before = controller
+        .read_current(|cluster| cluster.record(&disk).map(|record| record.value.clone()))
         .await?;
+    let (id, owner, epoch) = (before.id, before.owner.clone(), before.epoch);
     let refuse = |why: &str| ApiError::conflict(format!("cannot verify {disk}: {why}"));
     let task = if repair {
         HostTask::Repair(id)
@@ -67,9 +64,10 @@ pub(super) async fn verify_disk(
         repaired_in: repair.then_some(epoch),
     }));
     let equal = found.is_empty();
+    // The owner makes sure of the blocks that it has left out only if it knows of the difference.
     let replicas = compared
         .iter()
-        .filter(|replica| replica.bytes_different == 0);
+        .filter(|replica| replica.bytes_different == 0 && before.differs(replica.copy));
     let change = [Change::Verified {
         equal: replicas.map(|replica| replica.copy).collect(),
         found,

@@ -17,7 +17,7 @@ use crate::protocol::compression::free_spare_encoders;
 use crate::sender::error::{CommandError, Error};
 use crate::sender::handle::{Command, Purpose, Status, unix_millis};
 use crate::sender::planner::pre_sync::{BUSY_DEVICE_TIMEOUT, BUSY_SYNC};
-use crate::sender::planner::{Item, Outbound, SendAllowance};
+use crate::sender::planner::{Item, Outbound, SendAllowance, Settlement};
 use crate::sender::verification::{Comparison, VerifyAction, VerifyMode};
 
 /// A stream that waits this long for its peer, or for a read, is reported as lost. This is a
@@ -35,19 +35,25 @@ const SMALL_LAG_BYTES_MAX: u64 = 1 << 20;
 /// How many commands may wait. A handoff and a verification each have only one at a time.
 const COMMANDS_MAX: usize = 16;
 
+type VerifyRequest = (
+    VerifyMode,
+    oneshot::Sender<Result<Comparison, CommandError>>,
+);
+
 /// The state of the control loop. Dropping it releases the guest from backpressure, and marks the
 /// mirror as disconnected.
 pub(super) struct ControlLoop<'a> {
     stream: &'a Stream<'a>,
     queue: &'a mpsc::UnboundedSender<Queued>,
-    // The next three fields are the commands that are under way.
+    // The next five fields are the commands that are under way.
     prepared: Option<(oneshot::Sender<()>, Instant)>,
     final_throttle: Option<FinalThrottle>,
-    /// The verification that is running has the mode of the first of these.
-    verified: Vec<(
-        VerifyMode,
-        oneshot::Sender<Result<Comparison, CommandError>>,
-    )>,
+    /// The requests that the running verification answers. They all came before it began.
+    verifying: Vec<VerifyRequest>,
+    /// The requests for later verifications.
+    to_verify: Vec<VerifyRequest>,
+    /// The requests for a settlement, each with its own once that has been planned.
+    settling: Vec<(oneshot::Sender<()>, Option<Settlement>)>,
     has_sent_cutover: bool,
 }
 
@@ -82,7 +88,9 @@ impl<'a> ControlLoop<'a> {
             queue,
             prepared: None,
             final_throttle: None,
-            verified: Vec::new(),
+            verifying: Vec::new(),
+            to_verify: Vec::new(),
+            settling: Vec::new(),
             has_sent_cutover: false,
         }
     }
@@ -178,7 +186,8 @@ impl<'a> ControlLoop<'a> {
             {
                 respond(done, Err(CommandError::PeerTooOld));
             }
-            Some(Command::Verify(mode, done)) => self.verified.push((mode, done)),
+            Some(Command::Verify(mode, done)) => self.to_verify.push((mode, done)),
+            Some(Command::Settle(done)) => self.settling.push((done, None)),
             Some(Command::Hashed(step)) => outbound.hashed(step?),
             Some(Command::Cutover(cutover, cas_result)) => {
                 crash::point("stream-before-go");
@@ -190,11 +199,23 @@ impl<'a> ControlLoop<'a> {
         if !self.has_sent_cutover {
             // A verification step just ahead of the cutover would add the peer's read to the
             // guest's pause.
-            if let Some(&(mode, _)) = self.verified.first()
-                && self.prepared.is_none()
-                && self.final_throttle.is_none()
-            {
-                self.advance_verification(outbound.verify(mode, now, unix_millis, &allowance)?);
+            if self.prepared.is_none() && self.final_throttle.is_none() {
+                while let Some(mode) = self.verification_mode() {
+                    let action = outbound.verify(mode, now, unix_millis, &allowance)?;
+                    self.advance_verification(action);
+                    if !self.verifying.is_empty() {
+                        break;
+                    }
+                }
+                self.settling.retain(|(done, _)| !done.is_closed());
+                for (_, planned) in self.settling.iter_mut().filter(|(_, it)| it.is_none()) {
+                    *planned = outbound.plan_settlement(now, unix_millis, &allowance)?;
+                }
+                let is_done =
+                    |(_, it): &mut (_, Option<_>)| it.is_some_and(|it| outbound.is_settled(it));
+                for (done, _) in self.settling.extract_if(.., is_done) {
+                    respond(done, ());
+                }
             }
             outbound.plan_frames(now, unix_millis, &allowance)?;
         }
@@ -228,6 +249,15 @@ impl<'a> ControlLoop<'a> {
         })
     }
 
+    /// Returns the mode of the verification that is running, or else of the one that is to begin now.
+    fn verification_mode(&mut self) -> Option<VerifyMode> {
+        if self.verifying.is_empty() {
+            let (next, _) = *self.to_verify.first()?;
+            (self.verifying).extend(self.to_verify.extract_if(.., |(mode, _)| *mode == next));
+        }
+        Some(self.verifying[0].0)
+    }
+
     fn advance_verification(&mut self, action: VerifyAction) {
         match action {
             VerifyAction::Wait => {}
@@ -242,8 +272,7 @@ impl<'a> ControlLoop<'a> {
                 });
             }
             VerifyAction::Finish(comparison) => {
-                let finished = self.verified[0].0;
-                for (_, done) in self.verified.extract_if(.., |(mode, _)| *mode == finished) {
+                for (_, done) in self.verifying.drain(..) {
                     respond(done, Ok(comparison));
                 }
             }

@@ -128,6 +128,11 @@ impl Checkpoints {
         }
     }
 
+    /// Returns whether checkpoint `number` and all earlier ones have been saved.
+    pub(crate) fn is_saved(&self, number: u64) -> bool {
+        (self.unsaved.front()).is_none_or(|(unsaved, _)| *unsaved > number)
+    }
+
     pub(crate) fn are_saved(&self) -> bool {
         self.unsaved.is_empty()
     }

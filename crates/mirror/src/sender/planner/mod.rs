@@ -40,6 +40,7 @@ pub use self::idle::IdleState;
 use self::in_flight::{AckAction, InFlight};
 use self::pre_sync::PreSync;
 use self::sync_wait::SyncWait;
+pub use self::verify::Settlement;
 use crate::pacing::bytes_in;
 use crate::protocol::error::ProtocolError;
 use crate::protocol::message::{Frame, Key, Message, ReceiverHello};

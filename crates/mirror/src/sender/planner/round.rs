@@ -164,6 +164,26 @@ impl Outbound {
         copy_bytes: Option<u64>,
         is_forced: bool,
     ) -> io::Result<()> {
+        self.plan_round_then(
+            now,
+            unix_millis,
+            allowance,
+            copy_bytes,
+            is_forced,
+            |_, _| {},
+        )
+    }
+
+    /// Like [`Self::plan_round`], but runs `then` before any write can join the backlog.
+    pub(super) fn plan_round_then(
+        &mut self,
+        now: Instant,
+        unix_millis: u64,
+        allowance: &SendAllowance,
+        copy_bytes: Option<u64>,
+        is_forced: bool,
+        then: impl FnOnce(&mut Self, &mut Backlog),
+    ) -> io::Result<()> {
         let as_of = self.tracker.applied_until();
         let peer_tracker = Arc::clone(&self.peer_tracker);
         let backlog = &mut *peer_tracker.backlog();
@@ -223,6 +243,7 @@ impl Outbound {
             );
         }
         self.plan_checkpoint(backlog, now, is_forced && !self.is_prepared());
+        then(self, backlog);
         Ok(())
     }
 
@@ -253,7 +274,7 @@ impl Outbound {
     ) -> u64 {
         let writes = backlog.take_queued_writes();
         if let Some(verification) = &mut self.verification {
-            verification.note_sent(writes.iter().map(WriteOp::blocks));
+            writes.iter().for_each(|it| verification.note_mirrored(it));
         }
         let total: u64 = writes.iter().map(WriteOp::cost_bytes).sum();
         // Early writes that have to be sent again were counted the first time.
@@ -375,7 +396,7 @@ impl Outbound {
     }
 
     /// Plans a checkpoint, if there is anything to save and one is due or forced.
-    fn plan_checkpoint(&mut self, backlog: &mut Backlog, now: Instant, is_forced: bool) {
+    pub(super) fn plan_checkpoint(&mut self, backlog: &mut Backlog, now: Instant, is_forced: bool) {
         // A round of the pre-sync ends when every checkpoint is saved. If syncs took longer than
         // the usual interval, routine checkpoints would keep that from ever happening.
         let is_due = !matches!(self.preparation, Preparation::Syncing(_))

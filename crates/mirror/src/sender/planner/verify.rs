@@ -3,6 +3,8 @@
 use std::io;
 use std::time::Instant;
 
+use tidewater_volume::Backlog;
+
 use super::in_flight::AckAction;
 use super::{Outbound, SendAllowance};
 use crate::sender::verification::{HashedStep, Verification, VerifyAction, VerifyMode};
@@ -10,6 +12,13 @@ use crate::sender::verification::{HashedStep, Verification, VerifyAction, Verify
 /// Three steps keep the peer's disk busy across a round trip. A guest that waits for a sync standby
 /// also waits for the steps ahead of its request, so then there is only one.
 const UNACKNOWLEDGED_STEPS_MAX: usize = 3;
+
+/// A place in the stream at which the peer lacks nothing. See [`Outbound::plan_settlement`].
+#[derive(Clone, Copy, Debug)]
+pub struct Settlement {
+    frames: u64,
+    checkpoint: u64,
+}
 
 impl Outbound {
     /// Advances the comparison with the peer, and starts one in `mode` if none is under way. It
@@ -37,18 +46,7 @@ impl Outbound {
         if self.may_plan_step() {
             // This round lets the stream catch up with the image, and gives a standby a recovery
             // point to compare.
-            self.plan_round(now, unix_millis, allowance, None, true)?;
-            let size_bytes = self.volume.size_bytes();
-            let frame = (self.verification.as_mut()).and_then(|verification| {
-                let blocks = verification.close_step(&self.peer_tracker.backlog(), size_bytes)?;
-                Some(match verification.mode {
-                    VerifyMode::Repair => blocks.into_repair(verification.began_at),
-                    VerifyMode::Count | VerifyMode::Scrub { .. } => blocks.into(),
-                })
-            });
-            if let Some(frame) = frame {
-                self.plan(frame, AckAction::Comparison);
-            }
+            self.plan_round_then(now, unix_millis, allowance, None, true, Self::plan_step)?;
         }
         if let Some(comparison) = self.verification.as_ref().and_then(Verification::result) {
             self.verification = None;
@@ -83,6 +81,62 @@ impl Outbound {
     pub fn hashed(&mut self, step: HashedStep) {
         if let Some(verification) = &mut self.verification {
             verification.hashed(step);
+        }
+    }
+
+    /// Has the peer make all that it has been sent durable, if it then lacks nothing. Returns `None`
+    /// if blocks have yet to be copied, and the caller must then try again later.
+    ///
+    /// A verification leaves out the blocks that are being sent, and compares some that the peer could
+    /// still lose. So it shows that an earlier difference has ended only once a settlement has followed.
+    pub fn plan_settlement(
+        &mut self,
+        now: Instant,
+        unix_millis: u64,
+        allowance: &SendAllowance,
+    ) -> io::Result<Option<Settlement>> {
+        let is_consistent = self.peer_tracker.backlog().is_consistent();
+        if !is_consistent || !self.is_prepared() || !self.in_flight.has_room() {
+            return Ok(None);
+        }
+        let mut settlement = None;
+        self.plan_round_then(now, unix_millis, allowance, None, true, |this, backlog| {
+            let has_point = this.standby.as_ref().is_none_or(|it| !it.is_catching_up);
+            if has_point && backlog.is_consistent() {
+                this.plan_checkpoint(backlog, now, true);
+                settlement = Some(Settlement {
+                    frames: this.in_flight.planned(),
+                    checkpoint: this.checkpoints.number(),
+                });
+            }
+        })?;
+        Ok(settlement)
+    }
+
+    /// Returns whether the peer durably has everything up to `settlement`.
+    pub fn is_settled(&self, settlement: Settlement) -> bool {
+        self.in_flight.applied() >= settlement.frames
+            && self.checkpoints.is_saved(settlement.checkpoint)
+    }
+
+    /// Closes the open step, and plans its frame. The mirror queue must be empty, because a queued write
+    /// makes a dirty block look as if it had been sent.
+    fn plan_step(&mut self, backlog: &mut Backlog) {
+        debug_assert_eq!(
+            backlog.queued_write_bytes(),
+            0,
+            "the queue was just planned"
+        );
+        let size_bytes = self.volume.size_bytes();
+        let frame = (self.verification.as_mut()).and_then(|verification| {
+            let blocks = verification.close_step(backlog, size_bytes)?;
+            Some(match verification.mode {
+                VerifyMode::Repair => blocks.into_repair(verification.began_at),
+                VerifyMode::Count | VerifyMode::Scrub { .. } => blocks.into(),
+            })
+        });
+        if let Some(frame) = frame {
+            self.plan(frame, AckAction::Comparison);
         }
     }
 
