@@ -2,7 +2,7 @@
 and the registry goes back to the middle of a creation or an attachment."""
 from common import *
 use('promises')
-from hosts import ENV, BIN, ROOT, Host, background, clean, hosts_up, sh, shutil, start_all, tw
+from hosts import ENV, BIN, ROOT, Host, background, clean, get, hosts_up, sh, shutil, start_all, tw
 from relay import Relay
 
 command = commander(BIN, ENV)
@@ -45,6 +45,24 @@ def replace(disk, is_prepared):
 
 def owner_dies_as_its_standby_is_evacuated(disk): replace(disk, False)
 def owner_dies_before_a_prepared_evacuation(disk): replace(disk, True)
+
+def controller_dies_as_standbys_are_replaced(disk):
+    guest, owner, standby, _ = protected(disk); guests = [guest]
+    for name in (f'{disk}-{n}' for n in range(3)):
+        tw(f'disk create {name} --size {SIZE} --host {owner.name}'); guests.append(Guest(name, follow(name))); tw(f'standby add {name} --sync --to {standby.name}')
+    assert eventually(lambda: all(show(guest.name)['standby']['can_promote'] for guest in guests))
+    tw(f'evacuate --host {standby.name}'); end = now() + RECOVERY_SECONDS
+    while now() < end and all(d['standby']['host'] == standby.name for d in get(ctl, 'disks') if d['standby']): pass
+    ctl.kill(); time.sleep(1)
+    for guest in guests: judge(81, guest.goes_on(5), lambda: f'with no controller, {guest.name} has {guest.error or "no answer"}')
+    ctl.start()
+    for guest in guests: guest.goes_on(); guest.audit((1, 3)); guest.end()
+
+def controller_dies_after_a_move(disk):
+    guest, _, _, third = protected(disk)
+    with guest.idle(): tw(f'move start {disk} --to {third.name} --wait'); assert eventually(lambda: show(disk)['standby']['can_promote']); time.sleep(2); ctl.kill()
+    judge(81, guest.goes_on(8), lambda: f'with no controller, a guest that was idle during its move has {guest.error or "no answer"}')
+    ctl.start(); guest.goes_on(); guest.audit((1, 3)); guest.end()
 
 def standby_of_a_dead_owner_is_removed(disk):
     guest, owner, *_ = protected(disk)
@@ -144,4 +162,4 @@ def settle():
     judge(78, load.goes_on(), lambda: f'another disk\'s guest has {load.error or "no answer"}')
 
 play([owner_dies_as_its_standby_is_evacuated, owner_dies_before_a_prepared_evacuation, standby_of_a_dead_owner_is_removed, host_of_a_promotable_disk_is_removed,
-      deletion_is_late, answer_is_lost, restore_to_a_creation, restore_during_an_attachment], clean, settle)
+      controller_dies_as_standbys_are_replaced, controller_dies_after_a_move, deletion_is_late, answer_is_lost, restore_to_a_creation, restore_during_an_attachment], clean, settle)

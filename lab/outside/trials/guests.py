@@ -50,7 +50,8 @@ def survive(disk, is_vhost):
             with guest.idle():
                 machine = guest.link.machine
                 assert command(f'disk resize {disk} --size 5M').code == 0
-                judge(116, select.select([machine.channel], [], [], RECOVERY_SECONDS)[0] and machine.channel.recv(64) and machine.capacity() == 5 << 20, 'the guest was not told of its growth')
+                def is_told(): return select.select([machine.channel], [], [], 0)[0] and machine.channel.recv(12) and machine.capacity() == 5 << 20  # An earlier notice may be unread.
+                judge(116, eventually(is_told), 'the guest was not told of its growth')
     end(disk, guest)
 
 def vhost_guest_survives(disk): survive(disk, True)

@@ -33,9 +33,11 @@ def evacuation_is_steered(vm):
     judge(110, failed.code == 1 and all(show(disk)['owner'] == home.name and not show(disk)['moving'] for disk in disks), f'`--exec false` exited {failed.code}')
     batch = tw(f'events --once --after {cursor}')
     for disk in disks: judge(88, batch['missed'] or {'ready', 'aborted'} <= {e['state'] for e in batch['events'] if e['kind'] == 'move' and e['disk'] == disk}, batch)
-    evacuation = tw(f'evacuate --host {home.name} --hold')['id']; tw(f'evacuation pause {evacuation}')
-    late = busy(f'{vm}-late', second).name; command(f'move start {late} --to {home.name} --wait'); time.sleep(1)
-    judge(34, all(m['state'] == 'queued' for m in tw(f'evacuation show {evacuation}')['moves'] if m['disk'] == late), 'a paused evacuation started a move')
+    # The moves of a host that is down stay queued, so this evacuation is paused before it has started any.
+    home.signal(signal.SIGSTOP); assert eventually(lambda: not next(host['up'] for host in tw('host list') if host['name'] == home.name))
+    evacuation = tw(f'evacuate --host {home.name} --hold')['id']; tw(f'evacuation pause {evacuation}'); home.signal(signal.SIGCONT); hosts_up(home); time.sleep(2)
+    def states(): return {move['state'] for move in tw(f'evacuation show {evacuation}')['moves']}
+    judge(34, states() <= {'queued'}, 'a paused evacuation started a move'); tw(f'evacuation resume {evacuation}'); assert eventually(lambda: states() == {'ready'})
     tw(f'evacuation cancel {evacuation}')
     judge(34, eventually(lambda: not tw('move list --active')) and all(show(disk)['owner'] == home.name for disk in disks), 'a cancelled evacuation did not abort its moves')
     judge((28, 109), command(f'evacuate --host {home.name} --wait').code == 0 and len({show(disk)['owner'] for disk in disks} - {home.name}) == 1, 'the disks of a VM were parted')
@@ -93,17 +95,37 @@ def failover_meets_a_paused_controller(vm):
         judge((49, 58), eventually(lambda: guest.error), 'the old guest was not fenced'); guest.end()
         guest.ledger.check((1, 49), read_whole(follow(guest.name)), 'a disk that was failed over', only_flushed=True)
 
-def many_hosts_fall_silent(disk):
-    owner, other, standby = some_hosts(); ctl.kill(); ctl.controller_options = ['--failover-after', '10s']; ctl.start(); hosts_up(*agents.values())
+def hosts_fall_silent(disk):
+    owner, other, standby = some_hosts(); ctl.kill(); ctl.controller_options = '--failover-after 10s --replace-standby-after 3s'.split(); ctl.start(); hosts_up(*agents.values())
     busy(f'{disk}-other', other); busy(disk, owner, f'{standby.name} --sync'); assert eventually(lambda: show(disk)['standby']['can_promote'])
     ctl.drop(owner, other); is_told = eventually(lambda: any(kind == 'failover_held_back' for kind, _ in alerts()), 20); time.sleep(2)
     judge(51, is_told and show(disk)['owner'] == owner.name, f'with two of four hosts silent, the disk is on {show(disk)["owner"]}, and the alerts are {alerts()}')
-    ctl.reconnect(); ctl.kill(); ctl.controller_options = []; ctl.start()
+    ctl.reconnect(); hosts_up(owner, other); assert eventually(lambda: show(disk)['standby']['can_promote']); owner.signal(signal.SIGSTOP); since = now()
+    judge(50, eventually(lambda: show(disk)['owner'] == standby.name) and now() - since > 8, f'{now() - since:.0f} s after its owner fell silent, the disk is on {show(disk)["owner"]}')
+    judge(52, eventually(lambda: show(disk)['standby']['host'] == other.name), 'the standby on a silent host was not replaced')
+    owner.signal(signal.SIGCONT); ctl.kill(); ctl.controller_options = []; ctl.start()
 
 def agent_stops_and_power_fails(disk):
     host = draw.choice(list(agents.values())); guest = busy(disk, host); guests.remove(guest); guest.flush_share = 0; time.sleep(0.5); guest.end()
     host.signal(signal.SIGTERM); host.running['agent'].wait(); host.kill(); host.power_off(); host.power_on()
     guest.ledger.check(106, eventually(lambda: read_whole(follow(disk))), 'the disk of an agent that was stopped in good order')
+
+def host_fills_up(disk):
+    host = draw.choice(list(agents.values())); guest = busy(disk, host)
+    with guest.idle():
+        for first in range(0, SECTORS, 1024): guest.ledger.write(guest.link, range(first, first + 1024))
+    time.sleep(1); host.fill(); judge(74, guest.goes_on(), lambda: f'on a full host an overwrite has {guest.error or "no answer"}')
+    host.kill(); host.start(); judge(73, guest.goes_on(), lambda: f'after a restart on a full host the guest has {guest.error or "no answer"}') and guest.audit((73,))
+    judge(75, command(f'move start {disk} --wait').code == 0, 'a move from a full host failed'); host.make_room()
+
+def registry_fills_up(disk):
+    host = draw.choice(list(agents.values())); busy(disk, host); ctl.fill()
+    def is_healthy(): return sp.run(['curl', '-fs', '--noproxy', '*', '-m', '3', f'http://{ctl.ip}:7400/healthz'], capture_output=True).returncode == 0
+    assert is_healthy()
+    if any(command(f'disk create {disk}-{n} --size 1M --host {host.name} --vm {"v" * 50}{n}', 5).code != 0 for n in range(200)):
+        judge(118, eventually(lambda: not is_healthy(), 7), '/healthz is well although the store cannot be written')
+        ctl.make_room(); judge(118, eventually(lambda: is_healthy() and command(f'disk limit {disk} --iops 9999').code == 0), 'the controller did not carry on')
+    ctl.make_room()
 
 def needed_drive_is_retired(disk):
     busy(disk, agents['cedar']); path = show(disk)['copies'][0]['path']
@@ -120,4 +142,4 @@ def settle():
     for disk in tw('disk list'): eventually(lambda: command(f'disk delete {disk["name"]} --force').code == 0)
 
 play([evacuation_is_steered, move_resumes_and_returns, rack_is_capped, standby_pauses_and_is_emptied, request_waits_for_a_limit, failover_meets_a_paused_controller,
-      many_hosts_fall_silent, agent_stops_and_power_fails, needed_drive_is_retired], clean, settle)
+      hosts_fall_silent, agent_stops_and_power_fails, host_fills_up, registry_fills_up, needed_drive_is_retired], clean, settle)
