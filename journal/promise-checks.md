@@ -6,3 +6,52 @@ Each section is one run of `scripts/check-promises`, with its result for each of
 `--record` writes a section's lists, and whoever ran it adds below them what each report turned out to be. "Held" speaks only for that run.
 A test is one judgement, such as one read or one command, so a promise with few tests has had little scrutiny.
 A name such as "controller 2" is that of a known defect, whose script is in that folder of `lab/defects`.
+
+## 7da652d4, before there was one command
+
+The nine drills ran for 60 s each. The storm ran 17 times, on both builds and both registries, for 104 minutes with 571 faults. Some promises were tried by hand. The list then ended at P99.
+
+- **Broken:** P6, P19, P21, P29, P32, P35, P40, P42, P52, P60, P67, P71, P75, P81, P87. These became the defects "promises 1" to "promises 14".
+- **Not checked:** P9, P10, P59, P61, P62, P80, P83, P89, P90, P91, P92, P93, P94, P95, P96, P97, P98, P99.
+- **Held:** P1, P2, P3, P4, P5, P7, P8, P11, P12, P13, P14, P15, P16, P17, P18, P20, P22, P23, P24, P25, P26, P27, P28, P30, P31, P33, P34, P36, P37, P38, P39, P41, P43, P44, P45, P46, P47, P48, P49, P50, P51, P53, P54, P55, P56, P57, P58, P63, P64, P65, P66, P68, P69, P70, P72, P73, P74, P76, P77, P78, P79, P82, P84, P85, P86, P88.
+
+Readers of the code then broke many of the promises that had held. That is why the trials were added.
+
+## 7da652d4, on 2027-01-05 at 17:14
+
+The parts were storm, trials, strict, drills, with the seed 1 and the scale 1. Clusters that did not finish: trial-copies.
+
+- **Broken:** P3 (in trial-storage), P4 (in trial-storage), P10 (in trial-clocks), P15 (in trial-security), P54 (in trial-storage), P58 (in trial-guests), P60 (in trial-guests), P71 (in trial-storage), P72 (in trial-storage), P82 (in trial-clocks, trial-copies), P86 (in trial-copies, trial-security), P94 (in trial-security), P95 (in trial-security), P98 (in trial-security), P102 (in trial-storage), P109 (in trial-clocks), P116 (in trial-guests), P119 (in trial-upgrades).
+- **Not checked:** P8, P24, P34, P35, P41, P43, P49, P50, P51, P52, P69, P73, P77, P81, P88, P89, P90, P100, P101, P105, P106, P107, P108, P110, P111, P112, P114, P115, P118, P120, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (163089), P2 (137929), P5 (137981), P6 (137929), P7 (2), P9 (2), P11 (13109), P12 (71324), P13 (1517), P14 (13775), P16 (66612), P17 (66643), P18 (40), P19 (338), P20 (52), P21 (2), P22 (611), P23 (17), P25 (50), P26 (236121), P27 (235055), P28 (16), P29 (17), P30 (14), P31 (3), P32 (4), P33 (9546), P36 (697), P37 (108), P38 (9856), P39 (652), P40 (136), P42 (79), P44 (235055), P45 (34), P46 (2), P47 (12), P48 (5), P53 (1890), P55 (2), P56 (141), P57 (2), P59 (5), P61 (244), P62 (363), P63 (54), P64 (43), P65 (43), P66 (3), P67 (9655), P68 (21), P70 (154), P74 (7), P75 (17), P76 (4), P78 (159), P79 (17), P80 (1), P83 (11498), P84 (854), P85 (666), P87 (17), P91 (18), P92 (14), P93 (297), P96 (4), P97 (7), P99 (5), P103 (2), P104 (59), P113 (1), P117 (2), P121 (1).
+
+This run was made to show that the check can fail. The trial `operations` did not exist yet. `copies` stopped at its second story, because the controller kept panicking.
+
+| report | what it was |
+| --- | --- |
+| P3, P4: a failed flush lost writes, and the guest's next flush succeeded | volume 3 |
+| P10, P82: a deleted disk took the name of a live one | ownership 15 |
+| P10, P109: `vm move --wait` exited 0 and moved nothing | controller 16 |
+| P15, P94: a captured host took a disk | security 2 |
+| P54: `disk verify` exited 0 for a damaged standby | mirror 2 |
+| P58: a fenced guest wrote after a migration | exports 2 |
+| P60: `disk attach` printed an export that does not work | promises 9 |
+| P71, P72, P102: a failed backup became a base | exports 4 |
+| P82, P86: the controller panicked after a restore | ownership 4 |
+| P86, P98: a tenant crashed an agent, and a stranger froze one | exports 1, security 1 |
+| P95: a restore undid a revocation | security 11 |
+| P119: a restore undid `upgrade finish` | upgrades 3 |
+| P116: a guest was not told of its growth | A flaw in the check, which read one notice and then wanted the new size at once. It now waits for a notice that is followed by the new size. |
+
+Stories that were played alone on the same binary also broke P8 and P100 (controller 2), P101 (controller 1), P84 (controller 5), P56 and P82 (ownership 5), and P81 (controller 8 and 12).
+
+## 50b9f8d2, on 2027-01-05 at 17:20
+
+The parts were storm, trials, strict, drills, with the seed 3 and the scale 1. Clusters that did not finish: trial-copies.
+
+- **Broken:** P3 (in trial-storage), P4 (in trial-storage), P10 (in trial-clocks), P15 (in trial-security), P35 (in trial-operations), P54 (in trial-storage), P58 (in trial-guests), P60 (in trial-guests), P71 (in trial-storage), P72 (in trial-storage), P82 (in trial-clocks, trial-copies), P86 (in trial-copies, trial-security), P94 (in trial-security), P95 (in trial-security), P98 (in trial-security), P101 (in trial-copies), P102 (in trial-storage), P109 (in trial-clocks), P119 (in trial-upgrades).
+- **Not checked:** P8, P50, P52, P55, P73, P81, P89, P90, P100, P105, P112, P114, P115, P118, P120, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (159976), P2 (122527), P5 (122592), P6 (122527), P7 (3), P9 (1), P11 (13174), P12 (64585), P13 (1432), P14 (9711), P16 (57947), P17 (57975), P18 (71), P19 (402), P20 (54), P21 (4), P22 (657), P23 (18), P24 (1), P25 (61), P26 (205412), P27 (204363), P28 (14), P29 (18), P30 (14), P31 (3), P32 (4), P33 (5880), P34 (6), P36 (676), P37 (120), P38 (9908), P39 (648), P40 (277), P41 (1), P42 (71), P43 (4), P44 (204363), P45 (42), P46 (4), P47 (5), P48 (16), P49 (5), P51 (2), P53 (1389), P56 (192), P57 (2), P59 (7), P61 (102), P62 (565), P63 (56), P64 (43), P65 (35), P66 (3), P67 (5998), P68 (29), P69 (4), P70 (153), P74 (4), P75 (18), P76 (2), P77 (1), P78 (185), P79 (18), P80 (1), P83 (13660), P84 (966), P85 (745), P87 (18), P88 (4), P91 (18), P92 (14), P93 (297), P96 (8), P97 (7), P99 (15), P103 (4), P104 (78), P106 (2), P107 (1), P108 (2), P110 (2), P111 (1), P113 (1), P116 (2), P117 (2), P121 (2).
+
+Almost no fix had landed yet. Every report was one of the known defects above, or else P35, where the copy of a template ignored its rack's cap (promises 11). `copies` again stopped at ownership 4.
+This run's test of a paused evacuation (P34) could not fail, and has since been replaced.
