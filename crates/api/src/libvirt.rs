@@ -135,6 +135,11 @@ pub struct Orders {
     pub tasks: BTreeMap<TaskId, Task>,
     /// The VMs that the registry places on this host, and that are not being moved.
     pub residents: BTreeMap<String, Resident>,
+    /// The VMs that are to restart on this host, and whose guests last ran on it. Any other is not started
+    /// if it has writable storage that is not Tidewater's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub returning: Vec<String>,
     /// How to recognise the domain of each VM that concerns this host. The service leaves namesakes alone.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
@@ -305,6 +310,10 @@ pub struct Admission {
     /// Whether the domain is known to be migrating here. Otherwise libvirt is about to start a
     /// hypervisor, which it does both for a boot and for a migration that was announced before.
     pub is_migration: bool,
+    /// Whether the domain is about to resume from saved memory.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub is_restore: bool,
     /// The domain's UUID.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]

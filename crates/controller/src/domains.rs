@@ -11,7 +11,8 @@ use crate::cluster::Cluster;
 impl Cluster<'_> {
     /// How to recognise the domain of `vm` on `host`, if the VM has a machine.
     pub(crate) fn identity(&self, host: &HostName, vm: &str) -> Option<Identity> {
-        let entry = self.catalog.machines.get(vm)?;
+        let entry = (self.catalog.machines.stored(vm))
+            .filter(|entry| !entry.is_absent || entry.leftovers.contains_key(host))?;
         let is_unknown = entry.uuid.is_none() && entry.disks.is_empty();
         let disks =
             (self.catalog.of_vm(vm)).filter(|it| is_unknown || entry.disks.contains(&it.id));

@@ -68,6 +68,7 @@ pub async fn run_hook<E: ToString>(
         memory_bytes: xml.memory_bytes,
         uuid: xml.uuid.clone(),
         is_migration: operation == "migrate",
+        is_restore: operation == "restore",
     };
 
     let deferred = Deferred::under(&config.host.run_dir);

@@ -21,6 +21,9 @@ pub(crate) struct DomainXml {
     /// Something that the domain keeps on its host. A live migration carries that over or is refused, but
     /// one of a domain that is shut off leaves it behind.
     pub local_state: Option<&'static str>,
+    /// Whether the guest can write to storage that is not reached through an attachment, so that
+    /// Tidewater can neither fence a guest there nor tell that another host sees the same data.
+    pub has_foreign_storage: bool,
 }
 
 /// How a domain reaches a disk. Each range is the place of an attribute's value in the XML.
@@ -44,6 +47,8 @@ impl DomainXml {
         let disks = || devices().flat_map(|devices| children(devices, "disk"));
         let has_nvram = children(domain, "os").any(|os| children(os, "nvram").next().is_some());
         let has_tpm = devices().any(|devices| children(devices, "tpm").next().is_some());
+        let all = || devices().flat_map(|devices| devices.children());
+        let foreign = || all().filter(|it| is_writable(*it) && source(*it, vhost_dir).is_none());
         // libvirt always prints memory in KiB.
         let kib = children(domain, "memory").find_map(|it| it.text()?.trim().parse::<u64>().ok());
         Ok(Self {
@@ -51,8 +56,9 @@ impl DomainXml {
             uuid: children(domain, "uuid").find_map(|it| Some(it.text()?.trim().to_owned())),
             memory_bytes: kib.unwrap_or(0).saturating_mul(1024),
             disks: disks().filter_map(|disk| source(disk, vhost_dir)).collect(),
-            local_state: (disks()
-                .any(is_local_disk)
+            has_foreign_storage: foreign().next().is_some(),
+            local_state: (foreign()
+                .any(|storage| storage.attribute("type") != Some("network"))
                 .then_some("a disk that is not Tidewater's"))
             .or(has_nvram.then_some("UEFI variables"))
             .or(has_tpm.then_some("a TPM")),
@@ -93,6 +99,19 @@ fn children<'a, 'text>(
     parent
         .children()
         .filter(move |child| child.has_tag_name(name))
+}
+
+/// Whether a device gives the guest storage that it can write: a disk or a LUN of any kind, or a
+/// directory of the host.
+fn is_writable(device: Node) -> bool {
+    let is_storage = match device.tag_name().name() {
+        "disk" => device.attribute("device") != Some("cdrom"),
+        "filesystem" => device.attribute("type") != Some("ram"),
+        "hostdev" => matches!(device.attribute("type"), Some("scsi" | "scsi_host")),
+        _ => false,
+    };
+    let has = |name| children(device, name).next().is_some();
+    is_storage && has("source") && !has("readonly")
 }
 
 /// Whether a `<disk>` element is a writable disk in a file or on a block device.
@@ -153,9 +172,50 @@ mod tests {
 
     #[test]
     fn a_writable_file_ties_a_domain_to_its_host_and_a_cd_rom_does_not() {
-        assert_eq!(parsed().local_state, None);
-        let writable = DomainXml::parse(&XML.replace("cdrom", "disk"), Path::new("/sockets/"));
-        assert!(writable.unwrap().local_state.is_some());
+        // The socket of another vhost-user server ties a domain to its host too.
+        let xml = XML.replace("/spdk/", "/sockets/");
+        let local_state = |xml: &str| {
+            DomainXml::parse(xml, Path::new("/sockets/"))
+                .unwrap()
+                .local_state
+        };
+        assert_eq!(local_state(&xml), None);
+        assert!(local_state(&xml.replace("cdrom", "disk")).is_some());
+    }
+
+    #[test]
+    fn all_writable_storage_without_an_attachment_is_foreign() {
+        let parse = |tag: &str, attributes: &str, content: &str| {
+            let device = format!("<{tag} {attributes}>{content}</{tag}>");
+            let xml = format!("<domain><devices>{device}</devices></domain>");
+            let xml = DomainXml::parse(&xml, Path::new("/sockets/")).unwrap();
+            (xml.has_foreign_storage, xml.local_state.is_some())
+        };
+        for (tag, attributes, source, is_local) in [
+            ("disk", "type='block' device='lun'", "dev='/dev/sdb'", true),
+            ("disk", "type='file' device='floppy'", "file='/a.img'", true),
+            ("disk", "type='vhostuser'", "path='/spdk/a.sock'", true),
+            ("disk", "type='network'", "protocol='rbd' name='a'", false),
+            (
+                "disk",
+                "type='network'",
+                "protocol='nbd' name='follow/a'",
+                false,
+            ),
+            ("filesystem", "type='mount'", "dir='/srv'", true),
+            ("hostdev", "type='scsi'", "", true),
+        ] {
+            let source = format!("<source {source}/>");
+            assert_eq!(
+                parse(tag, attributes, &source),
+                (true, is_local),
+                "{source}"
+            );
+            let read_only = format!("{source}<readonly/>");
+            assert_eq!(parse(tag, attributes, &read_only), (false, false));
+        }
+        let own = "<source path='/sockets/a.sock'/>";
+        assert_eq!(parse("disk", "type='vhostuser'", own), (false, false));
     }
 
     #[test]

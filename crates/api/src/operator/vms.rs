@@ -72,6 +72,9 @@ pub enum MachineState {
     Restarting,
     /// The libvirt service on its host does not report.
     Unknown,
+    /// libvirt no longer has the domain. The registry keeps its definition while the VM has disks.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Undefined,
 }
 
 /// A request to move a VM's disks and its machine to one host.

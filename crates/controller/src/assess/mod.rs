@@ -34,5 +34,6 @@ pub(crate) use standbys::{
     promotable_standby_lacks, standby_error, standby_report,
 };
 pub(crate) use vms::{
-    are_disks_settled, is_attached, libvirt_problem, machine_homes, machines_left, vm_host, vms_on,
+    are_disks_settled, has_all_disks, libvirt_problem, machine_homes, machines_left, vm_host,
+    vms_on,
 };

@@ -45,9 +45,11 @@ pub(crate) fn vm_host<'a>(cluster: &Cluster<'a>, vm: &str) -> Option<&'a HostNam
     )
 }
 
-/// Whether some disk of `vm` has an attachment to `host` that is not fenced.
-pub(crate) fn is_attached(cluster: &Cluster, vm: &str, host: &HostName) -> bool {
-    (cluster.catalog.of_vm(vm)).any(|record| record.attachments.on(host).is_some())
+/// Whether every disk of `vm` has an attachment to `host` that is not fenced. One disk proves nothing,
+/// because a disk that was lost with its host keeps its attachment there.
+pub(crate) fn has_all_disks(cluster: &Cluster, vm: &str, host: &HostName) -> bool {
+    let mut records = cluster.catalog.of_vm(vm).peekable();
+    records.peek().is_some() && records.all(|record| record.attachments.on(host).is_some())
 }
 
 /// Whether a roll call has settled every disk of `vm`, so that their attachments can be believed.
@@ -72,7 +74,7 @@ pub(crate) fn machine_homes(
 ) -> BTreeMap<String, HostName> {
     let hosts = evacuation.hosts.iter();
     let machines = hosts.flat_map(|host| cluster.catalog.machines.concerning(host));
-    let here = machines.filter(|(_, entry)| evacuation.hosts.contains(&entry.host));
+    let here = machines.filter(|(_, it)| !it.is_absent && evacuation.hosts.contains(&it.host));
     (here.map(|(vm, entry)| (vm.clone(), entry.host.clone()))).collect()
 }
 

@@ -234,6 +234,11 @@ async fn show_definition(
     State(controller): Shared,
     Path((host, vm)): Path<(HostName, String)>,
 ) -> Reply<Definition> {
+    let missing = || {
+        ApiError::not_found(format!(
+            "the registry has no definition of {vm}. Define the domain on {host} by hand"
+        ))
+    };
     let check = |cluster: &Cluster| {
         let entry = resident(cluster, &host, &vm)?;
         if let Some(bypass) = entry.bypass() {
@@ -242,6 +247,8 @@ async fn show_definition(
                  without those, define the domain on {host} by hand"
             )));
         }
+        // A definition that the entry does not name is that of an earlier domain.
+        entry.definition.as_ref().ok_or_else(missing)?;
         machines::unconfirmed_switch(cluster, &vm, entry).map_or(Ok(()), |record| {
             Err(ApiError::not_found(format!(
                 "the registry's definition of {vm} does not use {}, to which an adoption may have switched \
@@ -252,11 +259,6 @@ async fn show_definition(
     };
     controller.read_current(check).await?;
     let stored = controller.store.get::<Definition>(&vm).await?;
-    let missing = || {
-        ApiError::not_found(format!(
-            "the registry has no definition of {vm}. Define the domain on {host} by hand"
-        ))
-    };
     stored.map(|it| Json(it.value)).ok_or_else(missing)
 }
 

@@ -59,7 +59,9 @@ fn restarted_vm(
 ) -> Option<RestartedVm> {
     let (vm, restart) = group.vm.as_ref().zip(group.restart.as_ref())?;
     let machine = cluster.catalog.machines.get(vm)?;
-    let host = Some(&machine.host).filter(|host| *host != failed || restart.is_ok());
+    let place = machine.migration.as_ref().map(|migration| &migration.to);
+    let is_stranded = machine.host == *failed || place == Some(failed);
+    let host = Some(&machine.host).filter(|_| !is_stranded || restart.is_ok());
     let is_done = host.is_some() && machine.restart.is_none();
     let problem = match (restart, host) {
         _ if is_done => None,
@@ -70,14 +72,15 @@ fn restarted_vm(
         _ => machine_error(cluster, machine),
     };
     let next_step = match host {
-        Some(_) => format!("It is tried again, and `tidewater vm show {vm}` says how it stands"),
-        None => format!("Make room, and run `tidewater failover --host {failed}` again"),
+        Some(_) => format!(". It is tried again, and `tidewater vm show {vm}` says how it stands"),
+        // The reason for a refusal includes its next step.
+        None => String::new(),
     };
     Some(RestartedVm {
         vm: vm.clone(),
         host: host.cloned(),
         is_done,
-        error: problem.map(|problem| format!("{problem}. {next_step}")),
+        error: problem.map(|problem| format!("{problem}{next_step}")),
     })
 }
 

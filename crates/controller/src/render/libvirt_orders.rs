@@ -29,6 +29,9 @@ pub(crate) fn libvirt_orders(cluster: &Cluster, host: &HostName) -> Orders {
             .extend(identity.map(|it| (vm.clone(), it)));
         orders.tasks.extend(task(cluster, host, vm, entry));
         orders.tasks.extend(adoption_task(cluster, host, vm, entry));
+        if entry.host == *host && entry.last_ran_on.as_ref() == Some(host) {
+            orders.returning.push(vm.clone());
+        }
         if entry.host == *host && !entry.is_in_transit() {
             let resident = Resident {
                 definition: entry.definition.clone(),
@@ -65,8 +68,12 @@ fn task(cluster: &Cluster, host: &HostName, vm: &str, entry: &VmEntry) -> Option
         };
         return Some((entry.restart?, restart));
     }
-    let id = entry.leftovers.get(host)?;
-    (!assess::is_attached(cluster, vm, host)).then(|| (*id, Task::Remove { vm: vm.to_owned() }))
+    // The old domain stays until the new one has been started, because the VM may have to go back to it.
+    let id = entry
+        .leftovers
+        .get(host)
+        .filter(|_| entry.restart.is_none())?;
+    (!assess::has_all_disks(cluster, vm, host)).then(|| (*id, Task::Remove { vm: vm.to_owned() }))
 }
 
 /// The task that fills the disks of an adoption, once they are all attached. It stays in the orders during

@@ -20,7 +20,9 @@ pub(crate) fn vm(cluster: &Cluster, name: &str) -> Vm {
         disks: Vec::from_iter(disks),
         disk_hosts: Vec::from_iter(disk_hosts),
         size_bytes: records().map(|record| record.size_bytes).sum(),
-        machine: (cluster.catalog.machines.get(name)).map(|entry| machine(cluster, name, entry)),
+        machine: (cluster.catalog.machines.stored(name))
+            .filter(|entry| !entry.is_absent || entry.definition.is_some())
+            .map(|entry| machine(cluster, name, entry)),
         adoption: adoption(cluster, name),
         moving: cluster.catalog.move_of_vm(name).map(|it| it.id.clone()),
         protection: super::standbys::protection(cluster, name),
@@ -54,6 +56,7 @@ fn adoption(cluster: &Cluster, vm: &str) -> Option<Adoption> {
 fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Machine {
     let status = cluster.libvirt(&entry.host);
     let state = match cluster.domain_state(&entry.host, vm) {
+        _ if entry.is_absent => MachineState::Undefined,
         _ if entry.migration.is_some() => MachineState::Migrating,
         _ if entry.restart.is_some() => MachineState::Restarting,
         Some(DomainState::Running) => MachineState::Running,
@@ -63,6 +66,10 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Machine {
     };
     let note = match &entry.migration {
         Some(migration) => migration_note(cluster, entry, migration),
+        None if entry.is_absent => Some(format!(
+            "libvirt on {} no longer has its domain. `tidewater vm restart {vm} --host HOST` defines it again",
+            entry.host
+        )),
         None if status.is_none() => Some(assess::libvirt_problem(cluster, &entry.host)),
         None => cluster.fleet.waiting_machines.get(vm).cloned(),
     };

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tidewater_api::libvirt::TaskId;
-use tidewater_ownership::{DiskId, DiskName, HostName};
+use tidewater_ownership::{AttachmentNumber, DiskId, DiskName, Epoch, HostName};
 
 use super::entries::Versioned;
 
 /// The machine of one VM, which is a libvirt domain. A VM that is only a label has no entry.
 ///
-/// No promise about data rests on this entry. The disks' attachments decide which guest may write, and
-/// the entry is corrected from the hosts' reports if the registry has been rolled back.
+/// The disks' attachments decide which guest may write. The entry only keeps outdated domains from starting,
+/// and is corrected from the hosts' reports if the registry has been rolled back.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VmEntry {
     /// Where the machine runs, or is defined while it is shut off.
@@ -28,6 +28,10 @@ pub(crate) struct VmEntry {
     pub migration: Option<Migration>,
     /// The task that defines and starts the machine on `host` after a failover.
     pub restart: Option<TaskId>,
+    /// While there is a `restart`, the host on which the guest last ran, if that is certain.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub last_ran_on: Option<HostName>,
     /// Why the latest migration failed, until one succeeds.
     pub failure: Option<Failure>,
     /// The latest evacuation that has migrated the machine.
@@ -35,6 +39,15 @@ pub(crate) struct VmEntry {
     /// The hosts that may still have a domain which has lost the disks, each with the task that removes
     /// that domain. Until then the VM may not start there.
     pub leftovers: BTreeMap<HostName, TaskId>,
+    /// Whether the domain has gone from `host`, or has stopped using the disks. The VM then has no
+    /// machine, and the entry only keeps its leftovers barred and its definition at hand.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub is_absent: bool,
+    /// How the guest found each disk. Memory that it saves is resumed only while that still holds.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub found: BTreeMap<DiskName, FoundDisk>,
     /// The latest `vm adopt`. One that has completed is forgotten when the machine next boots.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub adoption: Option<Adoption>,
@@ -50,6 +63,16 @@ pub(crate) struct VmEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub bypassed: Option<DiskName>,
+}
+
+/// A disk as it was when a running guest began to use it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FoundDisk {
+    pub id: DiskId,
+    pub epoch: Epoch,
+    /// The guest's latest host, and its attachment there.
+    pub host: HostName,
+    pub attachment: AttachmentNumber,
 }
 
 /// The taking over of the disks that the domain on `host` has in files or on block devices.
@@ -126,9 +149,12 @@ impl VmEntry {
             wants_disks: false,
             migration: None,
             restart: None,
+            last_ran_on: None,
             failure: None,
             moved_by: None,
             leftovers: BTreeMap::new(),
+            is_absent: false,
+            found: BTreeMap::new(),
             adoption: None,
             uuid: None,
             disks: BTreeSet::new(),
@@ -139,7 +165,8 @@ impl VmEntry {
     /// The hosts whose orders depend on this entry.
     pub(crate) fn hosts(&self) -> impl Iterator<Item = &HostName> {
         let destination = self.migration.iter().map(|migration| &migration.to);
-        ([&self.host].into_iter().chain(destination)).chain(self.leftovers.keys())
+        let own = Some(&self.host).filter(|_| !self.is_absent);
+        (own.into_iter().chain(destination)).chain(self.leftovers.keys())
     }
 
     /// Whether the machine is being migrated or restarted.
@@ -231,14 +258,21 @@ impl Machines {
         before
     }
 
+    /// The entry of `vm`, if the VM has a machine.
     pub(crate) fn get(&self, vm: &str) -> Option<&Versioned<VmEntry>> {
+        self.stored(vm).filter(|entry| !entry.is_absent)
+    }
+
+    /// The entry of `vm`, even if its domain is absent.
+    pub(crate) fn stored(&self, vm: &str) -> Option<&Versioned<VmEntry>> {
         self.entries.get(vm)
     }
 
     pub(crate) fn named(&self, vm: &str) -> Option<NamedMachine<'_>> {
-        self.entries.get_key_value(vm)
+        (self.entries.get_key_value(vm)).filter(|(_, entry)| !entry.is_absent)
     }
 
+    /// Every entry, including those whose domains are absent.
     pub(crate) fn all(&self) -> impl Iterator<Item = NamedMachine<'_>> {
         self.entries.iter()
     }

@@ -102,7 +102,7 @@ fn apply_machine_change(
     before: Option<&VmEntry>,
     wakeups: &mut Wakeups,
 ) {
-    let after = state.catalog.machines.get(&vm).map(|entry| &entry.value);
+    let after = state.catalog.machines.stored(&vm).map(|entry| &entry.value);
     let hosts = before.into_iter().chain(after).flat_map(VmEntry::hosts);
     wakeups.hosts.extend(hosts.cloned());
     wakeups.planner = true;

@@ -64,6 +64,7 @@ fn admission(domain: &Domain, is_migration: bool) -> Admission {
         vm: "web".to_owned(),
         disks: domain.disks.clone(),
         memory_bytes: domain.memory_bytes,
+        is_restore: false,
         is_migration,
         uuid: domain.uuid.clone(),
     }

@@ -3,6 +3,7 @@
 //! The source's libvirt drives the migration itself (`--p2p`), so it goes on if this service dies. Nothing here
 //! concludes where the machine runs. The controller does that, from the reports of both hosts.
 
+use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ const DURATION_MIN: Duration = Duration::from_secs(300);
 const PASSES_MAX: u64 = 10;
 /// The bytes per second that this limit assumes if the link's rate is not known.
 const ASSUMED_RATE: u64 = 100_000_000;
+/// Where libvirt keeps definitions and marks for autostart. It syncs neither directory.
+const STORED_DIRECTORIES: [&str; 2] = ["/etc/libvirt/qemu", "/etc/libvirt/qemu/autostart"];
 
 /// Migrates `vm` to the host `to`, whose address is `address`.
 pub(super) async fn migrate(
@@ -144,8 +147,25 @@ async fn is_busy(virsh: &Virsh, vm: &str) -> Outcome<bool> {
 /// Waits for the end of a migration to this host, and marks the domain for autostart if it has come.
 pub(super) async fn receive(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()> {
     await_idle(virsh, vm).await?;
-    if autostart && virsh.names("--persistent").await?.contains(vm) {
+    keep(virsh, vm, autostart).await
+}
+
+/// Makes the stored definition of `vm` outlast a power cut, if it has one, and marks it for `autostart`.
+pub(super) async fn keep(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()> {
+    if !virsh.names("--persistent").await?.contains(vm) {
+        return Ok(());
+    }
+    if autostart {
         virsh.on(vm, "autostart", &[]).await?;
+    }
+    for directory in STORED_DIRECTORIES {
+        let synced = async { tokio::fs::File::open(directory).await?.sync_all().await };
+        // The registry has the definition too, so the VM is not held up for this.
+        if let Err(error) = synced.await
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(%error, directory, "cannot sync libvirt's definitions");
+        }
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ mod restart;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tidewater_api::libvirt::{Task, TaskId, TaskState};
@@ -25,6 +26,8 @@ pub(crate) struct Run {
     /// The way to libvirt, in which the name in the task stands for no namesake of its VM.
     pub virsh: Virsh,
     id: TaskId,
+    /// Whether an earlier try of a restart has defined the domain.
+    has_defined: Arc<AtomicBool>,
     /// Fires once the task has left the orders.
     pub cancelled: CancellationToken,
 }
@@ -44,6 +47,7 @@ pub(crate) async fn keep_running(service: &Arc<Service>) {
                     service: Arc::clone(service),
                     virsh: service.virsh.clone(),
                     id,
+                    has_defined: Arc::default(),
                     cancelled: cancelled.clone(),
                 };
                 tokio::spawn(run.until_done());

@@ -1,8 +1,11 @@
 //! The tasks that follow a failover: starting a VM on its new host, and removing it from its old one.
 
+use std::sync::atomic::Ordering;
+
 use tidewater_api::libvirt::{DomainState, Exports};
 
 use super::Run;
+use super::migration::keep;
 use crate::virsh::{Outcome, Virsh};
 use crate::xml::DomainXml;
 
@@ -14,38 +17,57 @@ pub(super) async fn restart(
     autostart: bool,
     exports: &Exports,
 ) -> Outcome<()> {
+    let virsh = &run.virsh;
+    if !virsh.state(vm).await?.is_some_and(DomainState::is_active) {
+        let xml = define(run, vm, exports).await?;
+        // Memory that was saved during an earlier stay on this host does not match the disks any more.
+        virsh.on(vm, "managedsave-remove", &[]).await?;
+        let is_return = (run.service.orders.borrow().returning.iter()).any(|it| it == vm);
+        if xml.has_foreign_storage && !is_return {
+            // The domain may be marked from an earlier stay.
+            virsh.on(vm, "autostart", &["--disable"]).await?;
+            return Err(format!(
+                "it has writable storage that is not Tidewater's, which its old guest may still write, \
+                 and which may have other contents here. Once you have ruled both out, run `virsh start \
+                 {vm}` on {}. If its old host is back, run `tidewater vm move {vm} --to` that host",
+                run.service.config.host.name
+            ));
+        } else if start {
+            virsh.start(vm).await?;
+        }
+    }
+    keep(virsh, vm, autostart).await
+}
+
+/// Gives libvirt the registry's definition of `vm`, with `exports` in it. A later try of the same task keeps
+/// the edits that an operator has made since.
+async fn define(run: &Run, vm: &str, exports: &Exports) -> Outcome<DomainXml> {
     let (service, virsh) = (&run.service, &run.virsh);
     let host = &service.config.host;
-    let state = virsh.state(vm).await?;
-    if state.is_some_and(DomainState::is_active) {
-        return Ok(());
-    }
-    match service.client.definition(&host.name, vm).await {
-        Ok(definition) => {
-            let xml = DomainXml::parse(&definition.xml, &host.vhost_dir)?;
-            virsh
-                .define(&xml.with_exports(exports).unwrap_or(xml.text))
-                .await?;
-        }
-        // An operator has defined the domain by hand, as the error asks.
-        Err(error) if error.is_not_found() && state.is_some() => {
-            let xml = DomainXml::parse(&virsh.definition(vm).await?, &host.vhost_dir)?;
-            // Such a definition is from before the VM's adoption, and names originals that are out of date.
-            if xml.disks.is_empty() {
-                return Err(error.to_string());
+    let exists = virsh.state(vm).await?.is_some();
+    let local = async || DomainXml::parse(&virsh.definition(vm).await?, &host.vhost_dir);
+    let (xml, is_new) = if exists && run.has_defined.load(Ordering::Relaxed) {
+        (local().await?, false)
+    } else {
+        match service.client.definition(&host.name, vm).await {
+            Ok(definition) => (DomainXml::parse(&definition.xml, &host.vhost_dir)?, true),
+            // An operator has defined the domain by hand, as the error asks.
+            Err(error) if error.is_not_found() && exists => {
+                let xml = local().await?;
+                // Such a definition is from before the VM's adoption, and names originals that are out of date.
+                if xml.disks.is_empty() {
+                    return Err(error.to_string());
+                }
+                (xml, false)
             }
+            Err(error) => return Err(error.to_string()),
         }
-        Err(error) => return Err(error.to_string()),
+    };
+    if let Some(text) = (xml.with_exports(exports)).or_else(|| is_new.then(|| xml.text.clone())) {
+        virsh.define(&text).await?;
+        run.has_defined.fetch_or(is_new, Ordering::Relaxed);
     }
-    // Memory that was saved during an earlier stay on this host does not match the disks any more.
-    virsh.on(vm, "managedsave-remove", &[]).await?;
-    if autostart {
-        virsh.on(vm, "autostart", &[]).await?;
-    }
-    if start {
-        virsh.start(vm).await?;
-    }
-    Ok(())
+    Ok(xml)
 }
 
 /// Destroys and undefines `vm`, which has lost its disks. Its saved memory goes too, but no other file.
@@ -57,7 +79,13 @@ pub(super) async fn remove(virsh: &Virsh, vm: &str) -> Outcome<()> {
         (virsh.on(
             vm,
             "undefine",
-            &["--managed-save", "--keep-nvram", "--keep-tpm"],
+            &[
+                "--managed-save",
+                "--snapshots-metadata",
+                "--checkpoints-metadata",
+                "--keep-nvram",
+                "--keep-tpm",
+            ],
         ))
         .await?;
     }

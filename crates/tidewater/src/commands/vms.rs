@@ -43,7 +43,8 @@ pub(crate) enum VmCommand {
     /// Start a VM on another host, after its own has failed. Its disks must be served elsewhere
     ///
     /// The old machine is fenced, and its domain is removed when its host returns. A VM that was shut off is
-    /// only defined. `vm show` says how the start is going.
+    /// only defined. `vm show` says how the start is going. The command also takes a VM that could not be
+    /// started after a failover, and one whose domain libvirt no longer has.
     Restart {
         /// The VM's name
         vm: String,

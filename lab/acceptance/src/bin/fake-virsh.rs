@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `stored`, `live` | the domain's definition, and the XML that it runs with |
 //! | `autostart` | the domain is marked for autostart |
+//! | `saved`, `snapshot` | the domain has saved its memory, or has a snapshot |
 //! | `incoming`, `outgoing` | a migration is under way |
 //!
 //! A test steers the migrations from a host with files in the host's directory. While `stall` exists they do
@@ -52,7 +53,7 @@ fn run(args: &[String]) -> Result<()> {
         ];
         return list(
             host,
-            has("--uuid"),
+            &has,
             filters
                 .into_iter()
                 .find(|(flag, _)| has(flag))
@@ -76,10 +77,20 @@ fn run(args: &[String]) -> Result<()> {
         }
         "domjobinfo" => println!("Job type: None"),
         "domjobabort" => domain.remove("outgoing"),
+        "autostart" if has("--disable") => domain.remove("autostart"),
         "autostart" => domain.put("autostart", "")?,
         "managedsave-remove" => domain.remove("saved"),
         "destroy" => domain.remove("live"),
+        "undefine" if domain.has("snapshot") && !has("--snapshots-metadata") => {
+            bail!("cannot delete inactive domain with 1 snapshots")
+        }
         "undefine" => domain.undefine(),
+        "start" if domain.has("saved") => {
+            let xml = domain.get("stored")?;
+            let edited = domain.run_hook("restore", &xml)?;
+            domain.start(if edited.is_empty() { &xml } else { &edited })?;
+            domain.remove("saved");
+        }
         "start" => domain.start(&domain.get("stored")?)?,
         "migrate" => {
             let log = fs::File::options()
@@ -117,15 +128,19 @@ fn domains(host: &Path) -> Result<Vec<Domain>> {
     Ok(domains)
 }
 
-/// Prints the domains that have the file `filter`, `with_uuids`, or else the table of those that are active.
-fn list(host: &Path, with_uuids: bool, filter: Option<&str>) -> Result<()> {
+/// Prints the domains that have the file `filter`, in the form that the flags ask for.
+fn list(host: &Path, has: &dyn Fn(&'static str) -> bool, filter: Option<&str>) -> Result<()> {
     for domain in domains(host)? {
         let (name, state) = (&domain.name, domain.state());
         let id = (state != "shut off").then(|| domain.number().to_string());
-        if with_uuids && filter.is_none_or(|file| domain.has(file)) {
-            println!("{} {} {name}", domain.uuid(), id.as_deref().unwrap_or("-"));
-        } else if let Some(id) = id.filter(|_| !with_uuids) {
-            println!(" {id}   {name}   {state}");
+        if filter.is_some_and(|file| !domain.has(file)) || (id.is_none() && !has("--all")) {
+            continue;
+        }
+        let id = id.as_deref().unwrap_or("-");
+        match (has("--uuid"), has("--name")) {
+            (true, _) => println!("{} {id} {name}", domain.uuid()),
+            (false, true) => println!("{name}"),
+            (false, false) => println!(" {id}   {name}   {state}"),
         }
     }
     Ok(())

@@ -109,9 +109,12 @@ pub(crate) fn step(cluster: &Cluster, host: &HostName) -> Option<RegistryUpdate>
         let Some((stage, changes)) = stages::advance(cluster, host, group, is_needless) else {
             continue;
         };
-        if stage == FailoverStage::Done && restart::is_due(cluster, host, group) {
+        if stage == FailoverStage::Done && restart::is_undecided(cluster, host, group) {
+            continue;
+        } else if stage == FailoverStage::Done && restart::is_due(cluster, host, group) {
             // Each choice of a host must see the memory that was promised by the one before.
-            let Some(restart) = restart::decide(cluster, group).filter(|_| !has_restarted) else {
+            let Some(restart) = restart::decide(cluster, host, group).filter(|_| !has_restarted)
+            else {
                 continue;
             };
             group.restart = Some(restart.map(|(to, update)| {

@@ -9,7 +9,7 @@ use tidewater_api::libvirt::Admission;
 use tidewater_ownership::{AttachMode, Change, DiskName, DiskRecord, HostName};
 
 use super::migration::new_migration;
-use super::store;
+use super::{saved_memory, store};
 use crate::assess;
 use crate::changes::random_id;
 use crate::cluster::Cluster;
@@ -30,7 +30,12 @@ pub(crate) fn hosts_to_ask(
     let entry = cluster.catalog.machines.get(&request.vm);
     if let Some(entry) = entry {
         expect_no_namesake(cluster, host, request, entry)?;
+    }
+    if let Some(entry) = cluster.catalog.machines.stored(&request.vm) {
         check_entry(cluster, host, request, entry)?;
+    }
+    for record in records.iter().filter(|_| request.is_restore) {
+        saved_memory::expect_unchanged(cluster, host, &request.vm, record)?;
     }
     if is_arriving(entry, request) {
         return Ok(BTreeSet::new());
@@ -82,6 +87,8 @@ pub(crate) fn admit(
         AttachMode::Migrating
     } else {
         boot(cluster, &mut next, vm, host);
+        next.found.clear();
+        saved_memory::note_disks(cluster, &mut next, records.iter().copied());
         match (request.is_migration, others.is_empty()) {
             (true, _) => AttachMode::Migrating,
             (false, true) => AttachMode::Exclusive,
@@ -132,7 +139,7 @@ fn boot(cluster: &Cluster, entry: &mut VmEntry, vm: &str, host: &HostName) {
     let former = std::mem::replace(&mut entry.host, host.clone());
     let domain = cluster.domain(&former, vm);
     let may_have_memory = domain.is_some_and(|it| it.state.is_active() || it.is_saved)
-        || cluster.is_libvirt_down(&former)
+        || cluster.libvirt(&former).is_none()
         || cluster.is_known_down(&former);
     // An operator has fenced the former host by hand, so its domain must not come back.
     if former != *host && may_have_memory {
@@ -209,7 +216,7 @@ fn check_entry(
     entry: &Versioned<VmEntry>,
 ) -> ApiResult<()> {
     let (vm, there) = (&request.vm, &entry.host);
-    if entry.leftovers.contains_key(host) && !assess::is_attached(cluster, vm, host) {
+    if entry.leftovers.contains_key(host) && !assess::has_all_disks(cluster, vm, host) {
         let message = format!(
             "{vm} now belongs on {there}, and the domain on {host} is left over from before. It is \
              being removed. To bring the VM back, run `tidewater vm move {vm} --to {host}`"

@@ -109,7 +109,15 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, evacuation: &Evacuation
         // A clock that has been set back must not put the next try off.
         Timestamp::now().duration_since(failure.at).abs() < delay.min(RETRY_DELAY_MAX)
     });
-    let is_leftover_in_the_way = (entry.leftovers.keys()).any(|it| cluster.libvirt(it).is_some());
+    // A leftover that cannot be removed holds the machine up only if that has to go to the same host.
+    let home = (evacuation.machine_homes.get(vm)).filter(|_| evacuation.is_return());
+    let leftover = entry.leftovers.iter().find_map(|(host, task)| {
+        match cluster.libvirt(host)?.outcome(*task) {
+            Some(Err(why)) => (home == Some(host))
+                .then(|| format!("its old domain on {host} cannot be removed: {why}")),
+            _ => Some(format!("its old domain on {host} is being removed")),
+        }
+    });
     let obstacle = if cluster.libvirt(&entry.host).is_none() {
         Some(assess::libvirt_problem(cluster, &entry.host))
     } else if entry.adopting().is_some() {
@@ -118,8 +126,8 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, evacuation: &Evacuation
         entry.bypass()
     } else if is_resting {
         Some("its migration will be tried again shortly".to_owned())
-    } else if is_leftover_in_the_way {
-        Some("its old domain on another host is being removed".to_owned())
+    } else if leftover.is_some() {
+        leftover
     } else if !cluster.is_up(&entry.host) {
         Some(format!("the agent on {} is down", entry.host))
     } else {
@@ -140,7 +148,7 @@ fn machine(cluster: &Cluster, vm: &str, entry: &VmEntry, evacuation: &Evacuation
             ignores_cordon: evacuation.vm.is_some(),
             ..Order::default()
         },
-        home: (evacuation.machine_homes.get(vm).cloned()).filter(|_| evacuation.is_return()),
+        home: home.cloned(),
         disks_host: largest.map(|record| record.owner.host.clone()),
         failed_host: failure.map(|failure| failure.to.clone()),
         obstacle,

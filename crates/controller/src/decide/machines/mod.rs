@@ -9,7 +9,7 @@
 //! - `observation`: a host's report shows that a domain has appeared, changed or gone.
 //! - `restart`: a failover has the machine started on another host.
 //!
-//! `arrival` says when a migrated guest may take the disks.
+//! `arrival` says when a migrated guest may take the disks, and `saved_memory` when a saved one may.
 //! `input` describes the machines to the planner, and `vm_move` orders the move of a whole VM.
 
 mod admission;
@@ -19,6 +19,7 @@ mod input;
 mod migration;
 mod observation;
 mod restart;
+mod saved_memory;
 mod verdict;
 mod vm_move;
 
@@ -33,7 +34,7 @@ pub(super) use input::{add_machines, memory};
 pub(crate) use migration::start_migration;
 pub(crate) use observation::{forget_machine, note_service, observe};
 pub(crate) use restart::order_restart;
-pub(super) use restart::restart_machine;
+pub(super) use restart::{has_usable_definition, restart_machine};
 use tidewater_ownership::{Change, HostName};
 pub(crate) use vm_move::{choose_host, order_vm_move};
 
@@ -53,9 +54,16 @@ pub(crate) fn advance_machines(cluster: &Cluster) -> Vec<RegistryUpdate> {
     cluster.catalog.machines.busy().filter_map(next).collect()
 }
 
-/// An update that stores `new` as the entry of `vm`, provided that the present one is unchanged.
+/// An update that stores `new` as the entry of `vm`, provided that the present one is unchanged. A
+/// machine that takes the place of an absent one inherits its leftovers.
 fn store(cluster: &Cluster, vm: &str, new: &VmEntry) -> RegistryUpdate {
-    (cluster.new_update()).replace(vm, cluster.catalog.machines.get(vm), new)
+    let present = cluster.catalog.machines.stored(vm);
+    let mut new = new.clone();
+    if let Some(absent) = present.filter(|present| present.is_absent && !new.is_absent) {
+        new.leftovers.extend(absent.leftovers.clone());
+        new.leftovers.remove(&new.host);
+    }
+    cluster.new_update().replace(vm, present, &new)
 }
 
 /// Adds to `update` the end of every attachment that the disks of `vm` have to `host`. The update then

@@ -4,7 +4,7 @@ use tidewater_api::agent::RegistryMark;
 use tidewater_api::libvirt::{Definition, Domain};
 use tidewater_ownership::{Change, DiskName, DiskRecord, HostName};
 
-use super::{detach, store};
+use super::{detach, has_usable_definition, saved_memory, store};
 use crate::assess;
 use crate::cluster::Cluster;
 use crate::decide::revise_within;
@@ -70,7 +70,7 @@ fn label<'a>(
 /// The update that deletes the entry of a machine, and its definition.
 pub(crate) fn forget_machine(cluster: &Cluster, vm: &str) -> RegistryUpdate {
     (cluster.new_update())
-        .expect(vm, cluster.catalog.machines.get(vm))
+        .expect(vm, cluster.catalog.machines.stored(vm))
         .delete::<VmEntry>(vm)
         .delete::<Definition>(vm)
         .note(format!("{vm} has no machine any more"))
@@ -89,7 +89,7 @@ fn described(cluster: &Cluster, entry: &VmEntry, domain: &Domain) -> VmEntry {
     }
 }
 
-/// Updates or deletes the entry of a machine on the reporting host.
+/// Updates or ends the entry of a machine on the reporting host.
 fn refresh(
     cluster: &Cluster,
     status: &LibvirtStatus,
@@ -113,15 +113,48 @@ fn refresh(
         }
         Some(domain) if uses_disks(cluster, vm, entry, domain) => {
             let is_bypassed = |disk: &&DiskName| status.report.bypassed.contains(*disk);
-            let current = VmEntry {
+            let mut current = VmEntry {
                 bypassed: domain.disks.iter().find(is_bypassed).cloned(),
                 ..described(cluster, entry, domain)
             };
+            if domain.state.is_active() {
+                let records = (domain.disks.iter()).filter_map(|disk| cluster.catalog.named(disk));
+                saved_memory::note_disks(cluster, &mut current, records);
+            }
             (current != entry.value).then(|| store(cluster, vm, &current))
         }
         _ if cluster.may_have_forgotten_disks() => None,
-        _ => Some(forget_machine(cluster, vm)),
+        // A host that has been reinstalled has lost its domains, and its failover is to restart them.
+        None if awaits_failover(cluster, vm, &entry.host) => None,
+        domain => Some(end_machine(cluster, vm, entry, domain.is_none())),
     }
+}
+
+/// Whether `host` is being failed over, or has come back without serving its disks of `vm`.
+fn awaits_failover(cluster: &Cluster, vm: &str, host: &HostName) -> bool {
+    let mut records = cluster.catalog.of_vm(vm);
+    (cluster.catalog.failovers.get(host)).is_some_and(|failover| failover.is_active())
+        || (!cluster.is_known_down(host)
+            && records.any(|it| it.owner.host == *host && !cluster.is_serving(it)))
+}
+
+/// The update that notes that `vm` has no machine any more, because its domain `has_gone` or has stopped
+/// using the disks. A domain may have been lost by accident, so its definition is kept while the VM has disks.
+fn end_machine(cluster: &Cluster, vm: &str, entry: &VmEntry, has_gone: bool) -> RegistryUpdate {
+    let keeps_definition = has_gone && has_usable_definition(cluster, vm, entry);
+    let is_needed = keeps_definition || !entry.leftovers.is_empty();
+    if !is_needed || cluster.catalog.of_vm(vm).next().is_none() {
+        return forget_machine(cluster, vm);
+    }
+    let absent = VmEntry {
+        is_absent: true,
+        definition: entry.definition.clone().filter(|_| keeps_definition),
+        wants_disks: false,
+        failure: None,
+        adoption: None,
+        ..entry.clone()
+    };
+    store(cluster, vm, &absent).note(format!("{vm} has no domain on {} any more", entry.host))
 }
 
 /// Whether the domain has any of Tidewater's disks, or is about to. One that an operator has taken out of
@@ -146,7 +179,7 @@ fn clear_leftover(
     let mut cleared = entry.clone();
     let task = cleared.leftovers.remove(host)?;
     let update = store(cluster, vm, &cleared);
-    if assess::is_attached(cluster, vm, host) {
+    if assess::has_all_disks(cluster, vm, host) {
         return assess::are_disks_settled(cluster, vm).then_some(update);
     }
     status.outcome(task)?.as_ref().ok()?;
@@ -163,7 +196,8 @@ fn discover(
     domain: &Domain,
 ) -> Option<RegistryUpdate> {
     let entry = cluster.catalog.machines.get(vm);
-    if entry.is_some_and(|entry| entry.is_in_transit() || entry.hosts().any(|it| it == host)) {
+    let stored = cluster.catalog.machines.stored(vm);
+    if stored.is_some_and(|entry| entry.is_in_transit() || entry.hosts().any(|it| it == host)) {
         return None;
     }
     let disks = || (cluster.catalog.of_vm(vm)).filter(|it| domain.disks.contains(&it.name));

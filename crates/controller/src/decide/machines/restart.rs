@@ -1,9 +1,10 @@
 //! Restarts a machine on another host, after a failover has taken its disks from the old one.
 
+use tidewater_api::EvacuationState;
 use tidewater_api::libvirt::TaskId;
 use tidewater_ownership::{AttachMode, Change, HostName};
 
-use super::store;
+use super::{store, unconfirmed_switch};
 use crate::assess;
 use crate::changes::random_id;
 use crate::cluster::Cluster;
@@ -13,10 +14,10 @@ use crate::failure::{ApiError, ApiResult};
 use crate::store::{RegistryUpdate, VmEntry};
 
 /// The update that has the machine of `vm` defined on `to`, and started there if it was running. The
-/// domain on its old host is removed when that host returns.
+/// domain on its old host is removed once that has succeeded and that host has returned.
 ///
 /// The disks must be attached to no other host than `to`, at the latest by the same transaction. There is no update if the VM is only a
-/// label, or if its machine is on `to` already.
+/// label, or if its machine is settled on `to` already.
 pub(crate) fn restart_machine(
     cluster: &Cluster,
     vm: &str,
@@ -25,9 +26,15 @@ pub(crate) fn restart_machine(
     let entry = cluster
         .catalog
         .machines
-        .get(vm)
-        .filter(|it| it.host != *to)?;
+        .stored(vm)
+        .filter(|it| it.host != *to || it.is_absent || it.migration.is_some())?;
+    let last_ran_on = match entry.restart {
+        Some(_) => (entry.last_ran_on.clone()).filter(|_| has_failed_to_start(cluster, vm, entry)),
+        None => entry.migration.is_none().then(|| entry.host.clone()),
+    };
     let mut next = VmEntry {
+        last_ran_on,
+        is_absent: false,
         host: to.clone(),
         migration: None,
         restart: Some(random_id()),
@@ -43,21 +50,38 @@ pub(crate) fn restart_machine(
     Some(store(cluster, vm, &next).note(note))
 }
 
+/// Whether the machine is to be restarted, and its new host says that the latest try has failed.
+pub(super) fn has_failed_to_start(cluster: &Cluster, vm: &str, entry: &VmEntry) -> bool {
+    let outcome = (entry.restart).and_then(|task| cluster.libvirt(&entry.host)?.outcome(task));
+    outcome.is_some_and(Result::is_err) && !cluster.is_domain_active(&entry.host, vm)
+}
+
+/// Whether the registry has a definition of the machine that names all of its current storage.
+pub(crate) fn has_usable_definition(cluster: &Cluster, vm: &str, entry: &VmEntry) -> bool {
+    entry.definition.is_some()
+        && entry.bypassed.is_none()
+        && unconfirmed_switch(cluster, vm, entry).is_none()
+}
+
 /// The update that fences every other guest of the disks of `vm`, and restarts its machine on `to`. It is for
-/// a VM whose host has failed while its disks are served elsewhere.
+/// a VM whose host has failed while its disks are served elsewhere, that cannot be started on its new host,
+/// or whose domain is absent.
 pub(crate) fn order_restart(
     cluster: &Cluster,
     vm: &str,
     to: &HostName,
 ) -> ApiResult<RegistryUpdate> {
     let refuse = |why: String| Err(ApiError::conflict(format!("cannot restart {vm}: {why}")));
-    let Some(entry) = cluster.catalog.machines.get(vm) else {
+    let stored = cluster.catalog.machines.stored(vm);
+    let Some(entry) = stored.filter(|it| !it.is_absent || it.definition.is_some()) else {
         return refuse("no host's libvirt has reported a domain of that name".to_owned());
     };
     let host = &entry.host;
     if host == to && entry.restart.is_some() {
         return Ok(cluster.new_update());
-    } else if !cluster.is_known_down(host) {
+    } else if entry.is_absent {
+        expect_unused(cluster, vm, entry)?;
+    } else if !cluster.is_known_down(host) && !has_failed_to_start(cluster, vm, entry) {
         return refuse(format!(
             "its host {host} is up. Use `tidewater vm move {vm}`"
         ));
@@ -67,6 +91,14 @@ pub(crate) fn order_restart(
         return refuse(assess::libvirt_problem(cluster, to));
     } else if cluster.has_namesake(to, vm) {
         return refuse(namesake_problem(to, vm));
+    }
+    // The restart would take a guest that has been fenced for the new one.
+    let is_destination = (entry.migration.as_ref()).is_some_and(|migration| migration.to == *to);
+    let old = cluster.domain(to, vm).filter(|it| it.state.is_active());
+    if !is_destination && old.is_some_and(|it| it.is_unread || !it.disks.is_empty()) {
+        return refuse(format!(
+            "an old guest of it still runs on {to}. Run `virsh destroy {vm}` there first"
+        ));
     }
     let mut update = restart_machine(cluster, vm, to).unwrap_or_else(|| cluster.new_update());
     for record in cluster.catalog.of_vm(vm) {
@@ -82,13 +114,38 @@ pub(crate) fn order_restart(
     Ok(update)
 }
 
-/// The update that ends the restart, once it has succeeded or the disks have gone to another host.
+/// Refuses to bring back a VM whose domain is absent, if anything has taken its place.
+fn expect_unused(cluster: &Cluster, vm: &str, entry: &VmEntry) -> ApiResult<()> {
+    let refuse = |why: String| Err(ApiError::conflict(format!("cannot restart {vm}: {why}")));
+    if cluster.domain(&entry.host, vm).is_some() {
+        return refuse(format!("{} has a domain of that name again", entry.host));
+    }
+    for record in cluster.catalog.of_vm(vm) {
+        for host in record.attached.iter().filter(|host| cluster.is_up(host)) {
+            if (cluster.host_status(host)).is_some_and(|it| it.guests.contains_key(&record.name)) {
+                return refuse(format!("a guest on {host} is using {}", record.name));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The update that ends the restart, once it has succeeded or the disks have gone to another host. A
+/// restart that has failed is sent to the host to which an operator is moving the VM.
 pub(super) fn finish(
     cluster: &Cluster,
     vm: &str,
     entry: &VmEntry,
     task: TaskId,
 ) -> Option<RegistryUpdate> {
+    let moving = (cluster.catalog.move_of_vm(vm)).filter(|it| it.state == EvacuationState::Running);
+    if let Some(to) = moving.and_then(|it| it.machine_homes.get(vm))
+        && *to != entry.host
+        && has_failed_to_start(cluster, vm, entry)
+        && let Ok(redirected) = order_restart(cluster, vm, to)
+    {
+        return Some(redirected);
+    }
     let outcome = cluster.libvirt(&entry.host).and_then(|it| it.outcome(task));
     let is_elsewhere = cluster.catalog.of_vm(vm).any(|record| {
         let attachments = &record.attachments;
@@ -97,6 +154,7 @@ pub(super) fn finish(
     let is_pointless = is_elsewhere && assess::are_disks_settled(cluster, vm);
     let ended = VmEntry {
         restart: None,
+        last_ran_on: None,
         ..entry.clone()
     };
     (is_pointless || outcome.is_some_and(Result::is_ok)).then(|| store(cluster, vm, &ended))

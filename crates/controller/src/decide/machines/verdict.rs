@@ -93,6 +93,8 @@ impl Evidence {
             (Unknown, ShutOff | Absent, _) if self.is_confirmed => Some(Arrived),
             (Unknown, ShutOff | Absent, _) => self.is_overdue.then_some(Stayed),
             (ShutOff | Absent, Unknown, _) if self.is_confirmed => Some(Arrived),
+            // The destination has been failed over. If it is given the machine, a failover restarts that.
+            (Absent, Unknown, Fence::Lost) => Some(Arrived),
             // Both may have it, and the fence has decided.
             (_, _, Fence::Won) => Some(Arrived),
             (_, _, Fence::Lost) => Some(Stayed),

@@ -9,7 +9,8 @@ use jiff::Timestamp;
 use tidewater_api::EvacuationState;
 use tidewater_ownership::{HostName, Refusal};
 
-use super::store;
+use super::restart::has_failed_to_start;
+use super::{order_restart, store};
 use crate::assess;
 use crate::changes::{GIVE_UP_SECONDS, new_evacuation_id};
 use crate::cluster::Cluster;
@@ -87,6 +88,10 @@ pub(crate) fn order_vm_move(
 ) -> ApiResult<(RegistryUpdate, String)> {
     let refuse = |why: String| ApiError::conflict(format!("cannot move {vm}: {why}"));
     let machine = cluster.catalog.machines.get(vm);
+    if machine.is_some_and(|machine| has_failed_to_start(cluster, vm, machine)) {
+        // The move will send the restart to `to`, so it is refused if that would be.
+        let _restart = order_restart(cluster, vm, to)?;
+    }
     let mut update = cluster.new_update();
     let earlier = cluster.catalog.move_of_vm(vm);
     if let Some(earlier) = earlier {

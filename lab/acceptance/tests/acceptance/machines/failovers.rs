@@ -7,12 +7,12 @@ use tidewater_rig::{Cluster, StandbyState};
 use super::{LOCAL_DISK, Libvirt, with_libvirt};
 use crate::harness::{ClusterExt, finish};
 
-fn protect(cluster: &Cluster, disk: &str, flags: &str) -> Result<()> {
+pub(super) fn protect(cluster: &Cluster, disk: &str, flags: &str) -> Result<()> {
     cluster.operate(&format!("standby add {disk} {flags}"))?;
     (cluster.cli().wait_for_standby(disk, StandbyState::Current)).map(drop)
 }
 
-fn fail_ash(cluster: &Cluster, libvirt: &Libvirt) {
+pub(super) fn fail_ash(cluster: &Cluster, libvirt: &Libvirt) {
     libvirt.kill_service("ash");
     cluster.node("ash").kill();
 }

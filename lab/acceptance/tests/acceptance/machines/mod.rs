@@ -7,6 +7,8 @@ mod failovers;
 mod faults;
 mod power_off;
 mod random;
+mod restarts;
+mod saved_memory;
 mod starts;
 
 use std::collections::BTreeMap;
@@ -140,6 +142,12 @@ impl Libvirt<'_> {
 
     /// Creates disks on `owner`, and defines a domain of 1 GiB on `host` that uses them.
     fn define(&self, vm: &str, host: &str, disks: &[&str], owner: &str) -> Result<()> {
+        self.put_definition(vm, host, &self.create_disks(vm, host, disks, owner)?)?;
+        self.await_vm(vm, host, "shut_off").map(drop)
+    }
+
+    /// Creates disks on `owner`, attaches them to `host`, and returns their elements for a definition.
+    fn create_disks(&self, vm: &str, host: &str, disks: &[&str], owner: &str) -> Result<String> {
         let mut devices = String::new();
         for disk in disks {
             (self.cluster).operate(&format!(
@@ -152,8 +160,7 @@ impl Libvirt<'_> {
             devices +=
                 &format!("<disk type='network'><source protocol='nbd' name={export}/></disk>");
         }
-        self.put_definition(vm, host, &devices)?;
-        self.await_vm(vm, host, "shut_off").map(drop)
+        Ok(devices)
     }
 
     fn put_definition(&self, vm: &str, host: &str, devices: &str) -> Result<()> {

@@ -11,7 +11,7 @@ use crate::harness::{ClusterExt, three_hosts};
 
 impl Libvirt<'_> {
     /// Defines a domain whose only disk has its name, and is on vhost-user.
-    fn define_on_vhost(&self, vm: &str, host: &str) -> Result<()> {
+    pub(super) fn define_on_vhost(&self, vm: &str, host: &str) -> Result<()> {
         let socket = self
             .cluster
             .node(host)
@@ -24,7 +24,7 @@ impl Libvirt<'_> {
         self.put_definition(vm, host, &disk)
     }
 
-    fn refused_start(&self, vm: &str, host: &str) -> Result<String> {
+    pub(super) fn refused_start(&self, vm: &str, host: &str) -> Result<String> {
         let refusal = self.virsh(host, &format!("start --domain {vm}")).err();
         Ok(refusal.context("the domain started")?.to_string())
     }

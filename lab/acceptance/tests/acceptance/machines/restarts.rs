@@ -1,0 +1,183 @@
+//! Machines that a failover must not start or remove, and those that it must not forget.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use tidewater_rig::{Cluster, TIMEOUT, wait_for, wait_until};
+
+use super::failovers::{fail_ash, protect};
+use super::{LOCAL_DISK, Libvirt, text, with_libvirt};
+use crate::harness::{ClusterExt, finish};
+
+const NETWORK_DISK: &str = "<disk type='network'><source protocol='rbd' name='data'/></disk>";
+
+/// Fails ash over, and returns the reason why `web` is not running afterwards.
+fn refused_failover(cluster: &Cluster) -> Result<String> {
+    let (code, result) = finish(cluster.begin("failover --host ash --wait")?)?;
+    ensure!(code == Some(1), "{result}");
+    Ok(text(&result["vms"][0]["error"]).to_owned())
+}
+
+/// Boots `web` on ash with a `foreign` disk beside its own, and fails ash over to cedar.
+fn fail_over_with(cluster: &Cluster, libvirt: &Libvirt, foreign: &str) -> Result<()> {
+    let disks = libvirt.create_disks("web", "ash", &["web"], "ash")?;
+    libvirt.put_definition("web", "ash", &(disks + foreign))?;
+    libvirt.virsh("ash", "autostart --domain web")?;
+    libvirt.await_vm("web", "ash", "shut_off")?;
+    libvirt.virsh("ash", "start --domain web")?;
+    libvirt.write("web", "ash", 1)?;
+    protect(cluster, "web", "--to cedar --sync")?;
+    fail_ash(cluster, libvirt);
+    let refusal = refused_failover(cluster)?;
+    ensure!(refusal.contains("is not Tidewater's"), refusal);
+    ensure!(!libvirt.has("web", "cedar", "live") && !libvirt.has("web", "cedar", "autostart"));
+    Ok(())
+}
+
+fn bring_ash_back(cluster: &Cluster, libvirt: &Libvirt) -> Result<()> {
+    cluster.node("ash").start()?;
+    libvirt.start_service("ash", "--memory 4G")
+}
+
+#[test]
+fn only_an_operator_starts_a_vm_with_a_disk_that_cannot_be_fenced() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        fail_over_with(cluster, libvirt, NETWORK_DISK)?;
+        libvirt.virsh("cedar", "start --domain web")?;
+        libvirt.await_vm("web", "cedar", "running")?;
+        ensure!(libvirt.has("web", "cedar", "autostart"));
+        libvirt.write("web", "cedar", 2)
+    })
+}
+
+#[test]
+fn a_vm_that_was_not_started_elsewhere_goes_back_once_its_old_guest_has_ended() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        fail_over_with(cluster, libvirt, LOCAL_DISK)?;
+        bring_ash_back(cluster, libvirt)?;
+        wait_until("the refusal", TIMEOUT, || {
+            let refusal = cluster.refusal("vm restart web --host ash")?;
+            Ok(refusal.contains("an old guest of it still runs on ash"))
+        })?;
+        libvirt.virsh("ash", "destroy --domain web")?;
+        wait_for("the move", TIMEOUT, || {
+            cluster.operate("vm move web --to ash")
+        })?;
+        libvirt.await_only_on("web", "ash", "running")?;
+        libvirt.write("web", "ash", 2)
+    })
+}
+
+#[test]
+fn a_domain_is_left_alone_if_the_registry_has_no_definition_of_it() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        cluster.operate("disk create web --size 64M --host ash")?;
+        protect(cluster, "web", "--to cedar --sync")?;
+        libvirt.kill_service("ash");
+        libvirt.define_on_vhost("web", "ash")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        fail_ash(cluster, libvirt);
+        let refusal = refused_failover(cluster)?;
+        ensure!(refusal.contains("no definition"), refusal);
+
+        bring_ash_back(cluster, libvirt)?;
+        libvirt.await_vm("web", "ash", "running").map(drop)
+    })
+}
+
+#[test]
+fn a_failover_says_so_if_a_disk_on_a_third_host_keeps_it_from_starting_a_vm() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "birch")?;
+        cluster.operate("disk create spare --size 64M --host birch --vm web")?;
+        cluster.operate("disk attach spare --host cedar")?;
+        fail_ash(cluster, libvirt);
+        let refusal = refused_failover(cluster)?;
+        ensure!(refusal.contains("spare is attached to cedar"), refusal);
+        Ok(())
+    })
+}
+
+#[test]
+fn an_old_domain_stays_barred_although_a_lost_disk_is_still_attached_to_its_host() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web", "logs"], "ash")?;
+        protect(cluster, "web", "--to cedar --sync")?;
+        fail_ash(cluster, libvirt);
+        libvirt.virsh("ash", "destroy --domain web")?;
+        cluster.operate("standby promote web")?;
+        cluster.operate("disk attach web --host cedar --force")?;
+        libvirt.await_shown("web", |shown| shown["machine"]["state"] == "unknown")?;
+        libvirt.define_on_vhost("web", "cedar")?;
+        libvirt.virsh("cedar", "start --domain web")?;
+        libvirt.virsh("cedar", "destroy --domain web")?;
+
+        cluster.node("ash").start()?;
+        let refusal = libvirt.refused_start("web", "ash")?;
+        ensure!(refusal.contains("web now belongs on cedar"), refusal);
+        libvirt.start_service("ash", "--memory 4G")?;
+        wait_until("the old domain to be removed", TIMEOUT, || {
+            Ok(!libvirt.has("web", "ash", "stored"))
+        })
+    })
+}
+
+#[test]
+fn an_old_domain_stays_barred_when_the_new_one_is_defined_anew() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "birch")?;
+        libvirt.set("ash", "web/snapshot", true)?;
+        fail_ash(cluster, libvirt);
+        libvirt.virsh("ash", "destroy --domain web")?;
+        cluster.operate("failover --host ash --wait")?;
+        libvirt.virsh("birch", "destroy --domain web")?;
+        libvirt.virsh("birch", "undefine --domain web")?;
+        libvirt.await_shown("web", |shown| {
+            shown["machine"].is_null() || shown["machine"]["state"] == "undefined"
+        })?;
+        cluster.node("ash").start()?;
+        let refusal = libvirt.refused_start("web", "ash")?;
+        ensure!(refusal.contains("left over"), refusal);
+
+        libvirt.define_on_vhost("web", "birch")?;
+        libvirt.await_vm("web", "birch", "shut_off")?;
+        let refusal = libvirt.refused_start("web", "ash")?;
+        ensure!(refusal.contains("left over"), refusal);
+        libvirt.start_service("ash", "--memory 4G")?;
+        libvirt.await_only_on("web", "birch", "shut_off")
+    })
+}
+
+#[test]
+fn a_vm_that_has_just_migrated_to_the_failed_host_is_restarted() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.kill_service("birch");
+        libvirt.migrate("web", "ash", "birch")?;
+        cluster.node("birch").kill();
+
+        let result = cluster.operate("failover --host birch --wait")?;
+        ensure!(result["vms"][0]["host"] == "ash", "{result}");
+        libvirt.write("web", "ash", 2)
+    })
+}
+
+#[test]
+fn a_definition_outlives_a_domain_that_libvirt_has_lost() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.kill_service("ash");
+        fs::remove_dir_all(libvirt.path("ash", "web"))?;
+        libvirt.start_service("ash", "--memory 4G")?;
+        let shown = libvirt.await_shown("web", |shown| {
+            shown["machine"].is_null() || shown["machine"]["state"] == "undefined"
+        })?;
+        ensure!(shown["machine"]["has_definition"] == true, "{shown}");
+
+        wait_for("the restart", TIMEOUT, || {
+            cluster.operate("vm restart web --host birch")
+        })?;
+        libvirt.await_vm("web", "birch", "running")?;
+        libvirt.write("web", "birch", 2)
+    })
+}
