@@ -238,6 +238,9 @@ pub enum Change {
         /// The retired standby.
         copy: CopyId,
     },
+    /// Begins to keep [`crate::DiskRecord::lineage`].
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    KeepLineage,
 }
 
 impl Change {

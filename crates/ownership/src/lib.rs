@@ -35,6 +35,7 @@ mod gaps;
 mod guest_fence;
 mod ids;
 mod io_limits;
+mod lineage;
 mod machine;
 mod record;
 mod refusal;
@@ -57,6 +58,7 @@ pub use ids::{
     MoveId, Position, Sequence,
 };
 pub use io_limits::IoLimits;
+pub use lineage::Lineage;
 pub use machine::enrollment::{EnrollmentEvent, EnrollmentOperation};
 pub use machine::failover::{FailoverEvent, FailoverOperation};
 pub use machine::handoff::{Attempt, HandoffAbort, HandoffEvent, HandoffOperation};

@@ -394,3 +394,22 @@ fn a_newcomer_that_a_detach_leaves_alone_writes_without_asking() {
     assert_eq!(fence.admit(SECOND, READ), Admission::Admit);
     assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
 }
+
+#[test]
+fn a_guest_may_come_only_from_attachments_that_no_other_guest_has_followed() {
+    let first = |changes: &[Change]| {
+        let record = after(&[Change::KeepLineage]).unwrap();
+        apply(record, changes).unwrap().lineage.unwrap().first.0
+    };
+    let detach = || Change::Detach(host("ash"));
+    let force = |name| attach(name, AttachMode::Force);
+    assert_eq!(first(&[force("birch"), migrate("cedar")]), 2);
+    assert_eq!(first(&[detach(), migrate("birch")]), 2);
+    // A paused VM passes through birch without running there.
+    assert!(first(&[migrate("birch"), detach(), migrate("cedar")]) <= 1);
+    for taken in [take_over(2), force("birch")] {
+        let history = [migrate("birch"), taken, migrate("cedar")];
+        assert!(first(&history[..2]) <= 1);
+        assert_eq!(first(&history), 2);
+    }
+}

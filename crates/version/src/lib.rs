@@ -82,6 +82,9 @@ impl Version {
     /// The first version that can fill a new disk from a qcow2 image or from a template.
     pub const FILLED_DISKS: Self = Self(9);
 
+    /// The first version in which a guest on vhost-user takes its attachment's number along when it migrates.
+    pub const LINEAGES: Self = Self(9);
+
     /// The first version whose disk records list backups.
     pub const BACKUPS: Self = Self(9);
     /// The first version that can store the failover of a whole host.

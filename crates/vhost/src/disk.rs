@@ -8,6 +8,19 @@ use tidewater_device::BlockDevice;
 /// second word is for the [`Disk`]'s own use, and may differ from host to host.
 pub type WriteSessionId = [u64; 2];
 
+/// What a server needs in order to tell a guest that has migrated here from one that was fenced elsewhere.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Provenance {
+    /// The number of the guest's attachment on this host.
+    pub attachment: u32,
+    /// The oldest attachment from which a guest may come.
+    pub first_attachment: u32,
+    /// How often the disk may have lost writes that had been flushed.
+    pub rollbacks: u32,
+    /// Whether every server that the guest may migrate to understands a ring that names an attachment.
+    pub is_carried: bool,
+}
+
 /// What the guest behind a hypervisor's connection is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GuestState {
@@ -21,7 +34,7 @@ pub enum GuestState {
 
 /// The disk that one hypervisor's connection is served from.
 ///
-/// When a newly booted or migrated guest makes its first request, the server asks for the current
+/// When a newly booted guest makes its first request, or a migrated guest's rings start, the server asks for the current
 /// write session and binds the guest to it. This server and its successors then open the device
 /// with that id until the guest resets the device.
 pub trait Disk: 'static {
@@ -45,6 +58,11 @@ pub trait Disk: 'static {
     /// Waits until the disk is being served, and returns its current write session. The server may
     /// drop this future and call again.
     fn current_write_session(&self) -> impl Future<Output = WriteSessionId>;
+
+    /// Returns the provenance of a guest that is bound to `write_session`.
+    fn provenance(&self, _write_session: WriteSessionId) -> Provenance {
+        Provenance::default()
+    }
 
     /// Opens the disk for a guest that relies on `write_session`.
     ///

@@ -24,8 +24,8 @@
 //!   is kept in the protocol's inflight region, which the hypervisor preserves until the guest
 //!   resets the device (see `inflight.rs`).
 //!
-//! The inflight region does not migrate with the guest, so the first word of the id is also kept in
-//! each ring (see `outstanding.rs`). A guest can therefore migrate while its server is dead. A
+//! The inflight region does not migrate with the guest, so a code for the id and for the guest's
+//! attachment is also kept in each ring (see `outstanding.rs`). A guest can therefore migrate while its server is dead. A
 //! client that keeps no inflight region, such as libblkio, is served too, but its guest gets errors
 //! once it has outlived a server.
 //! `journal/guests.md` and `journal/migration.md` give the reasons for this design.
@@ -43,5 +43,5 @@ mod ring;
 mod session;
 mod setup;
 
-pub use disk::{Disk, GuestState, WriteSessionId};
+pub use disk::{Disk, GuestState, Provenance, WriteSessionId};
 pub use session::serve;

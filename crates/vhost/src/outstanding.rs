@@ -9,9 +9,9 @@
 //!   free entry for each request, because each will need one for its completion. Such an entry's id
 //!   has the bit [`LISTED`], which no completion has.
 //! - The word after the last entry is the *mark*. The driver would read it only with
-//!   `VIRTIO_RING_F_EVENT_IDX`, which this server must therefore not offer. It is zero unless the
-//!   ring is *in use*, which means that it may have outstanding requests, and that its guest may
-//!   rely on writes that are not yet durable. Its upper 15 bits are a [`WriteSessionCode`], and its
+//!   `VIRTIO_RING_F_EVENT_IDX`, which this server must therefore not offer. It is zero in a new
+//!   ring. Otherwise the ring is *in use*, which means that it may have outstanding requests, and
+//!   that its guest relies on what the disk held. Its upper 15 bits are a [`WriteSessionCode`], and its
 //!   lowest is that of the number of requests taken.
 //!
 //! The first entry must lose its `LISTED` bit before the used index passes it, so that bit is not
@@ -24,6 +24,7 @@
 
 use std::collections::VecDeque;
 
+use crate::disk::Provenance;
 use crate::error::GuestError;
 use crate::inflight::SessionState;
 use crate::memory::MappedMemory;
@@ -44,10 +45,10 @@ const OLD_IN_USE: u16 = 1 << 15;
 /// This bit of such flags says that the entries have been given their `LISTED` bits.
 const OLD_CONVERTED: u16 = 1;
 
-/// The first word of a guest's write session id, encoded in 15 bits that are never all zero.
+/// What a guest relies on, encoded in 15 bits that are never all zero.
 ///
-/// A server on a migration's destination compares this code with the disk's current write session,
-/// to learn whether the guest's unflushed writes may have been lost.
+/// A server on a migration's destination compares this code with those that the disk's rightful guest could
+/// have, to learn whether the guest has been fenced, or whether its writes may have been lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct WriteSessionCode(u16);
 
@@ -55,23 +56,67 @@ impl WriteSessionCode {
     /// The guest must get errors on another host, either because it gets them here, or because its
     /// write session is too large to encode.
     pub(crate) const UNUSABLE: Self = Self(1);
-    /// The code of write session 0. No write session has a lower code.
+    /// The codes from here up to [`Self::RUNNING`] are a write session alone, beginning with session 0.
     const FIRST_SESSION: u64 = 2;
-    const MAX: u16 = (1 << 15) - 1;
+    /// The codes from here on combine a write session with an attachment.
+    const RUNNING: u16 = 0x4000;
+    /// The codes from here on combine a count of rollbacks with an attachment. Such a guest has flushed all
+    /// its writes and stopped, so it depends on no write session.
+    const STOPPED: u16 = 0x6000;
+    /// The number of codes of either kind, which is a prime.
+    const MODULUS: u16 = 8191;
+    /// This is about the square root of [`Self::MODULUS`]. Two pairs of numbers thus have different codes if
+    /// their attachments are less than 90 apart, and so are their other halves.
+    const STRIDE: u64 = 90;
 
-    pub(crate) fn of(session_state: SessionState) -> Self {
-        let SessionState::Bound([word, _]) = session_state else {
-            return Self::UNUSABLE;
-        };
+    /// The code for a ring that is in use.
+    pub(crate) fn of(session_state: SessionState, provenance: Provenance) -> Self {
+        match session_state {
+            SessionState::Bound([word, _]) if provenance.is_carried => {
+                Self::combine(Self::RUNNING, word, provenance.attachment)
+            }
+            SessionState::Bound([word, _]) => Self::of_session(word),
+            SessionState::New | SessionState::WritesLost => Self::UNUSABLE,
+        }
+    }
+
+    /// The code for a ring whose guest has stopped with all its writes durable, if it needs one.
+    pub(crate) fn of_stopped(provenance: Provenance) -> Option<Self> {
+        let rollbacks = provenance.rollbacks.into();
+        (provenance.is_carried)
+            .then(|| Self::combine(Self::STOPPED, rollbacks, provenance.attachment))
+    }
+
+    fn of_session(word: u64) -> Self {
         let code = u16::try_from(word.saturating_add(Self::FIRST_SESSION)).ok();
-        code.filter(|code| *code <= Self::MAX)
+        code.filter(|code| *code < Self::RUNNING)
             .map_or(Self::UNUSABLE, Self)
     }
 
-    /// Whether a guest that arrived from another host with this code may continue here, where the
-    /// disk's write session is that of `session_state`.
-    pub(crate) fn is_valid_for(self, session_state: SessionState) -> bool {
-        self != Self::UNUSABLE && self == Self::of(session_state)
+    fn combine(kind: u16, word: u64, attachment: u32) -> Self {
+        let modulus = u64::from(Self::MODULUS);
+        let sum = (word % modulus + u64::from(attachment) * Self::STRIDE) % modulus;
+        Self(kind + u16::try_from(sum).expect("it is below the modulus"))
+    }
+
+    pub(crate) fn is_stopped(self) -> bool {
+        self.0 >= Self::STOPPED
+    }
+
+    /// Whether a guest that arrived from another host with this code may continue here, where it is
+    /// bound as `session_state` says.
+    pub(crate) fn is_valid_for(self, session_state: SessionState, provenance: Provenance) -> bool {
+        let SessionState::Bound([word, _]) = session_state else {
+            return false;
+        };
+        let (kind, word) = match self.0 {
+            Self::STOPPED.. => (Self::STOPPED, provenance.rollbacks.into()),
+            Self::RUNNING.. => (Self::RUNNING, word),
+            _ => return self != Self::UNUSABLE && self == Self::of_session(word),
+        };
+        (provenance.first_attachment..=provenance.attachment)
+            .take(Self::MODULUS.into())
+            .any(|attachment| self == Self::combine(kind, word, attachment))
     }
 }
 
@@ -221,6 +266,11 @@ impl Outstanding {
 
     fn upper_half(&self, position: usize, memory: &MappedMemory) -> Result<u16, GuestError> {
         memory.load_index(self.entry_address(position).wrapping_add(UPPER_HALF))
+    }
+
+    /// Whether no request has ever been taken from the ring.
+    pub(crate) fn is_new(&self) -> bool {
+        self.code.is_none() && self.next_used == 0
     }
 
     pub(crate) fn heads(&self) -> impl Iterator<Item = u16> {

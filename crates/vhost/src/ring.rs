@@ -81,6 +81,8 @@ pub(crate) struct Ring {
     are_kicks_suppressed: bool,
     /// The code that the ring arrived with from another host, until it has been checked.
     pub inherited: Option<WriteSessionCode>,
+    /// Whether requests had been completed on the ring elsewhere, before it was started here.
+    pub has_past: bool,
 }
 
 /// A range of the guest's memory that a descriptor points to. It is checked only when accessed.
@@ -117,6 +119,7 @@ impl Ring {
         self.inherited = match (self.outstanding.load(memory), origin) {
             (Ok(None), _) | (Ok(_), Origin::ThisHost) => None,
             (Ok(code), Origin::AnotherHost) => code,
+            (Ok(Some(code)), Origin::Unknown) if code.is_stopped() => Some(code),
             (Ok(_), Origin::Unknown) => Some(WriteSessionCode::UNUSABLE),
             (Err(GuestError::Fault(fault)), _) => return Err(fault.into()),
             (Err(error), _) => {
@@ -126,6 +129,7 @@ impl Ring {
                 Some(WriteSessionCode::UNUSABLE)
             }
         };
+        self.has_past = next_used != 0 && !matches!(origin, Origin::ThisHost);
         // The last server may have died with kicks suppressed.
         memory.store_index(used, 0)?;
         self.are_kicks_suppressed = false;
@@ -134,13 +138,18 @@ impl Ring {
         Ok(())
     }
 
-    /// Clears the in-use mark, so that the guest can continue under any write session. Call this
-    /// only when every request has been completed and every write is durable.
-    pub(crate) fn mark_quiesced(&mut self, memory: &MappedMemory) -> Result<(), GuestError> {
-        if self.is_started() {
-            self.outstanding.mark_unused(memory)?;
+    /// Stores `code` in the ring, if that is started and has been used. `None` clears the mark, so that
+    /// the guest can continue anywhere, and needs every request to have been completed.
+    pub(crate) fn mark(
+        &mut self,
+        code: Option<WriteSessionCode>,
+        memory: &MappedMemory,
+    ) -> Result<(), GuestError> {
+        match code {
+            _ if !self.is_started() || self.outstanding.is_new() => Ok(()),
+            Some(code) => self.outstanding.mark_in_use(code, memory),
+            None => self.outstanding.mark_unused(memory),
         }
-        Ok(())
     }
 
     /// Marks the used ring as dirty and interrupts the guest. The last server may have died after

@@ -26,7 +26,6 @@ use crate::error::GuestError;
 use crate::growth::SizeNotifier;
 use crate::inflight::SessionState;
 use crate::message::{next_message, peek_descriptor};
-use crate::outstanding::WriteSessionCode;
 use crate::ring::Buffers;
 use crate::setup::{Setup, watch};
 
@@ -139,6 +138,7 @@ impl<'a, D: Disk> Session<'a, D> {
                     let is_quiesced = is_stopping && self.quiesce().await;
                     self.check_memory()?;
                     if is_stopping {
+                        self.refresh_provenance();
                         self.set_guest_state(GuestState::Stopped);
                     }
                     self.setup().is_quiesced = is_quiesced;
@@ -154,6 +154,7 @@ impl<'a, D: Disk> Session<'a, D> {
                         Err(ProtocolError::Disconnected) => return Ok(()),
                         handled => handled.map_err(io::Error::other)?,
                     }
+                    self.refresh_provenance();
                 }
                 size_bytes = &mut grown => {
                     self.grow(size_bytes);
@@ -169,6 +170,7 @@ impl<'a, D: Disk> Session<'a, D> {
                 }
                 write_session = self.disk.current_write_session(), if needs_write_session => {
                     let mut setup = self.setup();
+                    setup.provenance = self.disk.provenance(write_session);
                     setup.check_inherited(SessionState::Bound(write_session));
                     if let Some(inflight) = &setup.inflight {
                         inflight.bind(write_session);
@@ -206,11 +208,19 @@ impl<'a, D: Disk> Session<'a, D> {
         }
     }
 
-    /// Whether nothing can be taken until the guest is bound to a write session.
+    fn refresh_provenance(&self) {
+        let mut setup = self.setup();
+        if let SessionState::Bound(write_session) = setup.session_state() {
+            setup.provenance = self.disk.provenance(write_session);
+        }
+    }
+
+    /// Whether the guest must be bound to a write session now. One that has just booted relies on
+    /// nothing until its first request. One that has migrated relies on the disk from the start.
     fn needs_write_session(&self) -> bool {
         let setup = &*self.setup();
         setup.session_state() == SessionState::New
-            && (setup.has_requests() || setup.has_inherited())
+            && (setup.has_requests() || setup.has_inherited() || setup.has_past())
     }
 
     /// Takes, runs and completes requests without the runtime's help, for up to [`POLL_SLICE`] or one
@@ -252,7 +262,7 @@ impl<'a, D: Disk> Session<'a, D> {
             return false;
         }
         setup.check_inherited(setup.session_state());
-        let code = WriteSessionCode::of(setup.session_state());
+        let code = setup.mark_rings();
         let running_before = self.running.len();
         let running_max = RUNNING_MAX.min(running_before + BATCH_REQUESTS);
         let held_bytes_max = HELD_BYTES_MAX.min(self.held_bytes + BATCH_BYTES);
@@ -341,7 +351,7 @@ impl<'a, D: Disk> Session<'a, D> {
             self.held_bytes -= job.held_bytes;
             let outcome = outcome.unwrap_or_else(|lost| mark_writes_lost(setup, &lost));
             let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
-            let code = WriteSessionCode::of(setup.session_state());
+            let code = setup.code();
             let ring = &mut setup.rings[job.ring];
             if let Err(error) = ring.answer(job.head, written_bytes, &setup.memory, code) {
                 disable_broken_ring(setup, job.ring, &error);

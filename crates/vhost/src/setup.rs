@@ -17,10 +17,11 @@ use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_INDIRECT_DESC;
 
 use crate::block;
-use crate::disk::GuestState;
+use crate::disk::{GuestState, Provenance};
 use crate::error::HypervisorError;
 use crate::inflight::{InflightRegion, REGION_BYTES, SessionState};
 use crate::memory::{self, MappedMemory};
+use crate::outstanding::WriteSessionCode;
 use crate::ring::{Layout, Origin, RING_SIZE_MAX, Ring};
 
 /// Everything that the hypervisor has configured on one connection.
@@ -40,6 +41,9 @@ pub(crate) struct Setup {
     pub is_busy: bool,
     /// Every request has been completed, and every write is durable.
     pub is_quiesced: bool,
+    /// The provenance of a guest that is bound. The session refreshes it after each message that may start a
+    /// ring, and before one is stopped.
+    pub provenance: Provenance,
     origin: Origin,
 }
 
@@ -79,8 +83,29 @@ impl Setup {
             .any(|ring| ring.is_started() && ring.inherited.is_some())
     }
 
+    /// Whether the guest has used a ring before, and so has not just booted.
+    pub(crate) fn has_past(&self) -> bool {
+        (self.rings.iter()).any(|ring| ring.is_started() && ring.has_past)
+    }
+
+    /// The code for the rings of a guest that runs here.
+    pub(crate) fn code(&self) -> WriteSessionCode {
+        WriteSessionCode::of(self.session_state(), self.provenance)
+    }
+
+    /// Stores that code in every ring. A ring that is idle goes along with its guest too.
+    pub(crate) fn mark_rings(&mut self) -> WriteSessionCode {
+        let code = self.code();
+        for ring in &mut self.rings {
+            if let Err(error) = ring.mark(Some(code), &self.memory) {
+                tracing::debug!(%error, "cannot mark a guest's ring");
+            }
+        }
+        code
+    }
+
     /// Checks the rings that came from another host against the disk's write session here. If the
-    /// guest's unflushed writes may have been lost, it gets errors from now on.
+    /// guest was fenced, or its writes may have been lost, it gets errors from now on.
     pub(crate) fn check_inherited(&mut self, session_state: SessionState) {
         for code in self
             .rings
@@ -88,10 +113,10 @@ impl Setup {
             .filter_map(|ring| ring.inherited.take())
         {
             if let Some(inflight) = &self.inflight
-                && !code.is_valid_for(session_state)
+                && !code.is_valid_for(session_state, self.provenance)
             {
                 inflight.mark_writes_lost(
-                    "it has migrated with unflushed writes that may have been lost",
+                    "it has come with memory from before a fence, or before a loss of writes",
                 );
             }
         }
@@ -336,10 +361,18 @@ impl VhostUserBackendReqHandlerMut for Setup {
     fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {
         self.expect_idle()?;
         let ring_index = self.ring_index(index)?;
+        let session_state = self.session_state();
         let ring = &mut self.rings[ring_index];
         ring.resume_kicks(&self.memory);
-        if self.is_quiesced {
-            ring.mark_quiesced(&self.memory).map_err(failed)?;
+        let code = match session_state {
+            SessionState::WritesLost => Some(Some(WriteSessionCode::UNUSABLE)),
+            SessionState::Bound(_) if self.is_quiesced => {
+                Some(WriteSessionCode::of_stopped(self.provenance))
+            }
+            SessionState::Bound(_) | SessionState::New => None,
+        };
+        if let Some(code) = code {
+            ring.mark(code, &self.memory).map_err(failed)?;
         }
         Ok(VhostUserVringState::new(index, ring.stop().into()))
     }

@@ -18,7 +18,7 @@ use tidewater_ownership::{
     AttachmentNumber, DiskId, DiskName, DiskRecord, Epoch, Requester, WriteSession,
 };
 use tidewater_transport::check_open;
-use tidewater_vhost::{GuestState, WriteSessionId};
+use tidewater_vhost::{GuestState, Provenance, WriteSessionId};
 use tidewater_volume::unblock;
 use tokio::net::UnixListener;
 use tokio::sync::watch;
@@ -270,6 +270,16 @@ impl tidewater_vhost::Disk for Hypervisor {
         let attachment = attachments.on(self.disk.host.context.name());
         let number = attachment.map_or(AttachmentNumber::NONE, |attachment| attachment.number);
         [since.0, u64::from(number.0) << 32 | disk]
+    }
+
+    fn provenance(&self, id: WriteSessionId) -> Provenance {
+        let lineage = self.disk.record().lineage;
+        Provenance {
+            attachment: attachment_in(id).0,
+            first_attachment: lineage.unwrap_or_default().first.0,
+            rollbacks: lineage.unwrap_or_default().rollbacks,
+            is_carried: lineage.is_some(),
+        }
     }
 
     fn open(&self, id: WriteSessionId) -> Self::Device {

@@ -1,6 +1,7 @@
 //! The rules that every change by a controller keeps to, beyond those of the disk record itself.
 
 use tidewater_ownership::{Change, CopyLocation, DiskRecord, Role};
+use tidewater_version::Version;
 
 use super::checks::expect_settled;
 use super::kept::{keep_dropped_replicas, may_lack_owner, spare_unused_seeds};
@@ -40,6 +41,12 @@ pub(crate) fn revise_within(
     expect_settled(cluster, record)?;
     let refuse = |why| ApiError::conflict(format!("cannot change disk {}: {why}", record.name));
     let mut changes = changes.to_vec();
+    if changes.iter().any(|it| matches!(it, Change::Attach(..)))
+        && record.lineage.is_none()
+        && cluster.catalog.cluster_version() >= Version::LINEAGES
+    {
+        changes.insert(0, Change::KeepLineage);
+    }
     let apply = |record: DiskRecord, change| record.apply(change, 0).map(|applied| applied.record);
     let after = changes
         .iter()

@@ -16,6 +16,7 @@ use crate::backups::Backup;
 use crate::gaps::Gaps;
 use crate::ids::{CopyId, CutId, DiskId, DiskName, Epoch, HostName, Position};
 use crate::io_limits::IoLimits;
+use crate::lineage::Lineage;
 use crate::roll_call::RecordMark;
 
 /// Wall-clock time, in seconds since 1970. It is shown to people and decides when retired copies
@@ -107,6 +108,11 @@ pub struct DiskRecord {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub protected_with: Vec<DiskId>,
+    /// Where the disk's guest may have come from. It is kept from the first attachment that is made once
+    /// the cluster's version allows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub lineage: Option<Lineage>,
 }
 
 /// The data that a disk's first copy starts with.
@@ -276,6 +282,7 @@ impl DiskRecord {
             deleted: false,
             known_owner: None,
             protected_with: Vec::new(),
+            lineage: None,
         }
     }
 

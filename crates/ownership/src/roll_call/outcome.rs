@@ -49,6 +49,9 @@ impl DiskRecord {
             && !self.may_have_successor(chosen, call);
         if !has_every_write {
             next.no_loss_since = next.epoch;
+            if let Some(lineage) = &mut next.lineage {
+                lineage.rollbacks = lineage.rollbacks.wrapping_add(1);
+            }
         }
         self.succeeded_by(next, call)
     }

@@ -10,7 +10,17 @@ use crate::refusal::{Refusal, require};
 impl DiskRecord {
     pub(super) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
         self.expect_initialized()?;
+        let before = self.attachments.clone();
         self.attachments.attach(host, mode)?;
+        if let Some(lineage) = &mut self.lineage {
+            lineage.first = lineage.first.max(lineage.heir);
+            match self.attachments.live() {
+                // No migration leads to an attachment that is alone from the start.
+                [only] if !before.has_issued(only.number) => lineage.first = only.number,
+                [only] if mode == AttachMode::Force => lineage.heir = only.number,
+                _ => {}
+            }
+        }
         self.give_sockets();
         Ok(())
     }
@@ -27,7 +37,14 @@ impl DiskRecord {
         step: NewcomerStep,
     ) -> Result<(), Refusal> {
         require(self.owner.copy == copy, Refusal::Copy(copy))?;
-        self.attachments.advance(attachment, step)
+        self.attachments.advance(attachment, step)?;
+        if let Some(lineage) = &mut self.lineage
+            && step == NewcomerStep::TakeOver
+            && self.attachments.writer() == Some(attachment)
+        {
+            lineage.heir = attachment;
+        }
+        Ok(())
     }
 
     /// Updates a record that may have been rolled back with the attachments that a copy has stored.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
-use tidewater_vhost::{Disk, WriteSessionId};
+use tidewater_vhost::{Disk, Provenance, WriteSessionId};
 use tokio::runtime::Builder;
 use tokio::sync::watch;
 
@@ -18,6 +18,9 @@ pub(crate) const SLOW_OFFSET: u64 = 64 << 10;
 pub(crate) struct State {
     pub bytes: Vec<u8>,
     pub write_session: WriteSessionId,
+    /// The oldest attachment from which a guest may come. The present one is the second word of the session.
+    pub first_attachment: u32,
+    pub rollbacks: u32,
     pub executed: Vec<Request>,
 }
 
@@ -60,6 +63,15 @@ impl Ram {
         }
     }
 
+    /// Makes a new attachment, and fences the guests of the earlier ones unless a migration leads to it.
+    pub(crate) fn attach(&self, is_migration: bool) {
+        let state = &mut *self.state.lock();
+        state.write_session[1] += 1;
+        if !is_migration {
+            state.first_attachment = state.write_session[1].try_into().unwrap();
+        }
+    }
+
     pub(crate) fn lose_writes(&self) {
         self.state.lock().write_session[0] += 1;
     }
@@ -78,6 +90,16 @@ impl Disk for Ram {
 
     async fn current_write_session(&self) -> WriteSessionId {
         self.state.lock().write_session
+    }
+
+    fn provenance(&self, [_, attachment]: WriteSessionId) -> Provenance {
+        let state = self.state.lock();
+        Provenance {
+            attachment: attachment.try_into().unwrap(),
+            first_attachment: state.first_attachment,
+            rollbacks: state.rollbacks,
+            is_carried: true,
+        }
     }
 
     fn open(&self, write_session: WriteSessionId) -> Self {

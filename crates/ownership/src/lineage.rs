@@ -1,0 +1,22 @@
+//! Which guests may go on using a disk when they arrive with memory from another attachment.
+//!
+//! A guest that migrates takes nothing along but its memory, so the number of its attachment is kept there.
+//! That attachment has often been detached by the time the guest runs again, so the list of attachments
+//! cannot say whether it was the migration's source or was fenced for another guest. The lineage can.
+
+use serde::{Deserialize, Serialize};
+
+use crate::attachments::AttachmentNumber;
+
+/// The attachments through which the disk's present guest may have come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage {
+    /// A guest whose memory is from an attachment before this one has been replaced by another.
+    pub first: AttachmentNumber,
+    /// The latest newcomer that has taken the disk, which becomes `first` with the next attachment. Until
+    /// then its own guest may have yet to show where it came from.
+    pub(crate) heir: AttachmentNumber,
+    /// How many forced starts may have lost flushed writes. Such a start outdates even a guest that had
+    /// flushed all its writes and stopped.
+    pub rollbacks: u32,
+}
