@@ -194,6 +194,19 @@ impl Attachments {
             live: newer.live.iter().filter_map(combine).collect(),
         };
         merged.settle_oldest();
+        // Two lists leave nothing between them only if a restore has parted their histories. Nobody has
+        // detached the disk, so it gets an attachment that no guest holds, which keeps plain exports out.
+        if merged.live.is_empty()
+            && let Some((one, other)) = self.live.first().zip(other.live.first())
+            && let Some(number) = merged.issued.0.checked_add(1)
+        {
+            merged.issued = AttachmentNumber(number);
+            merged.live.push(Attachment {
+                number: merged.issued,
+                host: (&one.host).max(&other.host).clone(),
+                stage: NewcomerStage::Writer,
+            });
+        }
         merged
     }
 

@@ -85,6 +85,12 @@ pub enum Refusal {
     /// The attachment that wanted to take over has itself been fenced.
     #[error("attachment {0} has been fenced")]
     Fenced(AttachmentNumber),
+    /// A new attachment was requested on a provisional record, which may lack the disk's latest ones.
+    #[error(
+        "its owner has not answered since the registry restarted, so it may be attached elsewhere. \
+         Bring the owner back or promote the standby first"
+    )]
+    AttachmentsUnknown,
 }
 
 /// Returns `refusal` as an error unless `condition` holds.

@@ -413,3 +413,24 @@ fn a_guest_may_come_only_from_attachments_that_no_other_guest_has_followed() {
         assert_eq!(first(&history), 2);
     }
 }
+
+#[test]
+fn lists_that_a_restore_has_parted_never_leave_the_disk_to_plain_exports() {
+    let forgotten = list_after(&[attach("dogwood", AttachMode::Force)]);
+    let restored = list_after(&[migrate("cedar")]);
+    let merged = restored.merge(&forgotten);
+    assert_eq!(numbers(&merged), [3]);
+    assert!(merged.includes(&forgotten) && merged.includes(&restored));
+    let mut fence = GuestFence::new(merged);
+    assert_eq!(fence.admit(Requester::Plain, WRITE), Admission::ReadOnly);
+}
+
+#[test]
+fn a_provisional_record_issues_no_number_without_force() {
+    let mut record = disk();
+    record.provisional = Some(record.mark());
+    for mode in [AttachMode::Exclusive, AttachMode::Migrating] {
+        let refused = apply(record.clone(), &[attach("cedar", mode)]);
+        assert_eq!(refused, Err(Refusal::AttachmentsUnknown));
+    }
+}

@@ -413,6 +413,19 @@ fn a_forced_start_ends_the_write_session_if_a_replica_may_have_had_the_disk() {
 }
 
 #[test]
+fn a_restored_record_adopts_an_attachment_that_only_its_standby_has_stored() {
+    let attach = |copy| Change::Attach(host(copy), AttachMode::Force);
+    let standby = || add_standby(CEDAR, Mode::Sync);
+    let record = record_after(&[standby(), attach(BIRCH)]);
+    let later = record_after(&[standby(), attach(BIRCH), attach(CEDAR)]).attachments;
+    let mut answers = [owner(ASH, at(1, 5)), replica(CEDAR, at(1, 5))];
+    answers[0].attachments = record.attachments.clone();
+    answers[1].attachments = later.clone();
+    let settled = settle(&record, COLD, &answers, Answered).record;
+    assert_eq!(settled.unwrap().attachments, later);
+}
+
+#[test]
 fn a_record_that_is_in_no_doubt_adopts_the_fences_of_its_owner() {
     let attach = |copy| Change::Attach(host(copy), AttachMode::Force);
     let record = record_after(&[attach(BIRCH)]);

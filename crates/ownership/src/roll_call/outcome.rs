@@ -131,6 +131,11 @@ impl DiskRecord {
             if owner.doubt.is_some() || is_new_owner {
                 next.learn_from_replicas(call);
             }
+            // A replica may have stored an attachment that the owner never heard of. Its number must not
+            // be issued again.
+            for replica in self.replicas().filter_map(|at| call.answer(at)) {
+                next.adopt_attachments(&replica.attachments);
+            }
         }
         // A replica that missed the roll call after a rollback may hold a fence that the record has
         // forgotten. It enforces that fence once it owns the disk, so the record must show it.

@@ -12,6 +12,11 @@ impl DiskRecord {
         self.expect_initialized()?;
         let before = self.attachments.clone();
         self.attachments.attach(host, mode)?;
+        // Only the silent owner knows which numbers have been issued since the record's backup.
+        require(
+            self.provisional.is_none() || mode == AttachMode::Force || self.attachments == before,
+            Refusal::AttachmentsUnknown,
+        )?;
         if let Some(lineage) = &mut self.lineage {
             lineage.first = lineage.first.max(lineage.heir);
             match self.attachments.live() {
