@@ -12,6 +12,7 @@ use crate::assess;
 use crate::changes::keep;
 use crate::cluster::Cluster;
 use crate::roll_call::reported_copies;
+use crate::roll_call::spare_name;
 use crate::store::Versioned;
 
 /// Whether the owner's copy is out of reach or unusable, so that any other copy of the disk may
@@ -163,15 +164,34 @@ pub(crate) fn kept_copies<'a>(
         })
 }
 
-/// The copy on `host` that is kept for a disk of this name, which may have been deleted. If
+/// The name by which an operator addresses the kept copies of `record`. A deleted disk keeps its name only
+/// while that can mean no other disk, and is `NAME.ID` otherwise.
+pub(crate) fn kept_name(cluster: &Cluster, record: &DiskRecord) -> DiskName {
+    let is_namesake = |other: &DiskRecord| other.name == record.name && other.id != record.id;
+    let is_ambiguous = record.deleted
+        && (cluster.catalog.names.contains_key(&record.name)
+            || kept_copies(cluster).any(|(other, retired, _)| {
+                is_namesake(other) && !cluster.is_missing(&retired.location)
+            }));
+    match is_ambiguous {
+        true => spare_name(record),
+        false => record.name.clone(),
+    }
+}
+
+/// The copy on `host` that is kept for the disk with this [`kept_name`], which may have been deleted. If
 /// there are several, this is the newest that the host still has, and a whole one if there is any.
 pub(crate) fn kept_copy<'a>(
     cluster: &'a Cluster,
     disk: &DiskName,
     host: &HostName,
 ) -> Option<(&'a Versioned<DiskRecord>, &'a Retired)> {
+    let is_meant = |record: &DiskRecord| {
+        (record.deleted && spare_name(record) == *disk)
+            || (record.name == *disk && kept_name(cluster, record) == *disk)
+    };
     kept_copies(cluster)
-        .filter(|(record, retired, _)| record.name == *disk && retired.location.host == *host)
+        .filter(|(record, retired, _)| retired.location.host == *host && is_meant(record))
         .map(|(record, retired, _)| (record, retired))
         .max_by_key(|(record, retired)| {
             (

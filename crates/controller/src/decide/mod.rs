@@ -32,7 +32,7 @@ pub(crate) use forecast::Forecast;
 pub(crate) use grants::{rack_grant, rack_grants};
 pub(crate) use kept::{
     deletion, forgotten_standby, has_kept_copy, is_unfinished, keep_unreached_copy, kept_copies,
-    kept_copy, save_seed,
+    kept_copy, kept_name, save_seed,
 };
 pub(crate) use move_stats::{
     LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats,

@@ -314,7 +314,7 @@ fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
         if !decide::has_kept_copy(cluster, &retired.location) {
             continue;
         }
-        let disk = &record.name;
+        let disk = decide::kept_name(cluster, record);
         let host = &retired.location.host;
         let mut message = format!(
             "the copy of {disk} on {host} may hold flushed writes that no other copy has, \
@@ -326,7 +326,10 @@ fn check_kept_copies(cluster: &Cluster, firing: &mut Firing) {
         if decide::is_unfinished(cluster, &retired.location) {
             message = format!("{message}. {UNFINISHED_IMAGE_WARNING}");
         }
-        firing.about_disk(AlertKind::CopyKept, record, host, message);
+        (firing.messages).insert(
+            (AlertKind::CopyKept, Some(disk), Some(host.clone())),
+            message,
+        );
     }
 }
 

@@ -17,7 +17,7 @@ use tidewater_ownership::{
     HostName, RollCall,
 };
 use tidewater_version::Version;
-pub(crate) use updates::{UnprovenRecords, record_unknown_disk, store_settlement};
+pub(crate) use updates::{UnprovenRecords, record_unknown_disk, spare_name, store_settlement};
 
 use crate::cluster::Cluster;
 use crate::fleet::{Seconds, UP_SECONDS};

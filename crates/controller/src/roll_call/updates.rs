@@ -173,7 +173,7 @@ pub(crate) fn record_unknown_disk(
 }
 
 /// Returns the name under which a disk is listed when another disk has its own.
-fn spare_name(record: &DiskRecord) -> DiskName {
+pub(crate) fn spare_name(record: &DiskRecord) -> DiskName {
     let name: String = record.name.as_str().chars().take(80).collect();
     let spare = format!("{name}.{}", record.id.simple());
     spare.parse().expect("a name with hex digits added")

@@ -50,16 +50,20 @@ fn lose_host(cluster: &Cluster, host: &str) -> Result<()> {
 
 /// `host` returns with a copy of `db` that holds `mark`. That copy stays until it is discarded.
 fn copy_survives_return(cluster: &Cluster, host: &str, mark: u8) -> Result<()> {
+    copy_survives_return_as(cluster, "db", host, mark)
+}
+
+fn copy_survives_return_as(cluster: &Cluster, disk: &str, host: &str, mark: u8) -> Result<()> {
     cluster.node(host).start()?;
     cluster.wait_until_up()?;
     await_alert(
         cluster,
         "copy_kept",
-        &format!("disk recover db --as NEW --from {host}"),
+        &format!("disk recover {disk} --as NEW --from {host}"),
     )?;
     cluster
         .cli()
-        .disk_recover("db", "again", &["--from", host])?;
+        .disk_recover(disk, "again", &["--from", host])?;
     assert_eq!(read_mark(cluster, "again", host)?, mark);
     Ok(())
 }
@@ -96,12 +100,20 @@ fn a_disk_that_is_deleted_while_its_host_is_away_can_be_recovered_under_a_reused
     with_cluster(|cluster| {
         cluster.cli().disk_create("db", GIB, "ash")?;
         write_mark(cluster, "db", "ash", 7)?;
+        let id = cluster.operate("disk show db")?["id"].to_string();
+        let deleted = format!("db.{}", id.replace(['"', '-'], ""));
         lose_host(cluster, "ash")?;
         cluster.cli().disk_delete("db")?;
         cluster.operate("host remove ash")?;
         cluster.cli().disk_create("db", GIB, "birch")?;
         await_no_alerts(cluster)?;
-        copy_survives_return(cluster, "ash", 7)
+        copy_survives_return_as(cluster, &deleted, "ash", 7)?;
+
+        // The plain name means only the disk that has it now, which has never been on ash.
+        cluster.refusal("disk recover db --as wrong --from ash")?;
+        cluster.refusal("disk discard-copy db --host ash")?;
+        cluster.operate(&format!("disk discard-copy {deleted} --host ash"))?;
+        await_no_alerts(cluster)
     })
 }
 
