@@ -26,7 +26,9 @@ pub(crate) use power_off::{
 pub(crate) use protection::{
     is_unit_seeding, lacks_common_point, may_replace_standby, standbys_host, standbys_on, unit,
 };
-pub(crate) use returns::{destinations, has_retiring_copies, homes, homes_to_restore};
+pub(crate) use returns::{
+    destinations, end_time, has_retiring_copies, homes, homes_to_restore, may_be_filled, start_time,
+};
 pub(crate) use space::{is_short_of_space, shortage};
 pub(crate) use standbys::{
     awaits_first_point, awaits_successor, bytes_lacking, has_lost_point, has_unrecorded_point,

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use jiff::{SignedDuration, Timestamp};
 use tidewater_api::MoveState;
 use tidewater_api::agent::CopyState;
 use tidewater_ownership::{DiskId, DiskRecord, HostName, Retired};
@@ -65,9 +66,33 @@ fn completed_moves<'a>(
     })
 }
 
+/// The time at which an evacuation, a return or the move of a VM starts if it is ordered now.
+///
+/// This and [`end_time`] keep the stored times in the order of the events, whatever the clock has done, because
+/// [`may_be_filled`] and the order of returns rest on them.
+pub(crate) fn start_time(cluster: &Cluster) -> Timestamp {
+    let emptying = (cluster.catalog.evacuations.values()).filter(|it| !it.is_return());
+    now_but_after(emptying.filter_map(|it| it.ended_at))
+}
+
+/// The time at which `entry` ends if that happens now.
+pub(crate) fn end_time(cluster: &Cluster, entry: &EvacuationEntry) -> Timestamp {
+    let active = cluster.catalog.active_evacuations();
+    now_but_after(
+        active
+            .filter(|_| !entry.is_return())
+            .map(|it| it.started_at),
+    )
+}
+
+fn now_but_after(times: impl Iterator<Item = Timestamp>) -> Timestamp {
+    let later = times.filter_map(|at| at.checked_add(SignedDuration::from_micros(1)).ok());
+    later.fold(Timestamp::now(), Timestamp::max)
+}
+
 /// Returns a test of whether the return `entry` may still bring anything to a host. A host that has been
 /// evacuated again is not to be filled, even once that has ended.
-pub(super) fn may_be_filled<'a>(
+pub(crate) fn may_be_filled<'a>(
     cluster: &Cluster<'a>,
     entry: &EvacuationEntry,
 ) -> impl Fn(&HostName) -> bool + use<'a> {

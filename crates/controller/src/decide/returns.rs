@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use jiff::Timestamp;
 use tidewater_api::EvacuationState;
 use tidewater_ownership::{DiskId, DiskRecord};
 
@@ -86,7 +85,7 @@ pub(crate) fn order_return(
         hosts: Vec::new(),
         state: EvacuationState::Running,
         hold,
-        started_at: Timestamp::now(),
+        started_at: assess::start_time(cluster),
         ended_at: None,
         error: None,
         homes: assess::homes_to_restore(cluster, evacuation),

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
-use jiff::Timestamp;
 use tidewater_api::{Blocked, Evacuation, EvacuationState, ReturnEvacuation, StartEvacuation};
 use tidewater_ownership::{Change, Standby};
 use tidewater_version::Version;
@@ -195,7 +194,7 @@ fn propose(cluster: &Cluster, request: &StartEvacuation) -> ApiResult<Evacuation
         hold: request.hold,
         all_at_once: request.all_at_once,
         give_up_seconds: request.give_up_seconds.unwrap_or(GIVE_UP_SECONDS),
-        started_at: Timestamp::now(),
+        started_at: assess::start_time(cluster),
         ended_at: None,
         error: None,
         is_preparing: request.prepare,
@@ -362,7 +361,9 @@ async fn set_state(
         if entry.state.is_final() && entry.state != state {
             return Err(has_ended(entry));
         }
-        let ended_at = entry.ended_at.or(state.is_final().then(Timestamp::now));
+        let ended_at = entry
+            .ended_at
+            .or(state.is_final().then(|| assess::end_time(cluster, entry)));
         let changed = EvacuationEntry {
             state,
             ended_at,

@@ -4,7 +4,6 @@
 //! operation depends on the request that started it, so a controller that dies midway leaves
 //! nothing half done. The functions here do no I/O.
 
-use jiff::Timestamp;
 use tidewater_api::{EvacuationState, MoveState};
 use tidewater_ownership::{Change, DiskId, DiskRecord, Mode, Move, Refusal};
 
@@ -230,7 +229,7 @@ fn cordons(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Vec<Re
 fn why_vm_move_fails(cluster: &Cluster, entry: &EvacuationEntry) -> Option<String> {
     let (vm, to) = entry.vm.as_ref()?;
     let catalog = &cluster.catalog;
-    if catalog.emptying(to).is_some() || !catalog.hosts.contains_key(to) {
+    if !assess::may_be_filled(cluster, entry)(to) {
         return Some(format!("{to} is no longer to be filled"));
     }
     // The disks may be following a machine that has gone to their standbys' host. A sync standby is
@@ -298,7 +297,7 @@ fn conclusion(
     } else {
         EvacuationState::Completed
     };
-    let ended_at = Some(Timestamp::now());
+    let ended_at = Some(assess::end_time(cluster, evacuation));
     let ended = EvacuationEntry {
         state,
         error,

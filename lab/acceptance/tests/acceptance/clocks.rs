@@ -145,3 +145,20 @@ fn an_alertmanager_keeps_the_alerts_of_a_controller_with_a_slow_clock() -> Resul
         wait_until("the alert to clear", TIMEOUT, || Ok(!is_firing()?))
     })
 }
+
+#[test]
+fn a_vm_moves_to_a_host_that_was_evacuated_before_the_controllers_clock_was_set_back() -> Result<()>
+{
+    run_scenario(three_hosts()?.adjustable_clocks(), |cluster| {
+        cluster.operate("disk create db --size 16M --host ash --vm web")?;
+        cluster.operate("evacuate --host ash --wait")?;
+        cluster.operate("host uncordon ash")?;
+        restart_with_clock(cluster, "controller-0", -600)?;
+        cluster.wait_until_up()?;
+
+        cluster.operate("vm move web --to ash --wait")?;
+
+        assert_eq!(cluster.operate("disk show db")?["owner"], "ash");
+        Ok(())
+    })
+}

@@ -185,7 +185,7 @@ fn move_of_disks(cluster: &Cluster, vm: &str, to: &HostName) -> EvacuationEntry 
         hold: false,
         all_at_once: false,
         give_up_seconds: GIVE_UP_SECONDS,
-        started_at: Timestamp::now(),
+        started_at: assess::start_time(cluster),
         ended_at: None,
         error: None,
         is_preparing: false,
