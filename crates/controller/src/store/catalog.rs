@@ -221,6 +221,14 @@ impl Catalog {
         Ok(None)
     }
 
+    /// The highest id below `limit` that a disk has, or has had until it was deleted.
+    pub(crate) fn highest_disk_id(&self, limit: DiskId) -> Option<DiskId> {
+        let recorded =
+            (self.index.by_generation.values()).filter_map(|ids| ids.range(..limit).next_back());
+        let deleted = self.tombstones.range(..limit).next_back().map(|(id, _)| id);
+        recorded.chain(deleted).max().copied()
+    }
+
     fn set_disk(&mut self, id: DiskId, after: Option<Versioned<DiskRecord>>) -> CatalogChange {
         let before = self.disks.remove(&id).map(|stored| Box::new(stored.value));
         if let Some(before) = &before {

@@ -162,3 +162,21 @@ fn a_vm_moves_to_a_host_that_was_evacuated_before_the_controllers_clock_was_set_
         Ok(())
     })
 }
+
+/// After a restore, the disk with the higher id keeps a name that two disks have had.
+#[test]
+fn a_disk_has_a_higher_id_than_its_deleted_namesake_although_the_clock_was_set_back() -> Result<()>
+{
+    run_scenario(three_hosts()?.adjustable_clocks(), |cluster| {
+        let create = || cluster.operate("disk create db --size 16M --host ash");
+        let deleted = create()?["id"].to_string();
+        cluster.cli().disk_delete("db")?;
+        restart_with_clock(cluster, "controller-0", -1200)?;
+        cluster.wait_until_up()?;
+
+        let live = create()?["id"].to_string();
+
+        ensure!(live > deleted, "{live} follows {deleted}");
+        Ok(())
+    })
+}

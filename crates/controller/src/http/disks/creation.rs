@@ -55,7 +55,7 @@ async fn create_disk(
             host,
         } = decide::new_disk(cluster, &request)?;
         let (name, vm) = (request.name.clone(), request.vm.clone());
-        let record = new_record(name, size_bytes, origin, new_copy_on(&host), vm)?;
+        let record = new_record(cluster, name, size_bytes, origin, new_copy_on(&host), vm)?;
         Ok((insertion(cluster, &record)?, record.id))
     });
     let id = id.await?;
@@ -96,15 +96,20 @@ async fn import_disk(
             is_declared_raw,
         },
     };
-    let record = new_record(name, 0, origin, owner, vm)?;
     controller.await_hosts().await;
     let id = controller.decide(&caller, |cluster| {
+        let record = new_record(
+            cluster,
+            name.clone(),
+            0,
+            origin.clone(),
+            owner.clone(),
+            vm.clone(),
+        )?;
         decide::expect_usable(cluster, &host)?;
         Ok((insertion(cluster, &record)?, record.id))
     });
-    await_created(&controller, id.await?, &record.name)
-        .await
-        .map(Json)
+    await_created(&controller, id.await?, &name).await.map(Json)
 }
 
 /// Refuses a size that no disk can have.
@@ -119,6 +124,7 @@ pub(in crate::http) fn check_size(size_bytes: u64) -> ApiResult<()> {
 
 /// Builds the record of an uninitialized disk. A VM label must follow the rule for disk names.
 pub(in crate::http) fn new_record(
+    cluster: &Cluster,
     name: DiskName,
     size_bytes: u64,
     origin: Origin,
@@ -129,10 +135,29 @@ pub(in crate::http) fn new_record(
         .map(str::parse::<DiskName>)
         .transpose()
         .map_err(ApiError::invalid)?;
-    // A version 7 UUID contains its creation time, from which the disk's age is read later.
     Ok(DiskRecord {
         vm,
-        ..DiskRecord::new(DiskId::now_v7(), name, size_bytes, origin, owner)
+        ..DiskRecord::new(new_disk_id(cluster), name, size_bytes, origin, owner)
+    })
+}
+
+/// Returns an id that is higher than that of any earlier disk, even if the clock has gone back. After a restore,
+/// that order decides which of two disks keeps their name.
+///
+/// The id is a version 7 UUID, which begins with a time in milliseconds. The disk's age is read from that later.
+fn new_disk_id(cluster: &Cluster) -> DiskId {
+    // A host can make up an id. One that is a century ahead is ignored, so that the times cannot run out.
+    const CENTURY_MILLIS: u128 = 100 * 365 * 24 * 3600 * 1000;
+    const MILLISECOND: u128 = 1 << 80;
+    let id = DiskId::now_v7().as_u128();
+    let limit = DiskId::from_u128(id + CENTURY_MILLIS * MILLISECOND);
+    let highest = cluster
+        .catalog
+        .highest_disk_id(limit)
+        .map(|it| it.as_u128());
+    DiskId::from_u128(match highest.filter(|highest| *highest >= id) {
+        Some(highest) => (highest / MILLISECOND + 1) * MILLISECOND + id % MILLISECOND,
+        None => id,
     })
 }
 

@@ -63,7 +63,14 @@ async fn recover_disk(
         let origin = Origin::Recovery { from: source.copy };
         let name = request.new_name.clone();
         let owner = new_copy_on(&source.host);
-        let new = new_record(name, old.size_bytes.max(copy_bytes), origin, owner, None)?;
+        let new = new_record(
+            cluster,
+            name,
+            old.size_bytes.max(copy_bytes),
+            origin,
+            owner,
+            None,
+        )?;
         // Rewriting the old record makes a concurrent update that would discard the source
         // conflict, and be decided again.
         Ok((

@@ -57,7 +57,14 @@ async fn adopt_vm(
                 .parse()
                 .map_err(ApiError::invalid)?;
             let owner = new_copy_on(&host);
-            let record = new_record(name, size_bytes, Origin::Zeroes, owner, Some(vm.into()))?;
+            let record = new_record(
+                cluster,
+                name,
+                size_bytes,
+                Origin::Zeroes,
+                owner,
+                Some(vm.into()),
+            )?;
             Ok((insertion(cluster, &record)?, record.id))
         };
         Ok((

@@ -195,6 +195,7 @@ fn new_disks(
             cut: cut.id,
         });
         let new = new_record(
+            cluster,
             name,
             old.size_bytes,
             origin,
