@@ -36,6 +36,6 @@ pub(crate) use standbys::{
     promotable_standby_lacks, standby_error, standby_report,
 };
 pub(crate) use vms::{
-    are_disks_settled, has_all_disks, libvirt_problem, machine_homes, machines_left, vm_host,
-    vms_on,
+    are_disks_settled, has_all_disks, is_lent, libvirt_problem, machine_homes, machines_left,
+    vm_host, vms_on,
 };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use std::collections::BTreeMap;
 
-use tidewater_ownership::HostName;
+use tidewater_ownership::{DiskRecord, HostName};
 
 use super::evacuations::is_spared;
 use super::returns::may_be_filled;
@@ -50,6 +50,13 @@ pub(crate) fn vm_host<'a>(cluster: &Cluster<'a>, vm: &str) -> Option<&'a HostNam
 pub(crate) fn has_all_disks(cluster: &Cluster, vm: &str, host: &HostName) -> bool {
     let mut records = cluster.catalog.of_vm(vm).peekable();
     records.peek().is_some() && records.all(|record| record.attachments.on(host).is_some())
+}
+
+/// Whether a disk that has the label `vm` is in use on `host` by another guest than that VM's machine.
+pub(crate) fn is_lent(cluster: &Cluster, vm: &str, record: &DiskRecord, host: &HostName) -> bool {
+    (cluster.catalog.machines.get(vm)).is_some_and(|entry| entry.is_without(record.id))
+        && record.attachments.on(host).is_some()
+        && (cluster.host_status(host)).is_some_and(|it| it.guests.contains_key(&record.name))
 }
 
 /// Whether a roll call has settled every disk of `vm`, so that their attachments can be believed.

@@ -174,6 +174,14 @@ impl VmEntry {
         self.migration.is_some() || self.restart.is_some()
     }
 
+    /// Whether the machine is known not to use the disk `id`, whatever that disk's label is.
+    pub(crate) fn is_without(&self, id: DiskId) -> bool {
+        let migrated = self.migration.iter().flat_map(|it| &it.disks);
+        let adopted = self.adoption.iter().flat_map(|it| it.disks.values());
+        let mut used = self.disks.iter().chain(migrated).chain(adopted);
+        !self.disks.is_empty() && used.all(|disk| *disk != id)
+    }
+
     /// The adoption that is under way.
     pub(crate) fn adopting(&self) -> Option<&Adoption> {
         self.adoption.as_ref().filter(|it| it.result.is_none())

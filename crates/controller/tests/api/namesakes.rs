@@ -1,4 +1,4 @@
-//! Domains on two hosts that are both named `web`. The tests play the part of the hosts' libvirt services.
+//! Domains that share a name, or a disk's label, with the VM `web`. The tests play the part of the hosts' libvirt services.
 
 use tidewater_api::libvirt::{Admission, Domain, DomainState, Report, TaskState};
 use tidewater_api::{MachineState, MoveVm};
@@ -9,6 +9,8 @@ on_both_registries!(
     a_host_with_a_namesake_is_no_destination,
     a_namesake_is_no_evidence_that_a_machine_has_arrived,
     the_hook_refuses_a_namesake,
+    a_migration_does_not_fence_another_guest_of_a_disk_with_the_vms_label,
+    a_disk_that_one_vm_has_given_up_gets_the_label_of_the_next,
     a_running_namesake_does_not_claim_the_machine,
 );
 
@@ -30,6 +32,10 @@ fn domain(number: u8, state: DomainState, disks: &[&str]) -> Domain {
 
 /// Reports that `host` has this domain named `web`, and has done all its tasks.
 async fn report(cluster: &Cluster, host: &str, web: &Domain) {
+    report_all(cluster, host, &[("web", web)]).await;
+}
+
+async fn report_all(cluster: &Cluster, host: &str, domains: &[(&str, &Domain)]) {
     let (client, host) = (&cluster.client, name(host));
     until(async || {
         let orders = client.libvirt_orders(&host, None).await.ok()?;
@@ -38,7 +44,10 @@ async fn report(cluster: &Cluster, host: &str, web: &Domain) {
             incarnation: fastrand::u64(..),
             surveyed_after: orders.mark,
             memory_bytes: 1 << 40,
-            domains: [("web".to_owned(), web.clone())].into(),
+            domains: domains
+                .iter()
+                .map(|&(vm, it)| (vm.to_owned(), it.clone()))
+                .collect(),
             tasks: done.collect(),
             ..Report::default()
         };
@@ -57,6 +66,13 @@ async fn make_vm(cluster: &Cluster) -> Domain {
     })
     .await;
     web
+}
+
+/// Attaches `disk`, without waiting for the socket that a scripted agent never makes.
+async fn attach(cluster: &Cluster, disk: &str, host: &str) {
+    let path = format!("/v1/disks/{disk}/attachments/{host}");
+    tokio::spawn(cluster.request(reqwest::Method::PUT, &path).send());
+    until(async || cluster.record(disk).await.attached.first().cloned()).await;
 }
 
 fn admission(domain: &Domain, is_migration: bool) -> Admission {
@@ -121,9 +137,7 @@ async fn a_running_namesake_does_not_claim_the_machine(cluster: Cluster) {
     cluster.create("plain", "birch").await;
     cluster.create_for(Some("web"), "labelled", "birch").await;
     for disk in ["plain", "labelled"] {
-        let path = format!("/v1/disks/{disk}/attachments/birch");
-        tokio::spawn(cluster.request(reqwest::Method::PUT, &path).send());
-        until(async || cluster.record(disk).await.attached.first().cloned()).await;
+        attach(&cluster, disk, "birch").await;
     }
     let namesake = domain(2, DomainState::Running, &["plain", "labelled"]);
     report(&cluster, "birch", &namesake).await;
@@ -132,4 +146,48 @@ async fn a_running_namesake_does_not_claim_the_machine(cluster: Cluster) {
         cluster.client.vm("web").await.unwrap().host,
         Some(name("ash"))
     );
+}
+
+async fn a_migration_does_not_fence_another_guest_of_a_disk_with_the_vms_label(cluster: Cluster) {
+    let web = make_vm(&cluster).await;
+    cluster.create_for(Some("web"), "data", "ash").await;
+    attach(&cluster, "data", "ash").await;
+    cluster.agents["ash"].script(|report| {
+        report.guests.insert(name("data"), 1);
+        report.free_bytes = 42;
+    });
+    until(async || (cluster.host("ash").await.free_bytes == 42).then_some(())).await;
+    let (client, birch) = (&cluster.client, name("birch"));
+    let migration = admission(&web, true);
+    tokio::select! {
+        _ = until(async || client.admit_domain(&birch, &migration).await.ok()) => {}
+        _ = until(async || client.vm("web").await.ok()?.machine?.migrating_to) => {}
+    }
+
+    until(async || {
+        report_all(&cluster, "ash", &[]).await;
+        report(&cluster, "birch", &web).await;
+        client
+            .vm("web")
+            .await
+            .ok()?
+            .host
+            .filter(|host| *host == birch)
+    })
+    .await;
+
+    let attachments = cluster.record("data").await.attachments;
+    assert!(attachments.on(&name("ash")).is_some());
+}
+
+async fn a_disk_that_one_vm_has_given_up_gets_the_label_of_the_next(cluster: Cluster) {
+    let web = make_vm(&cluster).await;
+    cluster.create_for(Some("web"), "data", "ash").await;
+    attach(&cluster, "data", "ash").await;
+    let db = domain(2, DomainState::Running, &["data"]);
+    until(async || {
+        report_all(&cluster, "ash", &[("web", &web), ("db", &db)]).await;
+        cluster.record("data").await.vm.filter(|vm| vm == "db")
+    })
+    .await;
 }

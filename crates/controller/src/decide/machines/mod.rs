@@ -39,6 +39,7 @@ use tidewater_ownership::{Change, HostName};
 pub(crate) use vm_move::{choose_host, order_vm_move};
 
 use super::revise::revise_within;
+use crate::assess;
 use crate::cluster::Cluster;
 use crate::failure::ApiResult;
 use crate::store::{RegistryUpdate, VmEntry};
@@ -67,7 +68,8 @@ fn store(cluster: &Cluster, vm: &str, new: &VmEntry) -> RegistryUpdate {
 }
 
 /// Adds to `update` the end of every attachment that the disks of `vm` have to `host`. The update then
-/// also fails if any of those disks has changed, as it does when a guest takes one over.
+/// also fails if any of those disks has changed, as it does when a guest takes one over. A disk that
+/// another guest uses there is left alone.
 fn detach(
     cluster: &Cluster,
     mut update: RegistryUpdate,
@@ -75,7 +77,7 @@ fn detach(
     host: &HostName,
 ) -> ApiResult<RegistryUpdate> {
     let attached = (cluster.catalog.of_vm(vm)).filter(|record| record.attached.contains(host));
-    for record in attached {
+    for record in attached.filter(|record| !assess::is_lent(cluster, vm, record, host)) {
         update = revise_within(
             cluster,
             update,

@@ -38,8 +38,8 @@ pub(crate) fn note_service(cluster: &Cluster, host: &HostName) -> Option<Registr
     Some(cluster.new_update().replace(host, Some(entry), &noted))
 }
 
-/// Makes the disks that a running domain uses part of its VM, if they belong to none. The hook does that
-/// too, but the domain may have been started before the hook was installed.
+/// Makes the disks that a running domain uses part of its VM, if they belong to none, or to a machine that
+/// has given them up. The hook labels disks too, but it is not run for a disk that is plugged in later.
 fn label<'a>(
     cluster: &'a Cluster,
     host: &'a HostName,
@@ -51,7 +51,11 @@ fn label<'a>(
         .iter()
         .filter_map(|disk| cluster.catalog.named(disk));
     let unlabelled = records.filter(move |record| {
-        record.vm.is_none()
+        let is_given_up = |other: &str| {
+            let entry = cluster.catalog.machines.get(other).filter(|_| other != vm);
+            entry.is_some_and(|entry| !entry.is_in_transit() && entry.is_without(record.id))
+        };
+        record.vm.as_deref().is_none_or(is_given_up)
             && record.attachments.on(host).is_some()
             && domain.state.is_active()
             && vm.parse::<DiskName>().is_ok()
