@@ -36,6 +36,8 @@ The new fault showed that a verification went on reading an owner's image after 
 It now ends with the error.
 
 The failover simulation expected a new owner to answer a read. One whose image has failed by then now refuses, so it is restarted, and is checked then.
+A file reports the failure at its own next sync, which may come after the simulation has ended its faults. The check of a standby therefore tries again after that
+one error.
 
 ## Cost
 

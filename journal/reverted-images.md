@@ -48,6 +48,8 @@ it. In both cases the agent logs a warning, leaves the counter as it is, and tri
 and the guide says so. Refusing the import, or failing the flush, would keep a disk from being moved off exactly the storage that it most
 needs to leave. If the state file holds a counter and the file system no longer supports attributes, the copy cannot be opened.
 
+Since [history 2](bug-history-2-refused-counter-hides-revert.md), the time of the image's last write stands in for a counter that is refused.
+
 ## The cost
 
 One guest wrote 4 KiB and flushed, 2,000 times over NBD, taking turns between two imported disks of one agent. The file systems were ext4 on

@@ -60,6 +60,8 @@ pub struct Image {
     reserve: Arc<Reserve>,
     /// Present if the image can be rolled back without the state file.
     sync_counter: Option<Box<SyncCounter>>,
+    /// Whether the image lies outside the copy's directory.
+    is_imported: bool,
 }
 
 impl Image {
@@ -74,6 +76,7 @@ impl Image {
             state,
             reserve: Arc::default(),
             sync_counter: None,
+            is_imported: false,
         }
     }
 
@@ -88,6 +91,19 @@ impl Image {
             sync_counter: sync_counter.map(Box::new),
             ..self
         }
+    }
+
+    /// Says whether the image lies outside the copy's directory.
+    pub(crate) fn with_import(self, is_imported: bool) -> Self {
+        Self {
+            is_imported,
+            ..self
+        }
+    }
+
+    /// Whether the image or the copy's other files can be put back from a backup or a snapshot alone.
+    pub(crate) fn can_part_from_logs(&self) -> bool {
+        self.is_imported || self.has_sync_counter()
     }
 
     /// Returns the disk's size.

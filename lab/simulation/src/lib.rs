@@ -45,7 +45,7 @@ mod stream;
 mod vm;
 mod world;
 
-pub use disk::{Disk, Fault, ImageSnapshot, interleaved};
+pub use disk::{DirectorySnapshot, Disk, Fault, ImageSnapshot, interleaved};
 pub use failover::explore_failover;
 pub use host::new_identity;
 pub use random::{

@@ -125,6 +125,62 @@ fn an_untracked_flush_is_protected_by_a_report_a_new_peer_a_stop_or_a_restart() 
 }
 
 #[test]
+fn logs_that_were_rolled_back_are_never_replayed_over_a_later_flush() {
+    seeds(0..1000, || {
+        let (disk, volume) = create();
+        track(&volume).unwrap();
+        let snapshots = Rc::new(RefCell::new(Vec::new()));
+        let (watched, taken) = (disk.clone(), Rc::clone(&snapshots));
+        let take = move || taken.borrow_mut().push(watched.snapshot_beside_image());
+        interleaved(take, || {
+            write(&volume, 1).unwrap();
+            volume.apply_staged().unwrap();
+            if fastrand::bool() {
+                volume.flush().unwrap();
+            }
+            write(&volume, 2).unwrap();
+        });
+        write_and_flush(&volume, 3).unwrap();
+
+        disk.revert_beside_image(fastrand::choice(snapshots.take()).unwrap());
+        disk.restart();
+        let volume = open(&disk).unwrap();
+        assert_eq!(read(&volume), 3);
+        assert!(!volume.is_tracked(), "no backlog is trusted");
+    });
+}
+
+#[test]
+fn no_crash_at_any_operation_makes_the_image_look_newer_than_its_logs() {
+    seeds(0..1000, || {
+        let (disk, volume) = create();
+        track(&volume).unwrap();
+        for _ in 0..8 {
+            let fault = fastrand::choice([Fault::Kill, Fault::PowerCut]).unwrap();
+            disk.arm(fault, fastrand::u32(..120));
+            if let Ok(volume) = open(&disk) {
+                assert!(volume.is_tracked());
+                while write_and_flush(&volume, fastrand::u8(..)).is_ok() {}
+            }
+            disk.restart();
+        }
+    });
+}
+
+#[test]
+fn a_flush_is_never_undone_without_notice_although_the_counter_is_refused() {
+    let (disk, volume) = create();
+    write_and_flush(&volume, 1).unwrap();
+    volume.bump_durable_sequence().unwrap();
+    disk.fill();
+    let snapshot = disk.snapshot_image();
+    write_and_flush(&volume, 2).unwrap();
+    volume.bump_durable_sequence().unwrap();
+
+    assert!(is_quarantined(&revert(&disk, snapshot)));
+}
+
+#[test]
 fn a_reverted_image_is_left_as_it_was_and_has_no_position() {
     let (disk, volume) = create();
     track(&volume).unwrap();

@@ -45,7 +45,8 @@ impl LocalCopy {
 }
 
 impl CopyTask {
-    /// Stores the final checkpoint of a copy that has just been retired, once its streams have ended.
+    /// Stores the final checkpoint of a copy that has just been retired, once its streams have ended, and
+    /// stops tracking its writes.
     pub(super) async fn finish_retiring(&mut self) {
         if !self.copy.status.borrow().is_retiring || self.outgoing.is_stopping() {
             return;
@@ -57,6 +58,15 @@ impl CopyTask {
             if let Err(error) = unblock(move || volume.store_final_checkpoint(handed_over)).await {
                 tracing::warn!(%error, "cannot store a final checkpoint, so a return will compare hashes");
             }
+        }
+        if self.copy.volume.epochs().validity == Validity::Stale {
+            // Nothing waits for this, because the copy may have been replaced for a device that hangs.
+            let volume = Arc::clone(&self.copy.volume);
+            tokio::task::spawn_blocking(move || {
+                if let Err(error) = volume.track_only(&[]) {
+                    tracing::debug!(%error, "cannot remove the logs of a stale copy");
+                }
+            });
         }
         (self.copy.status).send_modify(|status| status.is_retiring = false);
         self.copy.context.report_due.notify_one();

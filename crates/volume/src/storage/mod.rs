@@ -195,11 +195,17 @@ pub trait File: Debug + Send + Sync {
     fn evict(&self, _bytes: ByteRange) {}
 }
 
-/// A time that the file system keeps for a file, as seconds and nanoseconds. Such times are only
-/// ever compared for equality, so it does not matter whether the clock was right.
+/// A time that the file system keeps for a file, as seconds and nanoseconds. Only a difference
+/// between two such times is ever relied on, so a wrong clock can at worst raise a false alarm.
 pub type FileTime = (i64, u32);
 
-/// The facts about a file that no program can set, and that therefore a copy of it does not share.
+/// Whether `time` is before `other`, even allowing for a file system that has rounded it down to a whole
+/// second when the file was copied there.
+pub(crate) fn is_earlier(time: FileTime, other: FileTime) -> bool {
+    time < other && time != (other.0, 0)
+}
+
+/// Facts about a file. Apart from `modified` no program can set them, so a copy does not share them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Metadata {
     /// The device that holds the file. The number may differ after a reboot.
@@ -210,7 +216,9 @@ pub struct Metadata {
     pub created: FileTime,
     /// When the file's content or attributes last changed.
     pub changed: FileTime,
-    /// Whether that last change was a write. Programs that restore a file set its times afterwards.
+    /// When the file was last written.
+    pub modified: FileTime,
+    /// Whether the last change was a write. Programs that restore a file set its times afterwards.
     pub was_last_written: bool,
     /// Whether the file system can go back to a snapshot, with all of these facts, while mounted.
     pub can_revert_while_mounted: bool,

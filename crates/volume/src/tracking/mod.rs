@@ -42,6 +42,7 @@ pub use backlog::{Backlog, Front, ResumeState};
 pub use backpressure::Backpressure;
 pub use cut::take_cut;
 pub use peer_tracker::{CopyBatch, PeerTracker, StreamGuard};
+pub(crate) use recovery::discard_logs;
 pub use staging_log::Staged;
 pub(crate) use staging_log::{PIECE_BYTES_MAX, Patience};
 pub use tracker::{Tracker, TrackerTask};

@@ -43,7 +43,8 @@ struct Replay {
     blocks: u64,
     staging_salt: u64,
     sequence: Sequence,
-    /// The last two batches in the log, oldest first. All earlier ones have been applied.
+    /// The last two batches in the log, oldest first, unless they are durable in the image. All earlier
+    /// ones have been applied.
     last_batches: VecDeque<(Sequence, Runs)>,
     peer_trackers: BTreeMap<CopyId, RecoveredPeer<ReplayedBitmap>>,
     /// Batches that the image may have lost to a power cut, though a peer has them.
@@ -182,6 +183,29 @@ pub(crate) fn recover(
     }))
 }
 
+/// Durably gives up the logs of a copy whose image may not be the one that they were written for.
+/// Nothing is replayed, and every peer will be compared by hash. The copy keeps its position.
+pub(crate) fn discard_logs(directory: &dyn Directory, state: &StateFile) -> io::Result<()> {
+    let mut last = state.get().sequence;
+    if let Some(salt) = state.get().intents
+        && let Some(file) = directory.open(&file_name(salt))?
+    {
+        let mut reader = Reader::new(file, salt);
+        while let Some((entry, _)) = reader.read()? {
+            if let Entry::Begin { sequence, .. } | Entry::Batch { sequence, .. } = entry
+                && sequence.0 < COUNT_MAX
+            {
+                last = last.max(sequence);
+            }
+        }
+    }
+    state.update(|state| {
+        state.intents = None;
+        state.commits = None;
+        state.sequence = last;
+    })
+}
+
 impl Replay {
     fn new(blocks: u64, staging_salt: u64, sequence: Sequence) -> Self {
         Self {
@@ -212,6 +236,7 @@ impl Replay {
             }
             Entry::Synced { sequence } => {
                 self.unsynced.retain(|(batch, _)| *batch > sequence);
+                self.last_batches.retain(|(batch, _)| *batch > sequence);
                 self.ever_synced = true;
             }
             Entry::PeerTracker {

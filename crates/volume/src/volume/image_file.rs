@@ -1,4 +1,8 @@
 //! Opens a copy's image, and finds out what has happened to it since the copy was last open.
+//!
+//! A log is replayed, and a backlog is trusted, only if the image is the one that they were written for.
+//! An image that may be newer than the other files keeps what it has, and is compared with the disk's
+//! other copies. One that may be older is quarantined.
 
 use std::io;
 use std::path::Path;
@@ -6,48 +10,81 @@ use std::sync::Arc;
 
 use tidewater_ownership::{Epoch, Validity};
 
+use super::closed_image::{self, Edit};
+use super::succession::may_be_out_of_step;
 use crate::error::VolumeError;
 use crate::fingerprint::FileEvidence;
 use crate::image::Image;
-use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile};
+use crate::state::{Cache, IDENTITY_FILE, Identity, Staging, State, StateFile};
 use crate::storage::{Directory, File};
 use crate::sync_counter::SyncCounter;
+use crate::tracking::discard_logs;
 
-/// Opens the image of an existing copy, and returns it together with whether it was rolled back.
-/// A rollback, or a possible loss of unsynced writes, is stored in `state` before this returns.
+/// Whether an image fits the copy's other files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fit {
+    /// Nothing speaks against it.
+    Matches,
+    /// It may hold writes of which they know nothing.
+    Parted,
+    /// It may lack writes that they say it has.
+    RolledBack,
+}
+
+/// Opens the image of an existing copy, and returns it together with how it fits.
+/// What follows from that, or a possible loss of unsynced writes, is stored in `state` before this returns.
 pub(super) fn open(
-    directory: &dyn Directory,
+    shared_directory: &Arc<dyn Directory>,
     identity: &Identity,
     state: &Arc<StateFile>,
     files: FileEvidence,
-) -> io::Result<(Arc<Image>, bool)> {
+) -> io::Result<(Arc<Image>, Fit)> {
+    let directory = &**shared_directory;
+    let is_imported = identity.image.is_absolute();
     let stored = state.get();
     let missing = || VolumeError::ImageMissing {
         image: identity.image.clone(),
     };
-    let file = open_and_lock(directory, identity)?.ok_or_else(missing)?;
+    let opened = open_and_lock(directory, identity);
+    // QEMU may be gone by the next attempt, and after a crash nothing else would show its writes.
+    if opened.as_ref().is_err_and(is_open_in_qemu) {
+        state.update(|state| state.cache = Cache::Lost)?;
+        part(directory, state)?;
+    }
+    let file = opened?.ok_or_else(missing)?;
     let shares_space = directory.shares_space_with(&identity.image)?;
     let needs_counter = !shares_space || stored.sync_counter > 0;
     let sync_counter = if needs_counter {
-        SyncCounter::open(&file, state)?
+        SyncCounter::open(shared_directory, &identity.image, &file, state)?
     } else {
         None
     };
-    let is_rolled_back = needs_counter && sync_counter.is_none();
+    let edit = closed_image::find_edit(directory, identity, &stored)?;
+    // A replica is simply compared with its owner. An operator may edit the imported file of an owner.
+    let may_edit = is_imported && stored.epochs.validity == Validity::Live;
+    let is_overwritten = stored.epochs.won > Epoch::UNINITIALIZED
+        && edit.is_some_and(|edit| edit == Edit::Older || !may_edit);
+    let is_rolled_back = is_overwritten || (needs_counter && sync_counter.is_none());
     if is_rolled_back {
-        tracing::error!(image = %identity.image.display(), "the image was rolled back");
+        tracing::error!(image = %identity.image.display(), "the image was rolled back or overwritten");
         state.update(quarantine)?;
     } else if !file.length().is_ok_and(|bytes| bytes >= stored.size_bytes) {
         return Err(missing().into());
     }
 
+    let is_ahead = edit.is_some()
+        || sync_counter
+            .as_ref()
+            .is_some_and(SyncCounter::is_image_ahead);
+    let cache = cache_of(directory, identity);
     let kept = match stored.cache {
+        _ if is_ahead => false,
         Cache::Empty => true,
         // Files that were overwritten in place are still in the same page cache.
         Cache::Held(_) if files == FileEvidence::Replaced => false,
         // The drive's cache may have held what the last process wrote.
         Cache::Held(_) if has_drive_failed(&*file) => false,
-        Cache::Held(_) => stored.cache == cache_of(directory, identity),
+        Cache::Held(_) => stored.cache == cache,
         Cache::Lost => false,
     };
     if !kept {
@@ -57,9 +94,35 @@ pub(super) fn open(
         file.evict(0..stored.size_bytes);
     }
 
+    // Without a counter, a power cut cannot be told from a rollback of the other files.
+    let may_be_ahead = matches!((stored.cache, cache), (Cache::Held(then), Cache::Held(now)) if then != now)
+        && stored.intents.is_some()
+        && sync_counter.as_ref().is_some_and(SyncCounter::was_refused);
+    let fit = if is_rolled_back {
+        Fit::RolledBack
+    } else if is_ahead || may_be_ahead || may_be_out_of_step(identity, files) {
+        tracing::warn!(
+            image = %identity.image.display(),
+            "the image may be newer than the copy's other files, so it will be compared by hash"
+        );
+        part(directory, state)?;
+        Fit::Parted
+    } else {
+        Fit::Matches
+    };
+    // The proof of a rollback stays, because the copy has no position for as long as it exists.
+    if fit != Fit::RolledBack {
+        closed_image::forget(directory)?;
+    }
+
     // A copy that will never serve again leaves its operator's file as it is.
-    let sync_counter = sync_counter.filter(|_| stored.epochs.validity == Validity::Live);
+    let is_live = state.get().epochs.validity == Validity::Live;
+    if is_imported && !is_live {
+        discard_logs(directory, state)?;
+    }
+    let sync_counter = sync_counter.filter(|_| is_live);
     let mut image = Image::new(file, stored.size_bytes, Some(Arc::clone(state)))
+        .with_import(is_imported)
         .with_sync_counter(sync_counter);
     if shares_space {
         image = image.with_reserve(directory.reserve());
@@ -75,7 +138,27 @@ pub(super) fn open(
     }
     // The last process may have died between a flush and the next report.
     image.raise_sync_counter()?;
-    Ok((image, is_rolled_back))
+    Ok((image, fit))
+}
+
+fn is_open_in_qemu(error: &io::Error) -> bool {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(VolumeError::CannotLock { cause, .. }) => is_open_in_qemu(cause),
+        cause => matches!(cause, Some(VolumeError::OpenInQemu)),
+    }
+}
+
+/// Durably gives up all that the copy's other files say about the contents of its image.
+fn part(directory: &dyn Directory, state: &StateFile) -> io::Result<()> {
+    discard_logs(directory, state)?;
+    if state.get().epochs.won > Epoch::UNINITIALIZED {
+        return Ok(());
+    }
+    state.update(|state| {
+        state.point = None;
+        state.checkpoint = None;
+        state.staging = Staging::Nothing;
+    })
 }
 
 /// Whether the drive under `file` has failed a flush since this process began.

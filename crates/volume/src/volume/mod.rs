@@ -1,6 +1,7 @@
 //! The life cycle of a copy: creation, recovery after a crash, change tracking, growth and closing.
 
 mod backups;
+mod closed_image;
 mod final_checkpoint;
 mod image_file;
 mod sequence;
@@ -16,6 +17,7 @@ use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position};
 
 pub use self::backups::ChangedBlocks;
 pub use self::final_checkpoint::FinalCheckpoint;
+use self::image_file::Fit;
 pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
 use crate::doubt::DoubtFile;
@@ -175,11 +177,9 @@ impl Volume {
         directory.sync()?;
         let doubt = DoubtFile::open(&directory, &identity)?;
         let state = Arc::new(StateFile::open(&directory)?);
-        succession::distrust_if_restored(&identity, &state, doubt.evidence())?;
-        let (image, is_image_rolled_back) =
-            image_file::open(&*directory, &identity, &state, doubt.evidence())?;
+        let (image, fit) = image_file::open(&directory, &identity, &state, doubt.evidence())?;
         let replica = Replica::recover(&directory, &state, &image)?;
-        if doubt.evidence() == FileEvidence::Replaced || is_image_rolled_back {
+        if doubt.evidence() == FileEvidence::Replaced || fit != Fit::Matches {
             replica.discard_change_records()?;
         }
         if replica.point().is_none()
@@ -196,15 +196,14 @@ impl Volume {
         if let Some(tracker) = &tracker
             && doubt.evidence() == FileEvidence::Replaced
         {
-            // Files that were copied while in use may not fit together, so no change record is trusted.
-            let replicas = notes.get().replicas.replicas;
-            tracker.retain_peer_trackers(&Vec::from_iter(replicas.iter().map(|at| at.copy)))?;
+            // Files that were copied while in use may not fit together, so no backlog is trusted.
+            tracker.retain_peer_trackers(&[])?;
         }
         Ok(Some(Self {
             open_id: directory.salt()?,
             notes,
             lost_writes: (state.get().cache == Cache::Lost).into(),
-            is_image_rolled_back,
+            is_image_rolled_back: fit == Fit::RolledBack,
             tracker: RwLock::new(tracker),
             write_barrier: RwLock::new(()),
             identity,
@@ -500,9 +499,18 @@ impl Volume {
         self.attachments.close();
         self.notes.close();
         self.doubt.close();
+        let was_open = self.state.check_open().is_ok();
         let result = self.flush_and_record_losses();
         self.image.close_sync_counter();
         self.state.close();
+        let (directory, state) = (&*self.directory, self.state.get());
+        if was_open
+            && result.is_ok()
+            && !self.is_image_rolled_back
+            && let Err(error) = closed_image::store(directory, &self.identity, &state, &self.image)
+        {
+            tracing::warn!(%error, "a change of the closed image would go unnoticed");
+        }
         result
     }
 

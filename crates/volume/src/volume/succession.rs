@@ -18,7 +18,7 @@ use tidewater_ownership::{CopyId, Epoch, Position, Sequence, Validity};
 
 use super::Volume;
 use crate::fingerprint::FileEvidence;
-use crate::state::{Checkpoint, Identity, RecoveryPoint, Staging, State, StateFile};
+use crate::state::{Checkpoint, Identity, RecoveryPoint, State};
 use crate::storage::{Directory, Slot};
 
 const SUCCESSION_FILE: &str = "succession";
@@ -99,7 +99,7 @@ impl Volume {
         };
         let volume = Self::create_with(directory, identity, state)?;
         if identity.image.is_absolute() {
-            // This stores the fingerprint that `distrust_if_restored` relies on. The copy stays in
+            // This stores the fingerprint that `may_be_out_of_step` relies on. The copy stays in
             // doubt until a stream names a position that it can reach.
             volume.doubt.end_at(Position {
                 epoch: Epoch(u64::MAX),
@@ -110,24 +110,7 @@ impl Volume {
     }
 }
 
-/// Drops the recovery point of a successor whose imported image may not match its state. The image
-/// stays, and the owner compares it by hash.
-pub(super) fn distrust_if_restored(
-    identity: &Identity,
-    state: &StateFile,
-    evidence: FileEvidence,
-) -> io::Result<()> {
-    if state.get().epochs.won > Epoch::UNINITIALIZED || !may_be_out_of_step(identity, evidence) {
-        return Ok(());
-    }
-    state.update(|state| {
-        state.point = None;
-        state.checkpoint = None;
-        state.staging = Staging::Nothing;
-    })
-}
-
 /// Whether the image lies outside the copy's directory, and one of the two was put back from a backup.
-fn may_be_out_of_step(identity: &Identity, evidence: FileEvidence) -> bool {
+pub(super) fn may_be_out_of_step(identity: &Identity, evidence: FileEvidence) -> bool {
     identity.image.is_absolute() && evidence == FileEvidence::Replaced
 }

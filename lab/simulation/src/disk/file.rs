@@ -192,7 +192,7 @@ impl File for Handle {
     }
 
     fn sync_with_attributes(&self) -> io::Result<()> {
-        self.sync_by(Inode::sync)
+        self.sync_by(Inode::sync_with_attributes)
     }
 
     fn sync_counter(&self) -> io::Result<u64> {

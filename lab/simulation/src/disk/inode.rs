@@ -19,6 +19,8 @@ struct Content {
     sectors: BTreeMap<u64, Sector>,
     length: u64,
     sync_counter: u64,
+    /// Stands for the time of the last write.
+    modified: i64,
 }
 
 #[derive(Clone, Debug)]
@@ -82,6 +84,10 @@ fn sectors(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<usize
 impl Inode {
     pub(super) fn length(&self) -> u64 {
         self.cached.length
+    }
+
+    pub(super) fn modified(&self) -> i64 {
+        self.cached.modified
     }
 
     pub(super) fn allocated_bytes(&self) -> u64 {
@@ -200,6 +206,12 @@ impl Inode {
         self.change(Change::SyncCounter(value));
     }
 
+    /// Like [`Inode::sync`], and also makes the time of the last write durable.
+    pub(super) fn sync_with_attributes(&mut self) {
+        self.sync();
+        self.durable.modified = self.cached.modified;
+    }
+
     /// Makes every change durable except those of the sync counter, as `fdatasync` may.
     pub(super) fn sync_data(&mut self) {
         self.unsynced
@@ -235,7 +247,10 @@ impl Inode {
 
     /// Drops the clean pages from the page cache, including those that a failed sync never wrote.
     pub(super) fn evict(&mut self) {
-        self.cached = self.durable.clone();
+        self.cached = Content {
+            modified: self.cached.modified,
+            ..self.durable.clone()
+        };
         self.unsynced
             .iter()
             .for_each(|change| self.cached.apply(change));
@@ -243,6 +258,7 @@ impl Inode {
 
     pub(super) fn lose_power(&mut self) {
         super::keep_any(&mut self.unsynced);
+        self.cached.modified = self.durable.modified;
         self.sync();
         self.durable.cut_to(self.durable.length);
         self.preallocated
@@ -260,6 +276,7 @@ impl Inode {
 
     fn change(&mut self, change: Change) {
         self.cached.apply(&change);
+        self.cached.modified += i64::from(matches!(change, Change::Sector(..)));
         self.unsynced.push(change);
     }
 }

@@ -101,6 +101,10 @@ pub(crate) struct Files {
 #[derive(Clone, Debug)]
 pub struct ImageSnapshot(Inode);
 
+/// What the device under a copy's other files held at one instant.
+#[derive(Clone, Debug)]
+pub struct DirectorySnapshot(Files);
+
 thread_local! {
     static OTHER_THREAD: RefCell<Option<Box<dyn FnMut()>>> = const { RefCell::new(None) };
 }
@@ -213,6 +217,23 @@ impl Disk {
         self.crash(Fault::Kill);
         let State { files, boots, .. } = &mut *self.0.lock();
         files.inodes[files.names[Path::new(IMAGE)]] = snapshot.0;
+        *boots += 1;
+    }
+
+    /// Takes a snapshot of the device that has every file but the image.
+    pub fn snapshot_beside_image(&self) -> DirectorySnapshot {
+        let mut files = self.snapshot();
+        files.lose_power();
+        DirectorySnapshot(files)
+    }
+
+    /// Kills the process and puts a snapshot in place of every file but the image.
+    pub fn revert_beside_image(&self, DirectorySnapshot(mut snapshot): DirectorySnapshot) {
+        self.crash(Fault::Kill);
+        let State { files, boots, .. } = &mut *self.0.lock();
+        let image = files.names[Path::new(IMAGE)];
+        snapshot.inodes[image] = files.inodes[image].clone();
+        *files = snapshot;
         *boots += 1;
     }
 
@@ -490,13 +511,16 @@ impl Directory for Disk {
     }
 
     /// A simulated rollback is that of a block device, which leaves no trace in a file's metadata.
-    /// Only the image has any, and not even a write changes it, so that it hides no missing sync.
+    /// Only the image has any, and a write changes only `modified`, so that it hides no missing sync.
     fn metadata(&self, name: &Path) -> Option<Metadata> {
+        let files = &self.0.lock().files;
+        let image = files.names.get(name).map(|inode| &files.inodes[*inode]);
         (name == Path::new(IMAGE)).then_some(Metadata {
             device: (0, 0),
             inode: 0,
             created: (0, 0),
             changed: (0, 0),
+            modified: (image.map_or(0, Inode::modified), 0),
             was_last_written: true,
             can_revert_while_mounted: false,
         })

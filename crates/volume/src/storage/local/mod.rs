@@ -108,6 +108,7 @@ impl Directory for LocalDirectory {
             inode: file.stx_ino,
             created,
             changed,
+            modified,
             was_last_written: changed == modified,
             can_revert_while_mounted: probe("statfs", rustix::fs::statfs(&path))?.f_type
                 == ZFS_MAGIC,

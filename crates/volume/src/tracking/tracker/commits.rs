@@ -73,11 +73,11 @@ impl Tracker {
             true => commits.small_flushes.saturating_add(is_flushed.into()),
             false => 0,
         };
-        // The log's file must not take space from the host's reserve. An image on a volume of its own
-        // must hold every flushed write itself, because that volume can be snapshotted alone.
+        // The log's file must not take space from the host's reserve. An imported image must hold
+        // every flushed write itself, because no log is replayed into one that may have parted from it.
         commits.small_flushes >= FLUSHES_BEFORE_OPENING
             && (commits.is_open || is_flushed)
-            && !self.image.has_sync_counter()
+            && !self.image.can_part_from_logs()
             && !logs.intents.is_broken()
             && self.directory.reserve().is_whole()
     }

@@ -1,0 +1,90 @@
+//! Notices that another program has written to a copy's image while the copy was closed.
+//!
+//! An orderly close stores the time of the image's last write. The file with that time is removed
+//! before the image is next written, so a different time is never the agent's own doing.
+
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::Position;
+
+use crate::image::Image;
+use crate::state::{IDENTITY_FILE, Identity, State};
+use crate::storage::{Directory, FileTime, Slot, is_corrupt, is_earlier};
+
+const CLOSED_FILE: &str = "closed";
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct ClosedImage {
+    modified: FileTime,
+    /// The identity file's inode and time of change, and the copy's position. They tell whether the other
+    /// files are still the ones that were closed together with the image.
+    identity: (u64, FileTime),
+    position: Position,
+}
+
+/// How an image differs from what its copy left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Edit {
+    /// It has been written since.
+    Written,
+    /// It has the time of an earlier write, so an older image has been put back.
+    Older,
+}
+
+fn describe(directory: &dyn Directory, identity: &Identity, state: &State) -> Option<ClosedImage> {
+    let identity_file = directory.metadata(Path::new(IDENTITY_FILE))?;
+    Some(ClosedImage {
+        modified: directory.metadata(&identity.image)?.modified,
+        identity: (identity_file.inode, identity_file.changed),
+        position: state.position(),
+    })
+}
+
+/// Describes the image of a copy that has been closed. Nothing may write to it any more.
+pub(super) fn store(
+    directory: &dyn Directory,
+    identity: &Identity,
+    state: &State,
+    image: &Image,
+) -> io::Result<()> {
+    let Some(closed) = describe(directory, identity, state) else {
+        return Ok(());
+    };
+    // An ordinary sync may leave out the time of the last write.
+    image.sync_attributes()?;
+    Slot::create(directory, Path::new(CLOSED_FILE), &closed).map(drop)
+}
+
+/// Returns what has been done to the image alone since the copy was closed, if that can be told.
+pub(super) fn find_edit(
+    directory: &dyn Directory,
+    identity: &Identity,
+    state: &State,
+) -> io::Result<Option<Edit>> {
+    let stored = match Slot::<ClosedImage>::open(directory, Path::new(CLOSED_FILE)) {
+        Err(error) if is_corrupt(&error) => None,
+        found => found?.map(|(_, stored)| stored),
+    };
+    let Some((then, now)) = stored.zip(describe(directory, identity, state)) else {
+        return Ok(None);
+    };
+    let is_alone = then.identity == now.identity && then.position == now.position;
+    let is_edited = is_alone && then.modified != now.modified;
+    Ok(
+        is_edited.then_some(match is_earlier(now.modified, then.modified) {
+            true => Edit::Older,
+            false => Edit::Written,
+        }),
+    )
+}
+
+/// Durably removes the description, which must happen before the image is written.
+pub(super) fn forget(directory: &dyn Directory) -> io::Result<()> {
+    if directory.open(Path::new(CLOSED_FILE))?.is_some() {
+        directory.remove(Path::new(CLOSED_FILE))?;
+        directory.sync()?;
+    }
+    Ok(())
+}

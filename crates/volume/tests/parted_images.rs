@@ -1,0 +1,190 @@
+//! An image that has changed without the copy's other files, or the other way round.
+
+mod common;
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use tempfile::TempDir;
+use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position, Validity};
+use tidewater_volume::storage::LocalDirectory;
+use tidewater_volume::{Identity, PackedBlocks, ResumeState, Volume, WriteOp};
+
+const BACKUP: CopyId = CopyId(2);
+
+struct Files {
+    _root: TempDir,
+    directory: PathBuf,
+    image: PathBuf,
+}
+
+impl Files {
+    /// Makes an owner that tracks its writes for a peer.
+    fn create(is_imported: bool) -> (Self, Arc<Volume>) {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().canonicalize().unwrap().join("copy");
+        fs::create_dir(&directory).unwrap();
+        let mut identity = common::identity();
+        if is_imported {
+            let image = directory.with_file_name("db.raw");
+            fs::write(&image, [0; 1 << 16]).unwrap();
+            identity = Identity { image, ..identity };
+        }
+        let local = Arc::new(LocalDirectory(directory.clone()));
+        let volume = Arc::new(Volume::create(local, &identity, 1 << 16).unwrap());
+        win(&volume, Validity::Live);
+        let resume_state = ResumeState::new(BACKUP, 1, false);
+        let blocks = PackedBlocks::default();
+        (volume.track(|tracker| tracker.reset_peer_tracker(resume_state, blocks))).unwrap();
+        let files = Self {
+            image: directory.join(identity.image),
+            directory,
+            _root: root,
+        };
+        (files, volume)
+    }
+
+    fn open(&self) -> Arc<Volume> {
+        let directory = Arc::new(LocalDirectory(self.directory.clone()));
+        Arc::new(Volume::open(directory).unwrap().unwrap())
+    }
+
+    /// Writes to the image as another program would, and leaves it with the time `modified`.
+    fn edit(&self, value: u8, modified: SystemTime) {
+        let image = fs::File::options().write(true).open(&self.image).unwrap();
+        image.write_all_at(&[value; 4096], 0).unwrap();
+        image.set_modified(modified).unwrap();
+        image.sync_all().unwrap();
+    }
+
+    fn first_byte(&self) -> u8 {
+        fs::read(&self.image).unwrap()[0]
+    }
+}
+
+fn win(volume: &Volume, validity: Validity) {
+    let epochs = DurableEpochs {
+        won: Epoch(1),
+        asked: Epoch(1),
+        validity,
+        ..DurableEpochs::default()
+    };
+    volume.persist_epochs(epochs).unwrap();
+}
+
+fn write_and_flush(volume: &Arc<Volume>, value: u8) {
+    let data = vec![value; 4096].into();
+    (volume.write_blocking(&WriteOp::Data { offset: 0, data })).unwrap();
+    volume.flush().unwrap();
+}
+
+fn later() -> SystemTime {
+    SystemTime::now() + Duration::from_secs(10)
+}
+
+fn has_backlog(volume: &Volume) -> bool {
+    (volume.tracker()).is_some_and(|tracker| tracker.peer_tracker(BACKUP).is_some())
+}
+
+fn copy_directory(from: &Path, to: &Path) {
+    fs::create_dir(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn a_batch_that_is_durable_in_the_image_is_not_applied_again() {
+    let (files, volume) = Files::create(true);
+    write_and_flush(&volume, 1);
+    volume.tracker().unwrap().record_sync().unwrap();
+    drop(volume);
+    files.edit(7, later());
+
+    files.open();
+    assert_eq!(files.first_byte(), 7);
+}
+
+#[test]
+fn a_stale_copy_replays_nothing_into_an_imported_file() {
+    let (files, volume) = Files::create(true);
+    write_and_flush(&volume, 1);
+    win(&volume, Validity::Stale);
+    drop(volume);
+    files.edit(7, later());
+
+    files.open();
+    assert_eq!(files.first_byte(), 7);
+}
+
+#[test]
+fn a_directory_that_was_put_back_leaves_an_imported_file_alone_and_has_no_backlog() {
+    let (files, volume) = Files::create(true);
+    (0..8).for_each(|_| write_and_flush(&volume, 1));
+    let saved = files.directory.with_file_name("saved");
+    copy_directory(&files.directory, &saved);
+    write_and_flush(&volume, 2);
+    volume.close().unwrap();
+    drop(volume);
+    fs::remove_dir_all(&files.directory).unwrap();
+    fs::rename(&saved, &files.directory).unwrap();
+
+    let volume = files.open();
+    assert_eq!(files.first_byte(), 2);
+    assert!(!has_backlog(&volume));
+}
+
+#[test]
+fn an_image_that_nothing_has_written_keeps_its_backlog() {
+    for is_imported in [false, true] {
+        let (files, mut volume) = Files::create(is_imported);
+        for value in 1..4 {
+            write_and_flush(&volume, value);
+            // The copy is opened after a kill too, when an earlier close must not count.
+            if value != 2 {
+                volume.close().unwrap();
+            }
+            drop(volume);
+            let permissions = fs::metadata(&files.image).unwrap().permissions();
+            fs::set_permissions(&files.image, permissions).unwrap();
+            volume = files.open();
+            assert!(has_backlog(&volume));
+            assert_eq!(volume.epochs().validity, Validity::Live);
+        }
+    }
+}
+
+#[test]
+fn an_imported_file_that_was_edited_serves_without_its_backlog() {
+    let (files, volume) = Files::create(true);
+    write_and_flush(&volume, 1);
+    volume.close().unwrap();
+    let position = volume.sent_position();
+    drop(volume);
+    files.edit(7, later());
+
+    let volume = files.open();
+    assert!(!has_backlog(&volume));
+    assert_eq!(volume.epochs().validity, Validity::Live);
+    assert_eq!(volume.durable_position(), position);
+}
+
+#[test]
+fn an_overwritten_image_or_an_older_imported_file_is_quarantined_for_good() {
+    for (is_imported, modified) in [(false, later()), (true, SystemTime::UNIX_EPOCH)] {
+        let (files, mut volume) = Files::create(is_imported);
+        write_and_flush(&volume, 1);
+        volume.close().unwrap();
+        files.edit(7, modified);
+        for _ in 0..2 {
+            drop(volume);
+            volume = files.open();
+            assert_eq!(volume.epochs().validity, Validity::Quarantined);
+            assert_eq!(volume.durable_position(), Position::default());
+            volume.close().unwrap();
+        }
+    }
+}
