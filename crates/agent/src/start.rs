@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 
 use crate::config::Config;
 use crate::context::Context;
+use crate::control::arrivals::Arrivals;
 use crate::control::revocations::Revocations;
 use crate::control::{orders, report};
 use crate::drives::drive::{HOST_FILE, copies_root, read_label, sync_parents};
@@ -168,9 +169,11 @@ pub async fn run(
     let client = host.context.client.clone();
     services.spawn(async move { client.keep_spread().await });
     services.spawn(orders::follow(Arc::clone(&host), revocations));
+    let arrivals = Arrivals::load(&host.context.config.data);
+    services.spawn(arrivals.keep_stored(&host.context.config.data));
     let reporting = async {
         drive_watch::await_opened(&host.context, &opening).await;
-        report::keep_reporting(Arc::clone(&host), registration, agent).await
+        report::keep_reporting(Arc::clone(&host), registration, agent, &arrivals).await
     };
     let result = tokio::select! {
         () = shutdown => Ok(()),

@@ -148,9 +148,41 @@ pub struct Report {
     /// For each standby on this host, the last [`Receipt::lag_bounds`] plus the time since then.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub lag_bounds: BTreeMap<CopyId, LagBound>,
+    /// The latest arrivals that the host has been told of, the newest first. A report that leaves out
+    /// unchanged copies has only the first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub arrivals: Vec<Arrival>,
     /// The results of finished [`HostTask`]s, by id. Each is repeated for as long as the orders
     /// list the task.
     pub host_tasks: Vec<(u64, Result<Verified, String>)>,
+}
+
+/// How many arrivals a host keeps. It is a judgement of how many hosts may join or return between a
+/// snapshot of the registry and its restore.
+pub const ARRIVALS_MAX: usize = 32;
+
+/// Says that a host has joined, or has been heard after a waiver or a removal. A registry that is
+/// rolled back learns from this that it must wait for that host.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Arrival {
+    /// Is higher for later arrivals.
+    pub number: u64,
+    /// The host that has arrived.
+    pub host: HostName,
+    /// A keyed hash that no host can forge.
+    pub proof: u64,
+}
+
+impl Arrival {
+    /// Adds `news` to the `known` arrivals, and keeps those that a report lists.
+    pub fn merge(known: &mut Vec<Self>, news: Vec<Self>) {
+        known.extend(news);
+        known.sort_by(|one, other| other.cmp(one));
+        let mut hosts = BTreeSet::new();
+        known.retain(|arrival| hosts.insert(arrival.host.clone()));
+        known.truncate(ARRIVALS_MAX);
+    }
 }
 
 /// A moment on one controller's monotonic clock.
@@ -197,6 +229,10 @@ pub struct Receipt {
     /// The fleet is so large that a host whose standbys are idle is to report only once a second.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_fewer_reports: bool,
+    /// The latest arrivals that the report lacks. The host stores them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub arrivals: Vec<Arrival>,
     /// The lag of the standbys on this host, as their owners have reported it. The host keeps
     /// these for a later leader, which may not be able to reach those owners.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

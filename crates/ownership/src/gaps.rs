@@ -44,14 +44,22 @@ pub struct Gaps(Vec<Gap>);
 
 impl Gaps {
     /// Adds the newest gap. A full list forgets the gaps that no operator caused first, so that a
-    /// host which reboots again and again does not push out the gaps that matter.
+    /// host which reboots again and again does not push out the gaps that matter. Those are never
+    /// forgotten: the oldest two become one, which may only have a copy kept without need.
     pub(crate) fn add(&mut self, gap: Gap) {
-        if self.0.contains(&gap) {
+        let covers =
+            |old: &Gap| old.is_overruled && old.after <= gap.after && old.until >= gap.until;
+        if self.0.contains(&gap) || self.0.iter().any(covers) {
             return;
         }
         if self.0.len() >= GAPS_MAX {
             let harmless = self.0.iter().position(|old| !old.is_overruled);
-            self.0.remove(harmless.unwrap_or(0));
+            let removed = self.0.remove(harmless.unwrap_or(0));
+            if removed.is_overruled {
+                let oldest = &mut self.0[0];
+                oldest.after = oldest.after.min(removed.after);
+                oldest.until = oldest.until.max(removed.until);
+            }
         }
         self.0.push(gap);
     }
@@ -127,6 +135,17 @@ mod tests {
         for held in [at(3, 41), at(4, 0), at(5, 201)] {
             assert!(gaps.contain(held), "{held}");
         }
+    }
+
+    #[test]
+    fn no_gap_that_an_operator_caused_is_pushed_out_by_others() {
+        let mut gaps = Gaps::default();
+        for epoch in 1..100 {
+            gaps.add(gap(at(epoch, 40), epoch + 1, true));
+        }
+        assert_eq!(gaps.0.len(), GAPS_MAX);
+        assert!((1..100).all(|epoch| gaps.contain(at(epoch, 41))));
+        assert!(!gaps.contain(at(1, 40)) && !gaps.contain(at(100, 0)));
     }
 
     #[test]

@@ -542,3 +542,42 @@ fn a_queued_move_does_not_go_to_a_copy_that_a_roll_call_has_retired() {
     assert_eq!(destination.host, host(BIRCH));
     assert_ne!(destination.copy, BIRCH);
 }
+
+#[test]
+fn an_owner_that_has_not_seen_a_move_end_waits_for_its_destination() {
+    let record = record_after(&[start_move(FIRST, BIRCH), Change::Abort(FIRST)]);
+    let mut answers = [rebooted(owner(ASH, at(1, 5)))];
+    let wait = settle(&record, WARM, &answers, Silent).wait;
+    assert_eq!(wait, Some(Wait::Replicas(vec![host(BIRCH)])));
+
+    answers[0].notes.seen = record.mark();
+    assert_eq!(settle(&record, WARM, &answers, Silent).wait, None);
+}
+
+#[test]
+fn displacing_an_owner_that_has_served_by_itself_ends_the_write_session() {
+    let record = with_standby_in_sync();
+    let mut claimant = owner(BIRCH, at(3, 9));
+    claimant.no_loss_since = Some(record.no_loss_since);
+    let ends_session = |old: &Answer| {
+        let settled = settle(&record, COLD, &[old.clone(), claimant.clone()], Answered);
+        (settled.record.unwrap()).has_session_ended(record.write_session())
+    };
+    let mut old = owner(ASH, at(1, 5));
+    assert!(ends_session(&old));
+    // An owner whose guests wait for the claimant has acknowledged nothing that the claimant lacks.
+    old.notes.replicas.push(location(BIRCH));
+    old.notes.in_sync = Some((BIRCH, Epoch(1)));
+    assert!(!ends_session(&old));
+}
+
+#[test]
+fn a_standby_that_is_larger_than_its_disk_starts_over() {
+    let record = record_after(&[add_standby(BIRCH, Mode::Async)]);
+    let mut grown = replica(BIRCH, at(1, 5));
+    grown.size_bytes *= 2;
+    let settled = settle(&record, COLD, &[owner(ASH, at(1, 5)), grown], Answered);
+    let record = settled.record.unwrap();
+    assert_eq!(record.role(BIRCH), Some(Role::Retired));
+    assert_eq!(record.standby.unwrap().location.host, host(BIRCH));
+}

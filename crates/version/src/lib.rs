@@ -111,6 +111,9 @@ impl Version {
     /// The first version that stores which data directory has a host's name.
     pub const AGENT_IDS: Self = Self(9);
 
+    /// The first version that stores when each host has joined or has ended its waiver.
+    pub const ARRIVALS: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

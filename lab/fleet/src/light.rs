@@ -200,6 +200,7 @@ impl Agent {
             (*copy, LagBound { seconds, ..*bound })
         });
         Report {
+            arrivals: Vec::new(),
             protocol_version: Version::CURRENT,
             agent: None,
             registration: self.registration.clone(),

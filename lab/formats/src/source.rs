@@ -62,7 +62,7 @@ impl Schemas {
                 protocol.0.insert(name, shape);
             }
         }
-        let keys = registry_keys(&crates.join("controller/src/store/entries.rs"));
+        let keys = registry_keys(&crates.join("controller/src/store/entries.rs"), build);
         protocol.0.insert("controller::keys".to_owned(), keys);
         Self { protocol, files }
     }
@@ -205,10 +205,13 @@ fn with_contents(
 }
 
 /// Lists the registry's key prefixes and their types, as if they were the variants of an enum.
-fn registry_keys(entries: &Path) -> Shape {
+fn registry_keys(entries: &Path, build: Build) -> Shape {
     let source = read(entries);
     let (_, table) = source.split_once("\nentries! {\n").expect("it has a table");
-    let rows = table.lines().take_while(|line| *line != "}");
+    let rows = table
+        .lines()
+        .filter(|line| build == Build::Current || !line.contains("previous-version"))
+        .take_while(|line| *line != "}");
     Shape {
         is_positional: false,
         is_enum: true,

@@ -16,6 +16,7 @@ use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Position, ReplicaN
 use tidewater_version::Version;
 use tokio::time::{sleep, sleep_until};
 
+use crate::control::arrivals::Arrivals;
 use crate::control::lag_bounds::LagBounds;
 use crate::control::positions::Positions;
 use crate::copy::Meters;
@@ -59,6 +60,7 @@ pub(crate) async fn keep_reporting(
     host: Arc<Host>,
     registration: Registration,
     agent: AgentId,
+    arrivals: &Arrivals,
 ) -> ClientError {
     let context = Arc::clone(&host.context);
     let mut reporter = Reporter::new(host, registration);
@@ -71,6 +73,7 @@ pub(crate) async fn keep_reporting(
         let mut report = reporter.measure();
         let interval = interval(&report, wants_fewer_reports);
         let copies = reporter.omit_unchanged(&mut report);
+        report.arrivals = arrivals.to_report(report.changed_since.is_none());
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
             Ok(receipt) => {
@@ -85,6 +88,7 @@ pub(crate) async fn keep_reporting(
                 if former.is_none_or(|(stamp, _)| stamp.clock != receipt.stamp.clock) {
                     context.report_due.notify_one();
                 }
+                arrivals.learn(receipt.arrivals);
                 wants_fewer_reports = receipt.wants_fewer_reports;
                 for bound in receipt.lag_bounds.values() {
                     context.downlink.observe_lag(bound.seconds, Instant::now());
@@ -242,6 +246,7 @@ impl Reporter {
                 .rate(host.forwarded_bytes.load(Ordering::Relaxed), now),
             forwarding_demand: context.forwarding.demand(now),
             changed_since: None,
+            arrivals: Vec::new(),
             copies: Vec::new(),
             moves: Vec::new(),
             standbys: Vec::new(),

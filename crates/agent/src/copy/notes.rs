@@ -54,7 +54,9 @@ impl LocalCopy {
                 noted.gaps = record.gaps.overruled();
             }
             let is_listed = |noted: &CopyLocation| record.replicas().any(|listed| listed == noted);
-            let has_news = has_move_ended || !noted.replicas.iter().all(is_listed);
+            let has_news = has_move_ended
+                || record.abandoned_replicas().next().is_some()
+                || !noted.replicas.iter().all(is_listed);
             if is_owner && record.mark() >= noted.seen && has_news {
                 noted.replicas.retain(is_listed);
                 noted.seen = record.mark();

@@ -1,11 +1,12 @@
 //! Describes a copy, its outgoing move and its standbys for the host's report.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Phase, Report, StandbyReport};
 use tidewater_mirror::{MirrorStats, Status};
-use tidewater_ownership::{CopyId, Epoch, Role, Validity};
+use tidewater_ownership::{CopyId, DiskRecord, Epoch, Role, Validity};
 
 use super::handle::{LocalCopy, LocalRole, OutgoingMove};
 use crate::meter::Meter;
@@ -35,7 +36,10 @@ impl LocalCopy {
         let mut epochs = volume.epochs();
         epochs.won = status.grant.map_or(epochs.won, |grant| grant.epoch);
         let mut notes = volume.notes().get();
-        let cached = self.record_cache.record().map(|record| record.mark());
+        // An owner in doubt says only what it had stored, which shows how far back it may have gone.
+        let is_fit =
+            |record: &Arc<DiskRecord>| record.owner.copy != self.id() || self.doubt().is_none();
+        let cached = (self.record_cache.record().filter(is_fit)).map(|record| record.mark());
         notes.replicas.seen = notes.replicas.seen.max(cached.unwrap_or_default());
         let state = match epochs.validity {
             Validity::Stale => CopyState::Stale,

@@ -36,3 +36,10 @@ pub(crate) fn may_be_on_missing_drive(cluster: &Cluster, location: &CopyLocation
     report.is_none_or(|copy| copy.is_unreadable)
         && missing_drives(cluster, &location.host).next().is_some()
 }
+
+/// Whether `host` has a missing drive, and its `--data` is not the one that had the index of that drive.
+/// It may then have copies that neither its report nor a restored record lists.
+pub(crate) fn lacks_index(cluster: &Cluster, host: &HostName) -> bool {
+    let data = reported_drives(cluster, host).first();
+    data.is_none_or(|data| data.id.is_none()) && missing_drives(cluster, host).next().is_some()
+}

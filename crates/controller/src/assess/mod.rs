@@ -14,7 +14,9 @@ mod space;
 mod standbys;
 mod vms;
 
-pub(crate) use drives::{has_drives, may_be_on_missing_drive, missing_drives, reported_drives};
+pub(crate) use drives::{
+    has_drives, lacks_index, may_be_on_missing_drive, missing_drives, reported_drives,
+};
 pub(crate) use evacuations::{RemainingWork, is_prepared, is_spared, remaining_work};
 pub(crate) use moves::{
     bytes_remaining, have_sources_reported, is_copied, is_move_reported, is_unheard, move_state,

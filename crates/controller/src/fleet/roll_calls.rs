@@ -67,6 +67,7 @@ impl RollCalls {
             let is_accounted_for = catalog.disks.get(&copy.disk).is_some_and(|record| {
                 record.role(copy.copy).is_some()
                     && copy.furthest.epoch <= record.epoch
+                    && (copy.state != CopyState::Replica || copy.size_bytes <= record.size_bytes)
                     && !record.overlooks(copy.copy, copy.epochs.won, copy.furthest)
                     && (copy.state != CopyState::Serving
                         || record.attachments.includes(&copy.attachments))

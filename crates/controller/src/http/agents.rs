@@ -197,7 +197,12 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
             "{host} joins with version {} as {new:?}",
             report.protocol_version
         ));
-    Ok(edit)
+    Ok(roll_call::store_arrivals(
+        cluster.catalog,
+        edit,
+        host,
+        report,
+    ))
 }
 
 /// About how much room the list takes.

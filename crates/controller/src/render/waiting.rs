@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use tidewater_api::{Candidate, Waiting};
 use tidewater_ownership::{Attendance, DiskRecord, HostName, RollCall, Settlement, Wait};
 
+use crate::assess;
 use crate::cluster::Cluster;
 use crate::fleet::Seconds;
 use crate::roll_call::{self, Absentees};
@@ -25,7 +26,8 @@ pub(crate) fn waiting(
 ) -> Option<Waiting> {
     let wait = settlement.wait.as_ref()?;
     let is_overdue = |host: &&HostName| {
-        (call.attendance)(host) == Attendance::Silent
+        ((call.attendance)(host) == Attendance::Silent
+            || (*wait == Wait::EveryHost && assess::lacks_index(cluster, host)))
             && roll_call::is_overdue(cluster, record.id, since, host)
     };
     let (hosts, mut reason): (Vec<_>, String) = match wait {
@@ -47,9 +49,11 @@ pub(crate) fn waiting(
     let hosts: BTreeSet<_> = hosts.into_iter().filter(is_overdue).collect();
     let hosts: Vec<_> = hosts.into_iter().take(HOSTS_SHOWN_MAX).cloned().collect();
     if let Some(host) = hosts.iter().find(|host| cluster.is_up(host)) {
-        reason += &format!(
-            " ({host} is still opening its copy, and can be waived only once its agent is stopped)"
-        );
+        let trouble = match assess::lacks_index(cluster, host) {
+            true => "does not know what its missing drive holds until that is back or retired",
+            false => "is still opening its copy",
+        };
+        reason += &format!(" ({host} {trouble}, and can be waived only once its agent is stopped)");
     }
 
     let candidates = settlement

@@ -7,10 +7,12 @@
 //!
 //! Nothing in this module does I/O.
 
+mod arrivals;
 mod updates;
 
 use std::collections::BTreeSet;
 
+pub(crate) use arrivals::{arrivals_for, forgotten_arrivals, store_arrivals};
 use tidewater_api::agent::{CopyReport, CopyState, Report};
 use tidewater_ownership::{
     Answer, Attendance, CopyId, CopyLocation, DiskId, DiskName, DiskRecord, DriveId, Epoch,
@@ -19,6 +21,7 @@ use tidewater_ownership::{
 use tidewater_version::Version;
 pub(crate) use updates::{UnprovenRecords, record_unknown_disk, spare_name, store_settlement};
 
+use self::arrivals::forgotten_hosts;
 use crate::cluster::Cluster;
 use crate::fleet::{Seconds, UP_SECONDS};
 use crate::{assess, changes, clock};
@@ -42,13 +45,16 @@ pub(crate) struct Absentees {
 impl Absentees {
     /// Finds the absentees. This looks at every host, so one result serves many disks.
     pub(crate) fn of(cluster: &Cluster) -> Self {
-        let hosts = cluster.catalog.hosts.keys();
+        let hosts = cluster.catalog.hosts.keys().chain(forgotten_hosts(cluster));
         let (waived, silent): (Vec<_>, Vec<_>) = hosts
-            .filter(|host| !cluster.has_reported_since(host, cluster.fleet.generation_since))
+            .filter(|host| {
+                !cluster.has_reported_since(host, cluster.fleet.generation_since)
+                    || assess::lacks_index(cluster, host)
+            })
             .cloned()
             .partition(|host| cluster.is_waived(host));
-        // A registry that was rolled back has forgotten the hosts that joined later. They cannot be
-        // waited for by name, but those that are up get time to report.
+        // A registry that was rolled back has forgotten the hosts that joined later. If no other host
+        // remembers them, they cannot be waited for by name, but those that are up get time to report.
         let everyone = if !silent.is_empty() || cluster.seconds_in_generation() < UP_SECONDS {
             Attendance::Silent
         } else if !waived.is_empty() {
@@ -110,6 +116,7 @@ fn is_opening(cluster: &Cluster, disk: DiskId, host: &HostName) -> bool {
 /// This decides only what the operator is told.
 pub(crate) fn is_overdue(cluster: &Cluster, disk: DiskId, since: Seconds, host: &HostName) -> bool {
     cluster.is_known_down(host)
+        || assess::lacks_index(cluster, host)
         || (cluster.now - since >= OPENING_SECONDS && is_opening(cluster, disk, host))
 }
 
@@ -172,7 +179,14 @@ pub(crate) fn hold<T>(
     });
     for (location, copy) in copies {
         everyone = everyone.max(attendance(&location.host));
-        if !is_evidence(&location.host) {
+        // A grant stays true however old its report is. Without it the recorded owner would be
+        // confirmed again, and the next report of that grant would begin yet another generation.
+        let contradicts = || {
+            !cluster.catalog.is_settled(record)
+                && copy.epochs.won > record.epoch
+                && has_proof(cluster, location, copy)
+        };
+        if !is_evidence(&location.host) && !contradicts() {
             continue;
         }
         if copy.is_unreadable {

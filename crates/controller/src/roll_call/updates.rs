@@ -80,7 +80,14 @@ pub(crate) fn store_settlement(
         update = update.put(&read.id, &lost);
     }
     let owner = cluster.copy_report(&next.owner);
-    if let Some(owner) = owner.filter(|_| read.is_written_off() && !next.is_written_off()) {
+    let is_origin_outdated = |owner: &&CopyReport| {
+        let path = owner.imported_path.as_ref();
+        (read.is_written_off() && !next.is_written_off())
+            || (read.owner != next.owner
+                && path.is_some()
+                && path != next.imported_path(owner.copy))
+    };
+    if let Some(owner) = owner.filter(is_origin_outdated) {
         next.origin = origin_of(owner);
     }
     // Nearly every disk is settled with no other change after a cold start. Those are not logged.

@@ -45,6 +45,7 @@ pub(crate) struct Catalog {
     pub revocations: BTreeMap<String, Versioned<Revocation>>,
     pub requests: BTreeMap<uuid::Uuid, Versioned<RequestEntry>>,
     pub waivers: BTreeMap<HostName, Versioned<Waiver>>,
+    pub arrivals: BTreeMap<HostName, Versioned<ArrivalEntry>>,
     pub machines: Machines,
     pub index: Index,
     /// Set once an entry has been met that this version must not use. The controller then stops.
@@ -81,6 +82,8 @@ pub(crate) struct Index {
     pub keeping: BTreeSet<DiskId>,
     /// Disks whose records are provisional, or whose owners have been written off.
     pub ownerless: BTreeSet<DiskId>,
+    /// Each host's last arrival, the oldest first.
+    pub arrivals: BTreeSet<(u64, HostName)>,
     /// Every move, in the order in which they started.
     pub history: BTreeSet<(Timestamp, MoveId)>,
     /// For each evacuation, each disk's latest move.
@@ -194,6 +197,14 @@ impl Catalog {
             }
             Waiver::PREFIX => {
                 set(&mut self.waivers, change)?;
+            }
+            ArrivalEntry::PREFIX => {
+                let host: HostName = id.parse()?;
+                if let Some(before) = set(&mut self.arrivals, change)? {
+                    self.index.arrivals.remove(&(before.0, host.clone()));
+                }
+                let after = self.arrivals.get(&host).map(|after| (after.0, host));
+                self.index.arrivals.extend(after);
             }
             FailoverEntry::PREFIX => {
                 set(&mut self.failovers, change)?;

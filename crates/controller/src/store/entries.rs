@@ -67,6 +67,7 @@ entries! {
     "vm" / str => VmEntry,
     // Definitions are large and seldom needed, so the catalog leaves them out.
     "definition" / str => Definition,
+    "arrival" / HostName => ArrivalEntry, // A previous-version build stores none.
 }
 
 /// An entry's value, with the revision that last wrote it. An update can expect that version.
@@ -357,10 +358,24 @@ impl Generation {
             "{first} {second} {disk} {} {} {epoch}{name}",
             owner.host, owner.copy
         );
-        let hash = blake3::hash(grant.as_bytes());
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        short_hash(&grant)
+    }
+
+    /// The proof that this registry stored the arrival of `host` under this `number`.
+    pub(crate) fn proof_of_arrival(&self, host: &HostName, number: u64) -> u64 {
+        let [first, second] = self.secret;
+        short_hash(&format!("{first} {second} arrival {host} {number}"))
     }
 }
+
+fn short_hash(text: &str) -> u64 {
+    let hash = blake3::hash(text.as_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// The number of a host's last [`tidewater_api::agent::Arrival`]. It outlasts the host's removal.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ArrivalEntry(pub u64);
 
 /// Why no disk waits for a host. The entry is deleted when the host next reports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

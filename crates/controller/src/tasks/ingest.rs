@@ -46,7 +46,11 @@ fn receive(
     host: &HostName,
     report: Report,
 ) -> IngestResult {
-    let is_entry_outdated = roll_call::comes_to_need_proofs(&state.current(), host, &report);
+    let is_entry_outdated = roll_call::comes_to_need_proofs(&state.current(), host, &report)
+        || roll_call::forgotten_arrivals(&state.catalog, &report)
+            .next()
+            .is_some();
+    let arrivals = roll_call::arrivals_for(&state.catalog, &report);
     let State { catalog, fleet, .. } = state;
     // A report may list only the copies that have changed since an earlier report. If this leader
     // does not have that earlier report, it asks for a full one.
@@ -80,5 +84,6 @@ fn receive(
         generation,
         wants_fewer_reports: catalog.hosts.len() > HOSTS_REPORTING_OFTEN_MAX,
         lag_bounds,
+        arrivals,
     })
 }

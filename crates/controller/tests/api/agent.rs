@@ -39,6 +39,7 @@ pub(crate) struct State {
     /// What the leaders have said of the lag of this host's standbys, and when.
     lag_bounds: BTreeMap<CopyId, (LagBound, Instant)>,
     handed_over: Vec<MoveReport>,
+    pub arrivals: Vec<Arrival>,
 }
 
 pub(crate) struct Agent {
@@ -193,10 +194,12 @@ async fn report(
                 stamp,
                 lag_bounds,
                 generation,
+                arrivals,
                 ..
             }) => {
                 receipt = Some((stamp, Instant::now()));
                 let mut state = state.lock();
+                Arrival::merge(&mut state.arrivals, arrivals);
                 for (copy, bound) in lag_bounds {
                     state.lag_bounds.insert(copy, (bound, sent_at));
                 }
@@ -438,6 +441,7 @@ impl State {
             protocol_version: tidewater_version::Version::CURRENT,
             agent: None,
             changed_since: None,
+            arrivals: self.arrivals.clone(),
             registration,
             incarnation,
             number,

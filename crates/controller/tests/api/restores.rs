@@ -32,6 +32,7 @@ on_both_registries! {
     a_registry_or_a_backup_of_the_old_format_is_refused_and_left_alone,
     a_name_stays_with_the_newer_disk_when_a_deleted_one_comes_back,
     a_rebuilt_record_shows_the_last_owner_that_is_known,
+    a_restored_record_learns_that_its_owner_uses_an_imported_file,
 }
 
 async fn a_former_owner_wins_nothing_from_a_restored_registry(mut cluster: Cluster) {
@@ -586,4 +587,16 @@ async fn a_rebuilt_record_shows_the_last_owner_that_is_known(mut cluster: Cluste
     cluster.restore(None).await;
     let shown = cluster.disk_until("db", |disk| disk.epoch > Epoch(1)).await;
     assert_eq!((shown.owner.as_str(), shown.epoch), ("birch", Epoch(2)));
+}
+
+async fn a_restored_record_learns_that_its_owner_uses_an_imported_file(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let backup = cluster.backup().await;
+    cluster.hand_over("db", "birch").await;
+    let owner = cluster.record("db").await.owner.copy;
+    let import = |copy: &mut agent::CopyReport| copy.imported_path = Some("/db.raw".into());
+    cluster.agents["birch"].edit(owner, import).await;
+    cluster.restore(Some(&backup)).await;
+    let record = cluster.record("db").await;
+    assert_eq!(record.imported_path(owner), Some(&"/db.raw".into()));
 }

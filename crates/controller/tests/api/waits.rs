@@ -4,7 +4,8 @@ use futures_util::future::join_all;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tidewater_api::*;
-use tidewater_ownership::{CopyId, Epoch, Sequence};
+use tidewater_ownership::{CopyId, DriveId, Epoch, Sequence};
+use tidewater_registry::Transaction;
 
 use crate::agent::{Agent, claim};
 use crate::cluster::{Cluster, Kind, assert_refused, move_to, name, patiently, until};
@@ -15,6 +16,11 @@ on_both_registries! {
     all_silent_hosts_are_waived_at_once_and_no_others,
     a_host_that_the_registry_has_forgotten_can_be_waived,
     a_waiver_outlasts_the_controllers_and_ends_when_its_host_is_heard,
+    a_waiver_that_has_ended_does_not_come_back_with_a_restore,
+    a_host_that_joined_after_the_backup_is_waited_for,
+    a_removal_that_is_refused_waives_nobody,
+    a_host_without_the_index_of_its_missing_drive_is_waited_for,
+    a_forgotten_owner_takes_the_disk_in_one_generation_and_ends_the_session,
     a_waiver_has_no_effect_on_a_host_that_is_up,
     waive_after_ends_a_wait_without_an_operator,
     removing_a_host_ends_the_wait_for_it_and_keeps_its_copy,
@@ -432,4 +438,123 @@ async fn an_owner_that_goes_back_to_an_unfinished_copy_raises_an_alert(mut clust
     cluster.agent("birch").revert(current).await;
     cluster.until_served_by("db", "birch").await;
     until(async || cluster.client.alerts().await.ok().filter(Vec::is_empty)).await;
+}
+
+/// Waits until `aspen` has been told that `host` has arrived after the arrival `last`.
+async fn until_arrival_is_known(cluster: &Cluster, host: &str, last: u64) -> u64 {
+    until(async || {
+        let arrivals = cluster.agents["aspen"].state.lock().arrivals.clone();
+        let arrival = arrivals.iter().find(|it| it.host.as_str() == host)?;
+        (arrival.number > last).then_some(arrival.number)
+    })
+    .await
+}
+
+/// Restores `backup` while `ash` reboots, and checks that `db` then waits for `host`.
+async fn assert_awaited_after_restore(cluster: &mut Cluster, backup: &Value, host: &str) {
+    cluster.kill_controllers().await;
+    reboot(cluster, "ash").await;
+    cluster.restore(Some(backup)).await;
+    let is_decided = |disk: &Disk| disk.serving || disk.waiting.is_some();
+    let disk = cluster.disk_until("db", is_decided).await;
+    assert_eq!(disk.waiting.map(|it| it.hosts), Some(vec![name(host)]));
+}
+
+async fn a_waiver_that_has_ended_does_not_come_back_with_a_restore(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let first = until_arrival_is_known(&cluster, "birch", 0).await;
+    cluster.stop_until_down("birch").await;
+    cluster.waive("birch").await;
+    let backup = cluster.backup().await;
+    cluster.agent("birch").start();
+    until_arrival_is_known(&cluster, "birch", first).await;
+    cluster.agent("birch").stop().await;
+    assert_awaited_after_restore(&mut cluster, &backup, "birch").await;
+    cluster.waive("birch").await;
+    cluster.until_served_by("db", "ash").await;
+}
+
+async fn a_host_that_joined_after_the_backup_is_waited_for(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let backup = cluster.backup().await;
+    let mut oak = Agent::new("oak", "o", cluster.new_client(&cluster.security));
+    oak.start();
+    until_arrival_is_known(&cluster, "oak", 0).await;
+    oak.stop().await;
+    assert_awaited_after_restore(&mut cluster, &backup, "oak").await;
+    cluster.waive("oak").await;
+    cluster.until_served_by("db", "ash").await;
+}
+
+async fn a_removal_that_is_refused_waives_nobody(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.create("other", "birch").await;
+    cluster.protect("other", Some("beech"), true).await;
+    let backup = cluster.backup().await;
+    cluster.agent("birch").stop().await;
+    assert_awaited_after_restore(&mut cluster, &backup, "birch").await;
+    cluster.until_waiting("other", "host waive birch").await;
+    let removal = cluster.client.remove_host(&name("birch")).await;
+    assert!(!has_waiver(&cluster, "birch").await);
+    assert_refused(removal, "host waive birch");
+}
+
+async fn a_host_without_the_index_of_its_missing_drive_is_waited_for(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let backup = cluster.backup().await;
+    cluster.agents["birch"].script(|report| {
+        let in_use = &mut report.registration.drives.in_use;
+        in_use.extend([(DriveId(1), "/data".into()), (DriveId(2), "/more".into())]);
+        let drive = |(path, id): (&str, _)| drives::DriveReport {
+            path: path.into(),
+            id,
+            capacity_bytes: 1 << 40,
+            free_bytes: 1 << 40,
+            problem: None,
+        };
+        report.drives = [("/data", None), ("/more", Some(DriveId(2)))]
+            .map(drive)
+            .into();
+    });
+    assert_awaited_after_restore(&mut cluster, &backup, "birch").await;
+}
+
+async fn a_forgotten_owner_takes_the_disk_in_one_generation_and_ends_the_session(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    let (backup, snapshot) = (cluster.backup().await, cluster.agents["ash"].copies());
+    cluster.hand_over("db", "birch").await;
+    let record = cluster.record("db").await;
+    let birch = &cluster.agents["birch"];
+    let answer = birch.compare_and_swap(&record, claim(&record)).await;
+    assert!(answer.unwrap().won);
+    cluster.agent("birch").stop().await;
+    cluster.kill_controllers().await;
+
+    // The registry has no record of birch, and nobody remembers that host.
+    cluster.agent("ash").revert(snapshot).await;
+    for agent in cluster.agents.values() {
+        agent.script(|report| report.arrivals.clear());
+    }
+    cluster.restore(Some(&backup)).await;
+    let forget = Transaction::new().put("head", "");
+    let forget = forget.delete("host/birch").delete("arrival/birch");
+    let _ = cluster.registry.commit(forget).await.unwrap();
+    cluster.until_served_by("db", "ash").await;
+    let forked = cluster.record("db").await;
+
+    // Birch reports its grant, and is then slow to answer the roll call which that begins.
+    cluster.agents["birch"].script(|report| report.echo = None);
+    cluster.agent("birch").start();
+    let has_begun = |status: &Status| status.generation > forked.generation;
+    until(async || cluster.client.status().await.ok().filter(has_begun)).await;
+    cluster.create("other", "ash").await;
+    assert_eq!(cluster.stored_record("db").await, forked);
+
+    cluster.agents["birch"].script(|_| {});
+    cluster.until_served_by("db", "birch").await;
+    let record = cluster.record("db").await;
+    assert!(record.has_session_ended(forked.write_session()));
+    assert!(record.keep_reason(forked.owner.copy).is_some());
 }

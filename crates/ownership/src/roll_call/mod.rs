@@ -271,6 +271,16 @@ impl DiskRecord {
         self.is_written_off() && self.size_bytes == 0 && self.origin == Origin::Zeroes
     }
 
+    /// Returns the retired replicas that may hold writes which a rollback has taken from the owner.
+    /// While there are any, an owner notes each version of the record that it sees, so that an
+    /// ordinary reboot need not wait for them.
+    pub fn abandoned_replicas(&self) -> impl Iterator<Item = &CopyLocation> {
+        let retired = self.retired.iter();
+        retired
+            .filter(|old| old.is_abandoned() && old.is_expendable() && !old.was_found)
+            .map(|old| &old.location)
+    }
+
     /// Returns the copies that an operator may choose as the owner, the newest first. A stale copy
     /// never serves again, and a move's destination is incomplete until its handoff has begun.
     pub fn candidates<'a>(&self, call: &RollCall<'a>) -> Vec<&'a Answer> {

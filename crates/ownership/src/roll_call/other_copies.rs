@@ -13,6 +13,9 @@ impl DiskRecord {
     /// which the owner lacks. If the owner has lost writes, `left` is the position that it has now.
     pub(super) fn list_other_copies(&mut self, call: &RollCall, left: Option<Position>) {
         let candidates = self.candidates(call);
+        let is_served = call
+            .answer(&self.owner)
+            .is_some_and(|owner| owner.is_serving);
         for answer in call.answers {
             let is_left_alone = match self.role(answer.location.copy) {
                 Some(role) => role == Role::Owner,
@@ -21,12 +24,18 @@ impl DiskRecord {
                 None => self.retired.len() >= RETIRED_MAX,
             };
             if !is_left_alone && !self.disregards(answer) {
-                self.list_copy(answer, call, left);
+                self.list_copy(answer, call, left, is_served);
             }
         }
     }
 
-    fn list_copy(&mut self, answer: &Answer, call: &RollCall, left: Option<Position>) {
+    fn list_copy(
+        &mut self,
+        answer: &Answer,
+        call: &RollCall,
+        left: Option<Position>,
+        is_served: bool,
+    ) {
         let (location, won) = (&answer.location, answer.epochs.won);
         let refuses_streams = answer.has_owned() || !answer.is_live();
         if refuses_streams && self.moving.as_ref().is_some_and(|job| job.to == *location) {
@@ -44,7 +53,7 @@ impl DiskRecord {
             self.keep_copy(location, won.max(answer.furthest.epoch), reason, call);
         } else if role.is_none() {
             self.retire(location.clone(), None, call.now).discard = self.deleted;
-        } else if refuses_streams {
+        } else if refuses_streams || (is_served && self.is_too_large(answer)) {
             // If the copy is a replica, a new one gets its role. Otherwise this is refused.
             self.reseed(location, (call.new_copy_id)(), call.now).ok();
         }
@@ -52,6 +61,14 @@ impl DiskRecord {
             retired.owned = retired.owned.max(answer.has_owned().then_some(won));
             retired.was_found |= role.is_none();
         }
+    }
+
+    /// Returns whether a replica has grown by a change that the registry and the owner have lost, and
+    /// so can follow its owner no further. Its word alone must not grow the disk.
+    fn is_too_large(&self, answer: &Answer) -> bool {
+        answer.size_bytes > self.size_bytes
+            && self.provisional.is_none()
+            && self.in_sync() != Some(&answer.location)
     }
 
     /// Returns why the copy must be kept, if it must.

@@ -159,6 +159,7 @@ impl DiskRecord {
             next.jump_to(epoch);
             next.no_loss_since = owner.no_loss_since.map_or(epoch, |since| since.min(epoch));
         }
+        let has_forked = is_new_owner && self.has_served_beside(owner, call);
         // A replica may have won the next epoch and never learnt of it. No two copies share one.
         let is_rival = |other: &Answer| {
             other.epochs.asked > epoch && owner.notes.replicas.contains(&other.location)
@@ -172,11 +173,23 @@ impl DiskRecord {
         if is_new_owner {
             next.owner_since = next.epoch;
         }
+        if has_forked {
+            next.no_loss_since = next.epoch;
+        }
         if is_overruled || skips_epoch || self.doubts(owner) {
             next.approve(owner, is_overruled);
         }
         next.confirm(call);
         next.list_other_copies(call, None);
+    }
+
+    /// Returns whether the recorded owner may have acknowledged writes that `claimant` lacks. One that
+    /// has lost the disk in a handoff or a failover has not, because it has answered no guest since.
+    fn has_served_beside(&self, claimant: &Answer, call: &RollCall) -> bool {
+        let has_missed_loss =
+            (claimant.no_loss_since).is_some_and(|since| since < self.no_loss_since);
+        let serves_alone = |old: &Answer| old.is_serving && !self.may_have_successor(old, call);
+        has_missed_loss || call.answer(&self.owner).is_some_and(serves_alone)
     }
 
     /// Returns an epoch above `epoch` that no silent host has seen.

@@ -158,7 +158,10 @@ impl DiskRecord {
             self.retired_copy(noted.copy)
                 .is_some_and(|retired| retired.is_expendable() && !retired.is_tracked)
         });
-        let asked: Vec<_> = self.replicas().chain(dropped).collect();
+        // An owner that lacks the present record may have gone back to before it noted such a replica.
+        let is_uninformed = owner.is_some_and(|owner| owner.notes.seen < self.mark());
+        let abandoned = self.abandoned_replicas().filter(|_| is_uninformed);
+        let asked: Vec<_> = self.replicas().chain(dropped).chain(abandoned).collect();
         let silent: Vec<_> = asked
             .iter()
             .filter(|location| attendance(location) == Attendance::Silent)

@@ -46,7 +46,9 @@ impl LocalCopy {
         if record.provisional.is_none() {
             notes.gaps = record.gaps.overruled();
         }
-        let has_news = has_move_ended || !notes.replicas.iter().all(is_listed);
+        let has_news = has_move_ended
+            || record.abandoned_replicas().next().is_some()
+            || !notes.replicas.iter().all(is_listed);
         if is_owner && record.mark() >= notes.seen && has_news {
             notes.replicas.retain(is_listed);
             notes.seen = record.mark();

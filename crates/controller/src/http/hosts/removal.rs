@@ -10,7 +10,6 @@ use tidewater_api::Host;
 use tidewater_ownership::HostName;
 use utoipa_axum::routes;
 
-use super::waivers::waive;
 use crate::cluster::Cluster;
 use crate::controller::{CONFLICTS_MAX, Caller};
 use crate::decide;
@@ -36,10 +35,11 @@ async fn remove_host(
     controller.await_hosts().await;
     let is_settled = |cluster: &Cluster| {
         let mut records = cluster.catalog.on_host(&host);
-        records.all(|record| cluster.catalog.is_settled(record))
+        records
+            .all(|record| cluster.catalog.is_settled(record) || cluster.waiting(record).is_some())
     };
+    // Nothing is waived in order to settle them, because the removal may yet be refused.
     if controller.read(|cluster| !cluster.is_up(&host) && !is_settled(cluster)) {
-        waive(&controller, std::slice::from_ref(&host), &caller).await?;
         controller.wait_at_most(REPORT_TIMEOUT, is_settled).await;
     }
     for _ in 0..CONFLICTS_MAX {

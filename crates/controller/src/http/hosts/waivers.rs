@@ -49,11 +49,7 @@ async fn waive_hosts(
 }
 
 /// Stores a waiver for each of `hosts` that has none.
-pub(super) async fn waive(
-    controller: &Controller,
-    hosts: &[HostName],
-    caller: &Caller,
-) -> ApiResult<()> {
+async fn waive(controller: &Controller, hosts: &[HostName], caller: &Caller) -> ApiResult<()> {
     for hosts in hosts.chunks(Transaction::OPERATIONS_MAX - 1) {
         let decision = |cluster: &Cluster| {
             let mut update = cluster.new_update();

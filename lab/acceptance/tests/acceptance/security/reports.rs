@@ -18,6 +18,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
     let cedar = cluster.node("cedar");
     Report {
         lag_bounds: Default::default(),
+        arrivals: Vec::new(),
         protocol_version: tidewater_version::Version::CURRENT,
         agent: None,
         changed_since: None,

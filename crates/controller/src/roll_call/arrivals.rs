@@ -1,0 +1,96 @@
+//! Lets the hosts remind a registry that was rolled back of the hosts that it must wait for.
+//!
+//! A host *arrives* when it joins, and when it is heard after a waiver or a removal. From then on it
+//! may get any disk. The registry stores each host's last arrival, and tells every host of the latest
+//! ones, with a proof. The hosts store those and report them. A registry that lacks one takes it in
+//! before it applies that report. It then waits for that host, whatever waiver it has revived.
+
+use tidewater_api::agent::{ARRIVALS_MAX, Arrival, Report};
+use tidewater_ownership::HostName;
+use tidewater_version::Version;
+
+use crate::cluster::Cluster;
+use crate::store::{ArrivalEntry, Catalog, RegistryUpdate, Waiver};
+
+/// Returns the arrivals in `report` that this registry has issued, and has lost.
+pub(crate) fn forgotten_arrivals<'a>(
+    catalog: &'a Catalog,
+    report: &'a Report,
+) -> impl Iterator<Item = &'a Arrival> {
+    let arrivals = report.arrivals.iter().take(ARRIVALS_MAX);
+    arrivals.filter(
+        |Arrival {
+             host,
+             number,
+             proof,
+         }| {
+            (catalog.arrivals.get(host)).is_none_or(|known| known.0 < *number)
+                && catalog.cluster_version() >= Version::ARRIVALS
+                && (catalog.generation.as_ref())
+                    .is_some_and(|generation| generation.proof_of_arrival(host, *number) == *proof)
+        },
+    )
+}
+
+/// Adds to `update` the arrival of `host`, if this `report` is one, and those that it has remembered.
+pub(crate) fn store_arrivals(
+    catalog: &Catalog,
+    mut update: RegistryUpdate,
+    host: &HostName,
+    report: &Report,
+) -> RegistryUpdate {
+    for Arrival { host, number, .. } in forgotten_arrivals(catalog, report) {
+        update = update
+            .replace(host, catalog.arrivals.get(host), &ArrivalEntry(*number))
+            .delete::<Waiver>(host)
+            .note(format!(
+                "the registry had forgotten that {host} has been heard"
+            ));
+    }
+    let has_arrived = !catalog.hosts.contains_key(host) || catalog.waivers.contains_key(host);
+    if has_arrived && catalog.cluster_version() >= Version::ARRIVALS {
+        // The clock helps to find a number above those that a rollback has lost.
+        let now = jiff::Timestamp::now().as_millisecond().unsigned_abs();
+        let last = catalog.index.arrivals.last().map(|(number, _)| *number);
+        let remembered = forgotten_arrivals(catalog, report).map(|arrival| arrival.number);
+        let next = remembered.chain(last).max().map_or(0, |last| last + 1);
+        update = update.put(host, &ArrivalEntry(now.max(next)));
+    }
+    update
+}
+
+/// Returns the latest arrivals that the sender of `report` lacks.
+pub(crate) fn arrivals_for(catalog: &Catalog, report: &Report) -> Vec<Arrival> {
+    let Some(generation) = &catalog.generation else {
+        return Vec::new();
+    };
+    let known = &report.arrivals[..report.arrivals.len().min(ARRIVALS_MAX)];
+    let newest = known.first().filter(|_| report.changed_since.is_some());
+    let latest = catalog.index.arrivals.iter().rev().take(ARRIVALS_MAX);
+    latest
+        .take_while(|(number, _)| newest.is_none_or(|newest| *number > newest.number))
+        .filter(|(number, host)| {
+            !known
+                .iter()
+                .any(|it| (it.number, &it.host) == (*number, host))
+        })
+        .map(|(number, host)| Arrival {
+            host: host.clone(),
+            number: *number,
+            proof: generation.proof_of_arrival(host, *number),
+        })
+        .collect()
+}
+
+/// Returns the hosts that have arrived, and that are neither registered nor removed. An operator
+/// cannot remove such a host, so a waiver from an earlier generation counts as its removal.
+pub(super) fn forgotten_hosts<'a>(cluster: &Cluster<'a>) -> impl Iterator<Item = &'a HostName> {
+    let catalog = cluster.catalog;
+    let began = catalog.generation.as_ref().map(|it| it.version);
+    catalog.arrivals.keys().filter(move |host| {
+        let waived = catalog.waivers.get(*host).map(|waiver| waiver.version);
+        !catalog.hosts.contains_key(*host)
+            && !catalog.is_removed(host)
+            && (waived.is_none() || waived > began)
+    })
+}

@@ -1,0 +1,31 @@
+# A revived waiver, or a host that the registry had forgotten, gave two writers
+
+Date: 2027-01-05. Finding: ownership 8. Status: fixed.
+
+## How it showed
+
+The machine with the registry and a former owner went back to when the true owner's host was waived, or had not joined. Nobody waited for that host
+(`lab/defects/ownership/waiver_comes_back.py`, also with `joined`).
+
+## Cause
+
+Only the registry knew which hosts it had to wait for.
+
+## Fix
+
+A host *arrives* when it joins, or is heard after a waiver or a removal. The registry stores that, and every agent stores and reports the latest 32 arrivals, each with a keyed
+hash so that no host can invent one. A registry that lacks an arrival takes it in before it applies the report, which ends the waiver and makes it wait for that host.
+
+A waiver that lasts for one generation would be simpler, but would have to be given again at each restart of the controller. A full list of hosts in each report would not scale.
+
+One case remains. If every host that knew of the arrival has gone back too, or is waived, the survivors see exactly what they would see had it never happened. And if more
+than 32 arrivals were lost, only the latest 32 are waited for by name.
+
+## Test
+
+`a_waiver_that_has_ended_does_not_come_back_with_a_restore` and `a_host_that_joined_after_the_backup_is_waited_for` in `crates/controller/tests/api/waits.rs`.
+
+## Cost
+
+The registry has one more entry for each host, and each host has the file `arrivals.json`. Reports and receipts have a new field, which takes about 70 bytes in most reports
+and 2 kB in a full one. None of this is used before version 9.
