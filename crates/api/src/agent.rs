@@ -156,6 +156,10 @@ pub struct Report {
     /// The results of finished [`HostTask`]s, by id. Each is repeated for as long as the orders
     /// list the task.
     pub host_tasks: Vec<(u64, Result<Verified, String>)>,
+    /// The replicas that the owners on this host know to differ. The list is no older than `host_tasks`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub differing: Vec<DifferingReplica>,
 }
 
 /// How many arrivals a host keeps. It is a judgement of how many hosts may join or return between a
@@ -568,6 +572,18 @@ pub struct BackupExport {
     pub exporter: CopyLocation,
     /// The size of the blocks that have been written since the backup's base, if those are known.
     pub changed_bytes: Option<u64>,
+}
+
+/// A replica in which its owner has found a difference, and which no verification has found equal since.
+/// The leader stores that in the disk's record, if the record lacks it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DifferingReplica {
+    /// The disk.
+    pub disk: DiskId,
+    /// The copy that it differs from.
+    pub owner: CopyId,
+    /// The replica.
+    pub replica: CopyId,
 }
 
 /// The result of comparing one replica with the disk's owner.

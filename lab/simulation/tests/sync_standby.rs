@@ -174,6 +174,27 @@ fn a_block_is_replaced_only_once_the_standbys_version_would_survive_a_power_cut(
 }
 
 #[test]
+fn a_standby_that_is_known_to_differ_keeps_the_blocks_that_a_new_comparison_replaces() {
+    let pair = Pair::with_damaged_standby();
+    let damaged = pair.standby.image().read(0..BLOCK_BYTES).unwrap().to_vec();
+    drop((pair.outbound, pair.inbound));
+    let (inbound, mut hello) = Inbound::open(&pair.standby, 0).unwrap();
+    hello.checkpoint = None;
+    let outbound = Outbound::open(&pair.owner, STANDBY, true, &hello, pair.now).unwrap();
+    let mut pair = Pair {
+        outbound,
+        inbound,
+        ..pair
+    };
+    pair.outbound.spare_peers_blocks(0);
+    while !pair.outbound.is_caught_up() {
+        pair.exchange();
+    }
+    let kept = replaced_blocks(&pair.standby_disk);
+    assert!(kept == [(0, damaged)], "the standby's version is kept");
+}
+
+#[test]
 fn a_part_of_a_scrub_begins_where_it_is_told_to_and_changes_nothing() {
     let mut pair = Pair::with_damaged_standby();
     let mut parts = Vec::new();

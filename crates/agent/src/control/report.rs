@@ -221,6 +221,7 @@ impl Reporter {
         let ended = |(id, result): (&u64, &Option<_>)| Some((*id, result.clone()?));
         self.number += 1;
         let mut report = Report {
+            differing: Vec::new(),
             protocol_version: Version::CURRENT,
             registration: self.registration.clone(),
             agent: self.agent,

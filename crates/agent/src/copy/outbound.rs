@@ -237,6 +237,9 @@ impl Streams {
             to.copy,
             purpose,
         ));
+        if record.differs(to.copy) {
+            mirror.note_difference();
+        }
         // After a crash, the count in the resume state can be lower than it was when the move
         // began.
         let baseline = copy.volume.notes().get().move_baseline;

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_api::agent::{CopyReport, CopyState, MoveReport, Phase, Report, StandbyReport};
+use tidewater_api::agent::{
+    CopyReport, CopyState, DifferingReplica, MoveReport, Phase, Report, StandbyReport,
+};
 use tidewater_mirror::{MirrorStats, Status};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, Role, Validity};
 
@@ -98,6 +100,15 @@ impl LocalCopy {
                 .or(status.errors.into_values().next())
                 .or_else(|| self.stale_role_error(epochs.validity)),
         });
+
+        let differing = (status.outgoing.iter()).filter(|(_, it)| it.mirror.findings() > 0);
+        report
+            .differing
+            .extend(differing.map(|(replica, _)| DifferingReplica {
+                disk: identity.disk,
+                owner: identity.copy,
+                replica: *replica,
+            }));
 
         let held_micros =
             u64::try_from(volume.backpressure().held().as_micros()).unwrap_or(u64::MAX);

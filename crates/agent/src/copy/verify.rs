@@ -48,10 +48,12 @@ pub(crate) async fn verify(copy: &LocalCopy, mode: VerifyMode) -> Result<Verifie
     for replica in record.replicas() {
         // The destination of a move that waits for its turn has been sent nothing.
         let mirror = copy.mirror(replica.copy);
-        if mirror.is_none_or(|mirror| !mirror.stats().is_waiting) {
+        if (mirror.as_ref()).is_none_or(|mirror| !mirror.stats().is_waiting) {
+            let findings = mirror.as_ref().map_or(0, |mirror| mirror.findings());
             let comparison = compare(copy, replica, mode).await?;
-            if comparison.bytes_different == 0 && record.differs(replica.copy) {
+            if comparison.bytes_different == 0 && (findings > 0 || record.differs(replica.copy)) {
                 settle(copy, replica).await?;
+                mirror.inspect(|mirror| mirror.forget_difference(findings));
             }
             compared.push(report(replica, comparison));
         }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 
 use tidewater_api::Filling;
-use tidewater_api::agent::{AgentId, CopyReport, CopyState, MoveReport, Report, StandbyReport};
+use tidewater_api::agent::{
+    AgentId, CopyReport, CopyState, DifferingReplica, MoveReport, Report, StandbyReport,
+};
 use tidewater_api::drives::DriveReport;
 use tidewater_ownership::{AttachmentNumber, CopyId, DiskId, DiskName, HostName, MoveId};
 
@@ -54,6 +56,7 @@ pub(crate) struct HostStatus {
     pub copies: HashMap<CopyId, CopyReport>,
     /// The copies that may need an alert or a roll call. The list saves scanning all copies.
     pub troubled: Vec<CopyId>,
+    pub differing: Vec<DifferingReplica>,
     pub moves: HashMap<MoveId, MoveReport>,
     pub standbys: HashMap<CopyId, StandbyReport>,
 }
@@ -109,6 +112,7 @@ impl HostStatus {
             fillings: report.fillings,
             forwarded_bytes_per_second: report.forwarded_bytes_per_second,
             forwarding_demand: report.forwarding_demand,
+            differing: report.differing,
             troubled: troubled.map(|copy| copy.copy).collect(),
             copies,
             moves: report

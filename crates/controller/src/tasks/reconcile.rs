@@ -5,7 +5,7 @@
 //! nothing half done. The functions here do no I/O.
 
 use tidewater_api::{EvacuationState, MoveState};
-use tidewater_ownership::{Change, DiskId, DiskRecord, Mode, Move, Refusal};
+use tidewater_ownership::{Change, Difference, DiskId, DiskRecord, Mode, Move, Refusal};
 
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, HostEntry, RegistryUpdate, Versioned};
@@ -55,6 +55,7 @@ pub(super) fn reconcile(
             updates.extend(decide::revise(cluster, record, &[Change::Delete]));
         }
     }
+    updates.extend(reported_differences(cluster));
     for (record, job) in cluster.moves_under_way() {
         if let Some(take_over) = decide::take_over(cluster, record, job) {
             updates.extend(decide::revise(cluster, record, &[take_over]));
@@ -114,6 +115,30 @@ pub(super) fn reconcile(
         updates.extend(cordons);
     }
     updates
+}
+
+/// Stores the differences that owners report and the records lack. A verification may have been cut short
+/// after it had found one, and a restore may have undone its result.
+fn reported_differences(cluster: &Cluster) -> impl Iterator<Item = RegistryUpdate> {
+    let reported = (cluster.fleet.hosts.iter())
+        .flat_map(|(host, status)| status.differing.iter().map(move |found| (host, found)));
+    reported.filter_map(|(host, found)| {
+        let record = cluster.catalog.disks.get(&found.disk)?;
+        let is_owner = record.owner.copy == found.owner && record.owner.host == *host;
+        let replica = record
+            .standby_locations()
+            .chain(record.moving.iter().map(|job| &job.to));
+        let mut replica = replica.filter(|_| is_owner && !record.differs(found.replica));
+        let change = Change::Verified {
+            equal: Vec::new(),
+            found: vec![Difference {
+                replica: replica.find(|it| it.copy == found.replica)?.clone(),
+                owner: host.clone(),
+                repaired_in: None,
+            }],
+        };
+        decide::revise(cluster, record, &[change]).ok()
+    })
 }
 
 /// Why the move has to be aborted, if it does. The disks of one VM leave together or not at all.

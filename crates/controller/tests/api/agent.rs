@@ -435,6 +435,7 @@ impl State {
             )
         });
         let mut report = Report {
+            differing: Vec::new(),
             lag_bounds: lag_bounds.collect(),
             attachments: Default::default(),
             sockets: Default::default(),

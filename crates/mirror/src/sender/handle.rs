@@ -2,7 +2,8 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
@@ -138,6 +139,8 @@ pub struct Mirror {
     pub(crate) stats: Mutex<MirrorStats>,
     /// Whether the peer has ended a stream with an error, and has saved no checkpoint since.
     pub(crate) has_failed: AtomicBool,
+    /// Zero unless the peer is known to differ. It rises whenever a verification finds more.
+    pub(crate) findings: AtomicU64,
     /// The running stream's latest idle state, from which an idle standby's lag is computed.
     pub(crate) idle_state: Mutex<Option<IdleState>>,
     /// The running stream's queue of commands. Each stream has a new queue.
@@ -190,6 +193,7 @@ impl Mirror {
             }),
             stats: stats.into(),
             has_failed: false.into(),
+            findings: 0.into(),
             idle_state: None.into(),
             commands: None.into(),
             opening: Arc::default(),
@@ -299,6 +303,23 @@ impl Mirror {
     /// Compares the peer with this copy.
     pub async fn verify(&self, mode: VerifyMode) -> Result<Comparison, CommandError> {
         self.request(|done| Command::Verify(mode, done)).await?
+    }
+
+    /// Returns a number that is zero unless the peer is known to differ from this copy. It rises as soon
+    /// as a verification finds a difference, whether or not that verification ends.
+    pub fn findings(&self) -> u64 {
+        self.findings.load(SeqCst)
+    }
+
+    /// Notes that the peer differs from this copy.
+    pub fn note_difference(&self) {
+        self.findings.fetch_add(1, SeqCst);
+    }
+
+    /// Notes that the peer no longer differs, unless more has been found since there were this many
+    /// [`findings`](Self::findings).
+    pub fn forget_difference(&self, findings: u64) {
+        let _found_anew = self.findings.compare_exchange(findings, 0, SeqCst, SeqCst);
     }
 
     /// Waits until the peer durably has every block that it lacks now. That takes as long as it takes

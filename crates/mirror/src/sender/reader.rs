@@ -1,7 +1,7 @@
 //! Reads copy batches from the image, and turns them into frames.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tidewater_volume::{CopyBatch, CopyQueue, PeerTracker, WriteOp, block_on, crash};
 
@@ -14,6 +14,8 @@ pub struct Reader {
     pub(crate) peer_tracker: Arc<PeerTracker>,
     pub(crate) key: Key,
     pub(crate) compressor: Compressor,
+    /// Once this is set, comparisons by hash are sent as this repair, so that the peer keeps what differs.
+    pub(crate) repair_id: OnceLock<u64>,
 }
 
 impl Reader {
@@ -47,13 +49,18 @@ impl Reader {
         if !copy_batch.compare {
             return self.compressor.encode(parts).into();
         }
+        let repair_id = self.repair_id.get().copied();
         let mut blocks = Blocks::default();
         for part in parts {
             match part {
                 WriteOp::Data { offset, data } => blocks.push_hashes(&self.key, offset, &data),
+                WriteOp::Zero { .. } if repair_id.is_some() => blocks.expect_zeroes(part.bytes()),
                 WriteOp::Zero { .. } => blocks.push(part),
             }
         }
-        blocks.into()
+        match repair_id {
+            Some(id) => blocks.into_repair(id),
+            None => blocks.into(),
+        }
     }
 }

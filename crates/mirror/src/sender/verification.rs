@@ -208,6 +208,10 @@ impl Verification {
         self.unacknowledged
     }
 
+    pub(crate) fn has_found_difference(&self) -> bool {
+        self.comparison.bytes_different > 0
+    }
+
     /// Returns the result, once every block has been covered and every step acknowledged.
     pub(crate) fn result(&self) -> Option<Comparison> {
         (self.has_planned_all() && self.unacknowledged == 0).then_some(Comparison {

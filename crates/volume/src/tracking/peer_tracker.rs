@@ -267,6 +267,11 @@ impl PeerTracker {
             let data = self.image.file().seek_data(run.start * BLOCK_BYTES)?;
             let hole_end = data.map_or(backlog.unscanned().end, |offset| offset / BLOCK_BYTES);
             if hole_end >= run.end {
+                let hole_end = if backlog.widens_holes {
+                    hole_end
+                } else {
+                    run.end
+                };
                 let hole = BlockRange::new(run.start, hole_end.min(backlog.unscanned().end));
                 backlog.take(hole);
                 return Ok(Some(Next::Hole(hole)));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tidewater_acceptance::{Connection, Pattern};
+use tidewater_device::Request;
 use tidewater_rig::{Cluster, Role, StandbyState, TIMEOUT, wait_until};
 
 use crate::harness::{ClusterExt, finish, with_cluster};
@@ -132,6 +133,76 @@ fn a_verification_does_not_take_the_result_of_one_that_began_before_it() -> Resu
             "the second verification has read nothing"
         );
         finish(first).map(drop)
+    })
+}
+
+#[test]
+fn a_difference_is_stored_although_its_verification_does_not_finish() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        cluster.hold("db", "cedar")?;
+        damage(cluster, "birch")?;
+        cluster.node("cedar").kill();
+        cluster.refusal("disk verify db")?;
+        await_alert(cluster, "copy_differs", "birch").map(drop)
+    })
+}
+
+#[test]
+fn a_repair_replaces_no_block_before_its_difference_is_stored() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        damage(cluster, "birch")?;
+        let owner = cluster.node("ash");
+        owner.stall_at("claim-before-read", FOR_GOOD)?;
+        let mut repair = cluster.begin("disk verify db --repair")?;
+        wait_until("the repair to reach the block", TIMEOUT, || {
+            Ok(!owner.is_stall_pending("claim-before-read"))
+        })?;
+        let alerts = cluster.alert_kinds()?;
+        owner.kill();
+        repair.wait()?;
+        ensure!(alerts.contains(&"copy_differs".into()), "{alerts:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_trim_does_not_spread_to_other_blocks_of_a_standby_that_differs() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.operate("disk create db --size 8M --host ash")?;
+        add_sync_standby(cluster)?;
+        // Confirming a repair saves a checkpoint. Without one, the next stream would begin anew.
+        damage(cluster, "birch")?;
+        cluster.refusal("disk verify db --repair")?;
+        cluster.cli().disk_verify("db")?;
+        let image = File::options()
+            .read(true)
+            .write(true)
+            .open(cluster.image("db", "birch")?)?;
+        image.write_all_at(&[1], 2 << 20)?;
+        cluster.refusal("disk verify db")?;
+        cluster.node("birch").kill();
+        let guest = Connection::open(&cluster.node("ash").copy_uri("db"))?;
+        let trim = Request::Zero {
+            offset: 0,
+            length: 512 << 10,
+            fua: false,
+        };
+        guest.execute(trim)?;
+        guest.execute(Request::Flush)?;
+        cluster.node("birch").start()?;
+        // The verification compares the standby as it is after its catch-up.
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        ensure!(cluster.refusal("disk verify db")?.contains("differ"));
+        let mut byte = [0];
+        image.read_exact_at(&mut byte, 2 << 20)?;
+        assert_eq!(byte, [1]);
+        Ok(())
     })
 }
 

@@ -6,9 +6,10 @@ use tidewater_api::agent::HostTask;
 use tidewater_api::{Verification, VerifyOptions};
 use tidewater_ownership::{Change, CopyLocation, Difference, DiskName};
 
-use crate::controller::Caller;
+use crate::cluster::Cluster;
+use crate::controller::{Caller, Controller};
 use crate::decide;
-use crate::failure::ApiError;
+use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::reply::{Reply, Shared};
 
@@ -23,6 +24,30 @@ pub(super) async fn verify_disk(
     Query(VerifyOptions { repair }): Query<VerifyOptions>,
 ) -> Reply<Verification> {
     controller.await_hosts().await;
+    // A repair destroys the evidence of a difference, and may be cut short. So it begins only once the
+    // difference is stored, which also ends the trust in the backups that the replica has served.
+    let is_stored = |cluster: &Cluster| {
+        let record = cluster.record(&disk)?;
+        Ok(record
+            .replicas()
+            .all(|replica| record.differs(replica.copy)))
+    };
+    if !repair || !controller.read_current(is_stored).await? {
+        let verification = verify(&controller, caller.clone(), disk.clone(), false).await?;
+        if !repair || verification.equal {
+            return Ok(Json(verification));
+        }
+    }
+    verify(&controller, caller, disk, true).await.map(Json)
+}
+
+/// Has the owner compare its replicas once, and stores the result.
+async fn verify(
+    controller: &Controller,
+    caller: Caller,
+    disk: DiskName,
+    repair: bool,
+) -> ApiResult<Verification> {
     let before = controller
         .read_current(|cluster| cluster.record(&disk).map(|record| record.value.clone()))
         .await?;
@@ -33,7 +58,7 @@ pub(super) async fn verify_disk(
     } else {
         HostTask::Verify(id)
     };
-    let host_task = HostTaskHandle::new(&controller, &owner.host, task)
+    let host_task = HostTaskHandle::new(controller, &owner.host, task)
         .ok_or_else(|| refuse("its owner is busy with too many others. Try again later"))?;
     let outcome = controller.until(|cluster| {
         let record = cluster
@@ -85,9 +110,9 @@ pub(super) async fn verify_disk(
         });
         decision.await?;
     }
-    Ok(Json(Verification {
+    Ok(Verification {
         disk,
         equal,
         compared,
-    }))
+    })
 }

@@ -163,6 +163,9 @@ impl<'a> ControlLoop<'a> {
         (self.stream.mirror.drive.queue).note_staged_wait(staged_wait, now);
         let allowance = budget.allowance(now);
         outbound.share_memory_with(budget.other_busy_standbys(outbound.is_busy_standby()));
+        if self.stream.mirror.findings() > 0 && self.stream.version >= Version::SCRUBBING {
+            outbound.spare_peers_blocks(unix_millis);
+        }
         match command {
             None => {}
             // The cutover message is a stream's last. A handoff that is retried needs a new stream.

@@ -237,6 +237,9 @@ impl Stream<'_> {
                     self.outbound
                         .borrow_mut()
                         .applied(&differing, Instant::now())?;
+                    if !differing.is_empty() && self.outbound.borrow().has_found_difference() {
+                        self.mirror.note_difference();
+                    }
                     self.lanes.acknowledged();
                     self.record_peer_position(durable);
                 }

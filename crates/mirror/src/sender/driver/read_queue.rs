@@ -147,6 +147,7 @@ mod tests {
         let peer_tracker =
             (volume.unwrap()).track(|it| it.reset_peer_tracker(resume_state, Runs::new()));
         Arc::new(Reader {
+            repair_id: Default::default(),
             peer_tracker: peer_tracker.unwrap(),
             key: Default::default(),
             compressor: Default::default(),

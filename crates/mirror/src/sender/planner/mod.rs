@@ -24,7 +24,7 @@ mod verify;
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use tidewater_ownership::{CopyId, Cut, Sequence};
@@ -255,6 +255,7 @@ impl Outbound {
                 peer_tracker: Arc::clone(&peer_tracker),
                 key,
                 compressor: Compressor::default(),
+                repair_id: OnceLock::new(),
             }),
             peer_tracker,
             _stream_guard: stream_guard,

@@ -84,6 +84,20 @@ impl Outbound {
         }
     }
 
+    /// Returns whether the verification that is under way has found blocks that differ.
+    pub fn has_found_difference(&self) -> bool {
+        (self.verification.as_ref()).is_some_and(Verification::has_found_difference)
+    }
+
+    /// Tells the stream that the peer is known to differ, and so may have the only good version of some
+    /// blocks. From now on the peer keeps each block that a comparison by hash is to replace, as it does
+    /// in a repair, and a trim is not widened to blocks that the guest has left alone.
+    pub fn spare_peers_blocks(&mut self, unix_millis: u64) {
+        if self.reader.repair_id.set(unix_millis).is_ok() {
+            self.peer_tracker.backlog().stop_widening_holes();
+        }
+    }
+
     /// Has the peer make all that it has been sent durable, if it then lacks nothing. Returns `None`
     /// if blocks have yet to be copied, and the caller must then try again later.
     ///

@@ -160,6 +160,8 @@ pub struct Backlog {
     written_ahead_bytes: u64,
     /// Whether the first pass leaves the regions that the guest writes most for a later pass.
     pub(super) is_deferring: bool,
+    /// Whether dirty blocks in a hole are sent together with the rest of that hole.
+    pub(super) widens_holes: bool,
 }
 
 impl Backlog {
@@ -195,6 +197,7 @@ impl Backlog {
             rewrites: Rewrites::default(),
             written_ahead_bytes: 0,
             is_deferring: true,
+            widens_holes: true,
         }
     }
 
@@ -309,6 +312,12 @@ impl Backlog {
     /// Lets the first pass leave the regions that the guest writes most for a later pass, or forbids it.
     pub fn set_deferring(&mut self, is_deferring: bool) {
         self.is_deferring = is_deferring;
+    }
+
+    /// Has later passes zero only blocks that are dirty. The peer's other blocks in the same hole may not
+    /// be zeroes, if the peer is known to differ.
+    pub fn stop_widening_holes(&mut self) {
+        self.widens_holes = false;
     }
 
     /// Lowers the mirror queue's limit to `share_bytes`, until this is called again.

@@ -17,6 +17,7 @@ use crate::harness::ClusterExt;
 fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
     let cedar = cluster.node("cedar");
     Report {
+        differing: Vec::new(),
         lag_bounds: Default::default(),
         arrivals: Vec::new(),
         protocol_version: tidewater_version::Version::CURRENT,

@@ -1,0 +1,27 @@
+# A difference was dropped if its verification did not finish, or if the registry was restored
+
+Date: 2027-01-05. Finding: mirror 10. Status: fixed while the owner runs.
+
+## How it showed
+
+With a move's destination down, `disk verify` compared a damaged standby, reported only the other host, and stored nothing. A restore forgot a difference that had been stored. Both standbys were promoted.
+
+## Cause
+
+Only the result of a whole verification reached the registry, and only the registry remembered it.
+
+## Fix
+
+The owner's mirror notes a difference with the first reply that shows one, and begins with the one that the record has. Each report lists those replicas, and the leader stores any that
+the record lacks. The owner forgets a difference only after a verification and its settlement.
+
+The note is in memory. A difference is still lost if the owner's agent ends between the finding and its next report, or if it ends after the backup of the registry was restored
+and before the leader has stored the difference again, or was down during that restore. Closing that takes a durable note on the replica, and a message that clears it.
+
+## Test
+
+`verifying::a_difference_is_stored_although_its_verification_does_not_finish`. `unfinished_verify_drops_its_finding.py` and `restore_forgets_difference.py` exit 0.
+
+## Cost
+
+The report gains a list, which is empty on a healthy host.
