@@ -19,9 +19,12 @@ it could go on serving a copy that has been replaced.
 
 An agent with another id takes the name only once the host is down. The exception is one at the same address in the same boot, which proves that the old one has gone.
 
+The libvirt service and the hook name their machine's boot, and are refused once the agent of that boot has been. They are not compared with the registered agent's boot,
+because two containers on one machine may see different ids. So the old machine's service is still heard until its agent has tried to report to the present leader.
+
 ## Test
 
-`replaced_hosts::a_machine_that_was_replaced_at_its_own_address_cannot_claim_a_disk` in the controller's API tests.
+`replaced_hosts::a_machine_that_was_replaced_at_its_own_address_cannot_claim_a_disk` and `the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard` in the controller's API tests.
 
 ## Cost
 

@@ -1,13 +1,12 @@
 //! Starts the agent's services, and stops them. A start that fails leaves every copy as it was.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use tidewater_api::agent::{AgentId, AgentKey, Registration};
+use tidewater_api::agent::{AgentId, AgentKey, Registration, this_boot};
 use tidewater_api::drives::DriveList;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
@@ -271,10 +270,7 @@ fn identify(data: &Path, reserve: &Reserve) -> AgentId {
         }
         id
     });
-    let boot = fs::read("/proc/sys/kernel/random/boot_id");
-    let boot = boot.map_or(0, |id| {
-        BuildHasherDefault::<DefaultHasher>::new().hash_one(id)
-    });
+    let boot = this_boot();
     AgentId { directory, boot }
 }
 

@@ -55,6 +55,15 @@ pub struct AgentId {
     pub boot: u64,
 }
 
+/// The [`AgentId::boot`] of the machine that this process runs on.
+pub fn this_boot() -> u64 {
+    let id = std::fs::read("/proc/sys/kernel/random/boot_id");
+    id.map_or(0, |id| {
+        let hash = blake3::hash(&id);
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    })
+}
+
 /// Says which agent a request for orders or for a compare-and-swap comes from.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AgentKey(pub String);

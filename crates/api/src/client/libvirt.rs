@@ -1,20 +1,26 @@
 //! The calls of a host's libvirt service and hook. Each makes one pass over the controllers, and leaves
 //! retrying to the caller.
 
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use tidewater_ownership::HostName;
 
 use super::{Client, ClientResult, segment};
+use crate::agent::this_boot;
 use crate::failover::RetryPolicy;
 use crate::libvirt::{Admission, Definition, Orders, Report};
 use crate::operator::Attachment;
+
+/// Says which machine is asking, because a machine that has been replaced still has its host's name.
+fn with_boot(request: RequestBuilder) -> RequestBuilder {
+    request.query(&[("boot", this_boot())])
+}
 
 impl Client {
     /// Sends the report of a host's libvirt service to the leader.
     pub async fn report_domains(&self, host: &HostName, report: &Report) -> ClientResult<()> {
         let path = format!("/v1/agents/{host}/libvirt/domains");
         self.call(RetryPolicy::Brief, Method::PUT, &path, |request| {
-            request.json(report)
+            with_boot(request).json(report)
         })
         .await
     }
@@ -27,7 +33,7 @@ impl Client {
     ) -> ClientResult<Orders> {
         let path = format!("/v1/agents/{host}/libvirt/orders");
         self.call(RetryPolicy::Poll, Method::GET, &path, |request| {
-            request.query(&[("token", token)])
+            with_boot(request).query(&[("token", token)])
         })
         .await
     }
@@ -40,7 +46,7 @@ impl Client {
     ) -> ClientResult<Vec<Attachment>> {
         let path = format!("/v1/agents/{host}/libvirt/admissions");
         self.call(RetryPolicy::Poll, Method::POST, &path, |it| {
-            it.json(request)
+            with_boot(it).json(request)
         })
         .await
     }
@@ -61,7 +67,7 @@ impl Client {
     ) -> ClientResult<()> {
         let path = format!("/v1/agents/{host}/libvirt/definitions/{}", segment(vm)?);
         self.call(RetryPolicy::Brief, Method::PUT, &path, |request| {
-            request.json(definition)
+            with_boot(request).json(definition)
         })
         .await
     }

@@ -74,6 +74,8 @@ pub(crate) struct Fleet {
     pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
     /// What each host's libvirt service has last reported.
     pub libvirt: HashMap<HostName, LibvirtStatus>,
+    /// For each host, the boot of the machine whose agent was last refused that name.
+    pub refused_boots: HashMap<HostName, u64>,
     /// The tasks for those services that requests are waiting for.
     pub libvirt_tasks: HashMap<HostName, BTreeMap<TaskId, Task>>,
     /// The latest disks that were deleted because they could not be created, with the reasons.
@@ -189,6 +191,7 @@ impl Fleet {
             high_water_marks: HashMap::new(),
             host_tasks: HashMap::new(),
             libvirt: HashMap::new(),
+            refused_boots: HashMap::new(),
             libvirt_tasks: HashMap::new(),
             creation_failures: VecDeque::new(),
             grants: HashMap::new(),

@@ -72,9 +72,12 @@ async fn report(
         };
         // The report came back, so the host must be registered first, or its waiver must end.
         let register = |cluster: &Cluster| Ok((register(cluster, &host, &report)?, ()));
-        controller
-            .decide(&caller.without_request(), register)
-            .await?;
+        let registered = controller.decide(&caller.without_request(), register).await;
+        if let (Err(_), Some(agent)) = (&registered, report.agent) {
+            let fleet = &mut controller.state.write().fleet;
+            fleet.refused_boots.insert(host.clone(), agent.boot);
+        }
+        registered?;
     }
     Err(ApiError::unavailable(format!(
         "another agent keeps registering as {host}"

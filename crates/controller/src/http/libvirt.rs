@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use futures_util::future::try_join_all;
+use serde::Deserialize;
 use tidewater_api::Attachment;
 use tidewater_api::libvirt::{Admission, Definition, Orders, Report, Task};
 use tidewater_ownership::{DiskName, HostName};
@@ -43,6 +44,28 @@ fn expect_ready(cluster: &Cluster, host: &HostName) -> ApiResult<()> {
     cluster.host_entry(host).map(drop).map_err(not_joined)
 }
 
+#[derive(Deserialize, utoipa::IntoParams)]
+struct MachineQuery {
+    /// Identifies the present boot of the machine that is asking.
+    boot: Option<u64>,
+}
+
+impl MachineQuery {
+    /// Fails if the machine's own agent has been refused the name `host`, because another machine has it.
+    fn check(&self, cluster: &Cluster, host: &HostName) -> ApiResult<()> {
+        let registered = cluster.host_status(host).and_then(|status| status.agent);
+        let is_replaced = self.boot.is_some_and(|boot| {
+            boot != 0
+                && cluster.fleet.refused_boots.get(host) == Some(&boot)
+                && registered.is_some_and(|agent| agent.boot != boot)
+        });
+        match is_replaced {
+            true => Err(ApiError::unavailable(format!("another machine is {host}"))),
+            false => Ok(()),
+        }
+    }
+}
+
 /// Whether `text` may be stored as a UUID, and passed to `virsh` on other hosts, which takes a number for an id.
 fn is_uuid(text: &str) -> bool {
     let groups = text.split('-').map(str::len);
@@ -50,14 +73,16 @@ fn is_uuid(text: &str) -> bool {
 }
 
 /// The heartbeat of a host's libvirt service.
-#[utoipa::path(put, path = "/v1/agents/{host}/libvirt/domains", tag = "agents", params(("host" = String, Path)),
+#[utoipa::path(put, path = "/v1/agents/{host}/libvirt/domains", tag = "agents", params(("host" = String, Path), MachineQuery),
     request_body = Object, responses((status = OK)))]
 async fn report_domains(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path(host): Path<HostName>,
+    Query(machine): Query<MachineQuery>,
     Json(report): Json<Report>,
 ) -> Reply<()> {
+    controller.read_briefly(|cluster| machine.check(cluster, &host))?;
     if !(report.domains.values()).all(|it| it.uuid.as_deref().is_none_or(is_uuid)) {
         return Err(ApiError::invalid("a domain's UUID is malformed"));
     }
@@ -85,11 +110,12 @@ async fn report_domains(
 /// All that a host's libvirt service should be doing, once that differs from what it has or after about 20
 /// seconds.
 #[utoipa::path(get, path = "/v1/agents/{host}/libvirt/orders", tag = "agents",
-    params(("host" = String, Path), OrdersQuery), responses((status = OK, body = Object)))]
+    params(("host" = String, Path), OrdersQuery, MachineQuery), responses((status = OK, body = Object)))]
 async fn libvirt_orders(
     State(controller): Shared,
     Path(host): Path<HostName>,
     Query(known): Query<OrdersQuery>,
+    Query(machine): Query<MachineQuery>,
 ) -> Reply<Orders> {
     let deadline = Instant::now() + Duration::from_secs(fastrand::u64(POLL_SECONDS));
     controller.catch_up_together().await?;
@@ -97,6 +123,7 @@ async fn libvirt_orders(
     let mut wakeups = controller.subscribe(&host);
     loop {
         controller.reach(Default::default()).await?;
+        controller.read_briefly(|cluster| machine.check(cluster, &host))?;
         let orders = controller.read_briefly(|cluster| render::libvirt_orders(cluster, &host));
         if Some(orders.token) != known.token || Instant::now() >= deadline {
             return Ok(Json(orders));
@@ -110,14 +137,16 @@ async fn libvirt_orders(
 
 /// Attaches the disks of a domain that libvirt is about to start or to receive. Refused if the VM runs on
 /// another host, and this is no migration. Answers once the disks can be used.
-#[utoipa::path(post, path = "/v1/agents/{host}/libvirt/admissions", tag = "agents", params(("host" = String, Path)),
+#[utoipa::path(post, path = "/v1/agents/{host}/libvirt/admissions", tag = "agents", params(("host" = String, Path), MachineQuery),
     request_body = Object, responses((status = OK, body = [Attachment])))]
 async fn admit_domain(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path(host): Path<HostName>,
+    Query(machine): Query<MachineQuery>,
     Json(mut request): Json<Admission>,
 ) -> Reply<Vec<Attachment>> {
+    controller.read_briefly(|cluster| machine.check(cluster, &host))?;
     request.vm.parse::<DiskName>().map_err(ApiError::invalid)?;
     if !request.uuid.as_deref().is_none_or(is_uuid) {
         return Err(ApiError::invalid("the domain's UUID is malformed"));
@@ -264,13 +293,15 @@ async fn show_definition(
 
 /// Stores the definition of a VM that is on the host, so that another host can start it after a failover.
 #[utoipa::path(put, path = "/v1/agents/{host}/libvirt/definitions/{vm}", tag = "agents",
-    params(("host" = String, Path), ("vm" = String, Path)), request_body = Object, responses((status = OK)))]
+    params(("host" = String, Path), ("vm" = String, Path), MachineQuery), request_body = Object, responses((status = OK)))]
 async fn store_definition(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path((host, vm)): Path<(HostName, String)>,
+    Query(machine): Query<MachineQuery>,
     Json(definition): Json<Definition>,
 ) -> Reply<()> {
+    controller.read_briefly(|cluster| machine.check(cluster, &host))?;
     if definition.xml.len() > DEFINITION_BYTES_MAX {
         return Err(ApiError::invalid(format!(
             "the definition of {vm} is far too long"

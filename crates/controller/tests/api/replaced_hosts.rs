@@ -1,13 +1,16 @@
 //! A host's name is given to a new machine, and the old one comes back.
 
-use tidewater_api::agent::{AgentId, AgentKey, CasRequest};
+use tidewater_api::agent::{AgentId, AgentKey, CasRequest, this_boot};
 use tidewater_api::{Client, ClientError, ProblemKind};
 use tidewater_ownership::Change;
 
 use crate::agent::Agent;
 use crate::cluster::{Cluster, name, until};
 
-on_both_registries!(a_machine_that_was_replaced_at_its_own_address_cannot_claim_a_disk);
+on_both_registries!(
+    a_machine_that_was_replaced_at_its_own_address_cannot_claim_a_disk,
+    the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard,
+);
 
 /// Starts the agent `elm` on the machine with this `number`, and returns once it has registered.
 async fn install(cluster: &mut Cluster, number: u64) -> Client {
@@ -61,4 +64,27 @@ async fn a_machine_that_was_replaced_at_its_own_address_cannot_claim_a_disk(mut 
     );
     assert!(is_refused, "{answer:?}");
     assert_eq!(cluster.record("db").await.epoch, record.epoch);
+}
+
+async fn the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard(mut cluster: Cluster) {
+    install(&mut cluster, 2).await;
+    // This process plays the old machine.
+    let mut old = Agent::new("elm", "e", cluster.client.clone());
+    old.registration.peer_address = "elsewhere:7001".to_owned();
+    old.script(|report| {
+        report.agent = Some(AgentId {
+            directory: 1,
+            boot: this_boot(),
+        });
+    });
+    old.start();
+    until(async || old.state.lock().refusal.clone()).await;
+
+    let (client, elm) = (&cluster.client, name("elm"));
+    until(async || {
+        let answer = client.report_domains(&elm, &Default::default()).await;
+        let why = answer.expect_err("the report was taken").to_string();
+        why.contains("another machine is elm").then_some(())
+    })
+    .await;
 }
