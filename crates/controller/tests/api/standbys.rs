@@ -30,6 +30,7 @@ on_both_registries! {
     a_copy_that_was_kept_before_the_registry_was_lost_is_no_lost_standby,
     a_standby_in_its_owners_rack_raises_an_alert,
     a_standby_that_is_removed_just_after_its_owner_has_died_is_kept,
+    a_vm_is_not_failed_over_on_the_owners_word_for_a_standby_that_has_stopped,
 }
 
 async fn a_standby_goes_to_another_rack_and_exchanges_roles_on_promotion(cluster: Cluster) {
@@ -565,4 +566,29 @@ async fn a_removed_standby_keeps_its_stream_while_guests_wait_for_it(cluster: Cl
 
     cluster.agents["ash"].script(|_| {});
     until(async || cluster.record("db").await.retired.is_empty().then_some(())).await;
+}
+
+async fn a_vm_is_not_failed_over_on_the_owners_word_for_a_standby_that_has_stopped(
+    mut cluster: Cluster,
+) {
+    let disks = [("root", "birch"), ("data", "beech")];
+    for (disk, standby) in disks {
+        cluster.create_for(Some("web"), disk, "ash").await;
+        cluster.protect(disk, Some(standby), true).await;
+    }
+    cluster.agents["ash"].script(|report| report.moves.clear());
+    let (client, ash) = (cluster.client.clone(), name("ash"));
+    let order = tokio::spawn(async move { client.start_failover(&ash).await });
+    until(async || cluster.record("data").await.moving).await;
+    cluster.agent("beech").stop().await;
+    // The stop must be further back than a report may be old. A longer pause does no harm.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    cluster.agents["ash"].script(|_| {});
+
+    for (disk, _) in disks {
+        let record =
+            until(async || Some(cluster.record(disk).await).filter(|it| it.moving.is_none()));
+        assert_eq!(record.await.owner.host.as_str(), "ash");
+    }
+    order.abort();
 }

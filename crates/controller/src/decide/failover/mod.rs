@@ -10,13 +10,14 @@
 //! 1. It is accepted only if every disk that the host owns can be promoted without loss.
 //! 2. **Preparing.** The promotions start, but are held. Each standby fences its owner and asks for the
 //!    disk, which the hold refuses. If any promotion ends now, the others are aborted, so no disk has
-//!    changed hands and the guest keeps its attachments. A group with one promotion skips this stage.
-//! 3. **Promoting.** Once all standbys have reported their fences, one transaction releases every hold
-//!    and fences the guest. Each standby wins its disk when it next asks, about 100 ms later.
+//!    changed hands and the guest keeps its attachments. A group with one promotion and no attachment
+//!    skips this stage.
+//! 3. **Promoting.** Once all standbys have reported their fences, and each has just reported again, one
+//!    transaction releases every hold and fences the guest. Each standby wins its disk when it next asks, about 100 ms later.
 //! 4. **Done.** Every disk is served, and its owner enforces the guest's fence. If libvirt had the VM's
 //!    machine on the failed host, the same transaction has it restarted on another (`restart`).
 //!
-//! A standby's host that dies during those 100 ms can still leave a group half promoted. No write is lost
+//! A standby's host that dies after that last report can still leave a group half promoted. No write is lost
 //! by that, and the rest of the group is listed as refused. `journal/host-failover.md` has the reasons.
 
 mod choice;

@@ -10,12 +10,17 @@ use crate::decide::{PROMOTED_INSTEAD, check_failover, revise_within, start_promo
 use crate::failure::ApiResult;
 use crate::store::{FailoverGroup, FailoverStage, RegistryUpdate};
 
+/// A hold is released only on a report of the standby that is this recent. A standby that is being
+/// promoted reports ten times a second, so this is time for two reports.
+const STANDBY_REPORT_SECONDS: f64 = 0.2;
+
 /// Starts the promotions of a group that has been accepted. The update is `None` if they were refused
 /// after all, and the group's stage then says why.
 pub(super) fn begin(cluster: &Cluster, group: &Group) -> (FailoverGroup, Option<RegistryUpdate>) {
-    let held = group.owned().count() > 1;
     let attached =
         (group.disks.iter()).filter(|record| record.attachments.on(group.host).is_some());
+    let promotions = group.owned().count();
+    let held = promotions > 1 || (promotions == 1 && attached.clone().next().is_some());
     let mut begun = FailoverGroup {
         vm: group.vm.cloned(),
         disks: group.disks.iter().map(|record| record.id).collect(),
@@ -140,13 +145,16 @@ fn failure(
 }
 
 /// Whether nothing but its hold keeps the promotion from completing. Either the standby has fenced the
-/// owner and is fit to take over, or an owner that is alive is ready to hand over.
+/// owner and is fit to take over, or an owner that is alive is ready to hand over. In both cases the
+/// standby must be alive now, which the owner would be slow to notice.
 fn is_prepared(cluster: &Cluster, record: &DiskRecord, job: &Move) -> bool {
     let has_fenced = (cluster.copy_report(&job.to))
         .is_some_and(|standby| standby.epochs.fence > record.epoch && standby.error.is_none());
-    !job.held
-        || (has_fenced && check_failover(cluster, record).is_ok())
-        || assess::move_state(cluster, record, job) == MoveState::Ready
+    let is_alive = (cluster.host_status(&job.to.host))
+        .is_some_and(|status| cluster.now - status.received < STANDBY_REPORT_SECONDS);
+    let is_ready = (has_fenced && check_failover(cluster, record).is_ok())
+        || assess::move_state(cluster, record, job) == MoveState::Ready;
+    !job.held || (is_ready && is_alive)
 }
 
 /// One update that makes the `changes` to every disk of `group`, and holds only if none of them has
