@@ -5,7 +5,7 @@
 //! nothing half done. The functions here do no I/O.
 
 use tidewater_api::{EvacuationState, MoveState};
-use tidewater_ownership::{Change, Difference, DiskId, DiskRecord, Mode, Move, Refusal};
+use tidewater_ownership::{Change, Difference, DiskId, DiskRecord, Mode, Move, Origin, Refusal};
 
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, HostEntry, RegistryUpdate, Versioned};
@@ -52,7 +52,7 @@ pub(super) fn reconcile(
     // the next round tries again.
     for record in catalog.records(failed_creations.iter().map(|(disk, _)| disk)) {
         if catalog.index.uninitialized.contains(&record.id) {
-            updates.extend(decide::revise(cluster, record, &[Change::Delete]));
+            updates.extend(abandon_creation(cluster, record));
         }
     }
     updates.extend(reported_differences(cluster));
@@ -138,6 +138,24 @@ fn reported_differences(cluster: &Cluster) -> impl Iterator<Item = RegistryUpdat
             }],
         };
         decide::revise(cluster, record, &[change]).ok()
+    })
+}
+
+/// The update that deletes a disk whose creation has failed. If it was part of the recovery of a VM, the
+/// other disks go with it, unless somebody has attached them already.
+fn abandon_creation(cluster: &Cluster, record: &Versioned<DiskRecord>) -> Option<RegistryUpdate> {
+    let cut_of = |record: &DiskRecord| match record.origin {
+        Origin::CommonPoint { cut, .. } => Some(cut),
+        _ => None,
+    };
+    let is_sibling = |other: &&Versioned<DiskRecord>| {
+        cut_of(record).is_some_and(|cut| cut_of(other) == Some(cut))
+            && other.id != record.id
+            && other.attached.is_empty()
+    };
+    let of_vm = record.vm.iter().flat_map(|vm| cluster.catalog.of_vm(vm));
+    (of_vm.filter(is_sibling).chain([record])).try_fold(cluster.new_update(), |update, disk| {
+        decide::revise_within(cluster, update, disk, &[Change::Delete], None).ok()
     })
 }
 

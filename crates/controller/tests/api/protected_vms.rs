@@ -2,7 +2,9 @@
 
 use tidewater_api::agent::{CopyReport, CopyState, Report};
 use tidewater_api::*;
+use tidewater_ownership::{Cut, CutId};
 
+use crate::agent::claim;
 use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
 on_both_registries! {
@@ -12,6 +14,7 @@ on_both_registries! {
     a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_move,
     a_repeated_recovery_names_the_point_of_its_disks,
     no_command_gives_up_the_only_common_point_of_a_vm,
+    a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk,
 }
 
 const DISKS: [&str; 2] = ["web-data", "web-log"];
@@ -166,4 +169,44 @@ async fn no_command_gives_up_the_only_common_point_of_a_vm(cluster: Cluster) {
     let response = request.json(&serde_json::json!({"to": "birch"})).send();
     let answer = response.await.unwrap().text().await.unwrap();
     assert!(answer.contains(saying), "{answer}");
+}
+
+async fn a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk(mut cluster: Cluster) {
+    protected_vm(&cluster).await;
+    let mut disks = Vec::new();
+    for disk in DISKS {
+        disks.push(cluster.record(disk).await.id);
+    }
+    let cut = Cut {
+        id: CutId(1),
+        disks,
+        taken_at: 1,
+    };
+    cluster.agents["birch"].script(move |report| {
+        with_common_point(report);
+        for done in report.host_tasks.iter_mut().flat_map(|(_, done)| done) {
+            done.held = Some(cut.clone());
+        }
+    });
+    cluster.decline_handoffs(true);
+    let request = cluster.request(reqwest::Method::POST, "/v1/vms/web/recover");
+    let request = request.json(&RecoverVm {
+        new_name: name("new"),
+        partial: false,
+    });
+    let request = tokio::spawn(request.send());
+    let made = cluster.record("new-web-data").await;
+    let failed = cluster.record("new-web-log").await;
+    request.abort();
+    let birch = cluster.agent("birch");
+    (birch.compare_and_swap(&made, claim(&made)).await).unwrap();
+    let fail = |copy: &mut CopyReport| copy.error = Some("interrupted".to_owned());
+    birch.edit(failed.owner.copy, fail).await;
+
+    let is_gone = async |disk| {
+        let shown = cluster.client.disk(&name(disk)).await;
+        matches!(shown, Err(ClientError::Refused { .. }))
+    };
+    until(async || is_gone("new-web-log").await.then_some(())).await;
+    assert!(is_gone("new-web-data").await);
 }
