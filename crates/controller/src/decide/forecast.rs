@@ -1,7 +1,7 @@
 //! What the planner would do if an evacuation were ordered.
 
 use super::PlannerInput;
-use crate::planner::{self, MachineWait, Plan, Sites};
+use crate::planner::{self, MachineWait, Plan, Sites, Wait};
 
 /// The planner's first round for a proposed evacuation, together with those that are under way.
 pub(crate) struct Forecast {
@@ -22,6 +22,16 @@ impl Forecast {
             machines,
         } = input;
         let mut plan = planner::plan(sites.clone(), disks);
+        // The planner places a standby only after its disk has moved, and needs a further host then.
+        for disk in &plan.disks {
+            let is_put_off =
+                disk.standby_must_leave && disk.job.is_some() && disk.replacement.is_none();
+            if is_put_off && let Err(why) = planner::place_standbys(&plan.sites, &[disk]) {
+                plan.waiting.retain(|(waiting, _)| *waiting != disk.id);
+                plan.waiting
+                    .push((disk.id, Wait::NoStandbyHost(why.to_string())));
+            }
+        }
         let departures = planner::plan_migrations(
             &mut plan.sites,
             &plan.disks,

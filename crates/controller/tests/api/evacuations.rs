@@ -15,6 +15,7 @@ on_both_registries! {
     a_silent_destination_is_replaced,
     a_host_is_not_empty_while_guests_wait_for_its_replaced_standby,
     a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does,
+    an_evacuation_needs_two_other_hosts_for_a_disk_and_its_standby,
 }
 
 pub(crate) fn of(host: &str) -> StartEvacuation {
@@ -348,4 +349,14 @@ async fn a_host_is_not_empty_while_guests_wait_for_its_replaced_standby(mut clus
     })
     .await;
     assert!(cluster.host("birch").await.safe_to_power_off);
+}
+
+async fn an_evacuation_needs_two_other_hosts_for_a_disk_and_its_standby(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    let order = StartEvacuation {
+        hosts: ["ash", "birch", "aspen"].map(name).to_vec(),
+        ..Default::default()
+    };
+    assert_refused(cluster.client.evacuate(&order).await, "cannot evacuate db");
 }
