@@ -146,10 +146,10 @@ impl Cluster<'_> {
         self.seconds_listening().min(self.now - received)
     }
 
-    /// Whether `host` is down, cordoned and without live copies, and so was probably powered off on
-    /// purpose.
+    /// Whether `host` is down, cordoned, without live copies, and had no guest when it was last heard,
+    /// and so was probably powered off on purpose.
     pub(crate) fn is_off_on_purpose(&self, host: &HostName) -> bool {
-        (self.catalog.hosts.get(host)).is_some_and(|entry| entry.cordoned)
+        (self.catalog.hosts.get(host)).is_some_and(|entry| entry.cordoned && !entry.has_guests)
             && !self.is_up(host)
             && self.catalog.live_copies_on(host).next().is_none()
     }

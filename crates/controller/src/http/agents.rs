@@ -188,6 +188,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         directory: cluster.catalog.directory_to_store(report),
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
+        has_guests: known.is_some_and(|entry| entry.has_guests),
         has_libvirt: known.is_some_and(|entry| entry.has_libvirt),
         needs_proofs: known.is_some_and(|entry| entry.needs_proofs)
             || roll_call::comes_to_need_proofs(cluster, host, report),

@@ -261,6 +261,10 @@ pub(crate) struct HostEntry {
     /// The version that the agent last reported.
     pub protocol_version: Version,
     pub cordoned: bool,
+    /// Whether the host is cordoned, and had a guest when it was last heard.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub has_guests: bool,
     /// Every drive that any registration has listed, and those that operators have retired. It outlasts
     /// an agent that has forgotten its drives.
     #[serde(default, skip_serializing_if = "DriveList::is_empty")]

@@ -6,6 +6,7 @@
 
 use tidewater_api::{EvacuationState, MoveState};
 use tidewater_ownership::{Change, Difference, DiskId, DiskRecord, Mode, Move, Origin, Refusal};
+use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, HostEntry, RegistryUpdate, Versioned};
@@ -106,6 +107,7 @@ pub(super) fn reconcile(
             Err(error) => tracing::warn!(%host, %error, "cannot clear up after a removed host"),
         }
     }
+    updates.extend(note_guests(cluster));
     updates.extend(decide::machines::advance_machines(cluster));
     for evacuation in catalog.active_evacuations().filter(|it| !it.is_preparing) {
         let cordons = cordons(cluster, evacuation);
@@ -157,6 +159,26 @@ fn abandon_creation(cluster: &Cluster, record: &Versioned<DiskRecord>) -> Option
     (of_vm.filter(is_sibling).chain([record])).try_fold(cluster.new_update(), |update, disk| {
         decide::revise_within(cluster, update, disk, &[Change::Delete], None).ok()
     })
+}
+
+/// The updates that store which cordoned hosts have guests. That tells a host which
+/// has died from one that was powered off on purpose.
+fn note_guests(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    let can_store = cluster.catalog.cluster_version() >= Version::HOST_FAILOVERS;
+    let hosts = cluster.catalog.hosts.iter().filter(|_| can_store);
+    let changed = hosts.filter_map(|(host, entry)| {
+        let status = cluster.host_status(host).filter(|_| cluster.is_up(host));
+        let reported = status.map(|status| status.guests.values().any(|count| *count > 0));
+        let has_guests = entry.cordoned && reported.unwrap_or(entry.has_guests);
+        (has_guests != entry.has_guests).then(|| {
+            let noted = HostEntry {
+                has_guests,
+                ..entry.value.clone()
+            };
+            cluster.new_update().replace(host, Some(entry), &noted)
+        })
+    });
+    changed.collect()
 }
 
 /// Why the move has to be aborted, if it does. The disks of one VM leave together or not at all.

@@ -16,6 +16,7 @@ on_both_registries! {
     a_host_is_not_empty_while_guests_wait_for_its_replaced_standby,
     a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does,
     an_evacuation_needs_two_other_hosts_for_a_disk_and_its_standby,
+    a_cordoned_host_that_dies_with_a_guest_raises_an_alert_under_any_leader,
 }
 
 pub(crate) fn of(host: &str) -> StartEvacuation {
@@ -359,4 +360,25 @@ async fn an_evacuation_needs_two_other_hosts_for_a_disk_and_its_standby(cluster:
         ..Default::default()
     };
     assert_refused(cluster.client.evacuate(&order).await, "cannot evacuate db");
+}
+
+async fn a_cordoned_host_that_dies_with_a_guest_raises_an_alert_under_any_leader(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "birch").await;
+    cluster.agent("ash").script(|report| {
+        report.guests.insert(name("db"), 1);
+    });
+    cluster.client.cordon_host(&name("ash")).await.unwrap();
+    until(async || {
+        let entry = cluster.registry.get("host/ash").await.ok()??;
+        (String::from_utf8_lossy(&entry.value).contains("has_guests")).then_some(())
+    })
+    .await;
+    cluster.stop_until_down("ash").await;
+    for _ in 0..2 {
+        until(async || cluster.alert(AlertKind::HostDown).await).await;
+        cluster.kill_controllers().await;
+        cluster.start_controllers().await;
+    }
 }
