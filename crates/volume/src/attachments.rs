@@ -17,7 +17,7 @@ pub(crate) struct AttachmentsFile(Mutex<LazySlot<Attachments>>);
 impl AttachmentsFile {
     /// Returns the file, and the attachments that were last stored in it.
     pub(crate) fn open(directory: &dyn Directory) -> io::Result<(Self, Attachments)> {
-        let (slot, stored) = Slot::open(directory, Path::new(FILE))?.unzip();
+        let (slot, stored) = Slot::open_and_rewrite(directory, Path::new(FILE))?.unzip();
         Ok((Self(Mutex::new(slot.into())), stored.unwrap_or_default()))
     }
 

@@ -45,7 +45,7 @@ pub(crate) struct DoubtFile {
 impl DoubtFile {
     /// Call before the state file is opened, since that erases a trace which this looks for.
     pub(crate) fn open(directory: &Arc<dyn Directory>, identity: &Identity) -> io::Result<Self> {
-        let (slot, mut stored) = match Slot::open(&**directory, Path::new(DOUBT_FILE)) {
+        let (slot, mut stored) = match Slot::open_and_rewrite(&**directory, Path::new(DOUBT_FILE)) {
             Ok(found) => found.unzip(),
             Err(error) if is_corrupt(&error) => (None, Some(Contents::default())),
             Err(error) => return Err(error),

@@ -62,7 +62,7 @@ pub struct NotesFile {
 
 impl NotesFile {
     pub(crate) fn open(directory: &Arc<dyn Directory>) -> io::Result<Self> {
-        let stored = Slot::open(&**directory, Path::new(NOTES_FILE))?;
+        let stored = Slot::open_and_rewrite(&**directory, Path::new(NOTES_FILE))?;
         let notes = stored.map(|(_, notes)| notes).unwrap_or_default();
         Ok(Self {
             directory: Arc::clone(directory),

@@ -106,7 +106,8 @@ pub(crate) enum Staging {
     #[default]
     Nothing,
     /// Recovery points, in the journal's segments from `first` on. Writes that follow the last point
-    /// are part of a catch-up if they end by `saved`, and are otherwise dropped.
+    /// are part of a catch-up if they end by `saved`, and are otherwise dropped. A journal that ends before
+    /// `saved` is damaged.
     Journal {
         salt: u64,
         first: u64,
@@ -257,12 +258,33 @@ impl StateFile {
 
     /// Raises [`State::reached`], and writes the state without a sync.
     pub(crate) fn raise_reached(&self, position: Position) -> io::Result<()> {
+        self.update_without_sync(|state| state.reached = state.reached.max(position))
+    }
+
+    /// Takes from `journal` how far the stored journal is durable, and writes the state without a sync.
+    pub(crate) fn note_journal_end(&self, journal: Staging) -> io::Result<()> {
+        self.update_without_sync(|state| {
+            if let Staging::Journal { salt, saved, .. } = &mut state.staging
+                && let Staging::Journal {
+                    salt: same,
+                    saved: end,
+                    ..
+                } = journal
+                && *salt == same
+            {
+                *saved = end.max(*saved);
+            }
+        })
+    }
+
+    /// Makes a change that survives a crash of the agent, and is durable from the next update on.
+    fn update_without_sync(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
         let mut slot = self.slot.lock();
         let slot = slot.as_mut().ok_or(VolumeError::Closed)?;
         let mut state = self.get();
+        change(&mut state);
         // After a failure the file may hold a later state, which must not be overwritten.
-        if position > state.reached && self.failure().is_none() {
-            state.reached = position;
+        if state != self.get() && self.failure().is_none() {
             slot.store_without_sync(&state)?;
             *self.durable.lock() = state;
         }

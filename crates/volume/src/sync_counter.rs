@@ -78,7 +78,7 @@ impl SyncCounter {
             Err(error) if stored == 0 && is_refusal(&error) => 0,
             found => found?.min(COUNT_MAX),
         };
-        let (slot, bounds) = match Slot::open(&**directory, Path::new(COUNTER_FILE)) {
+        let (slot, bounds) = match Slot::open_and_rewrite(&**directory, Path::new(COUNTER_FILE)) {
             Err(error) if is_corrupt(&error) => (None, None),
             found => found?.unzip(),
         };

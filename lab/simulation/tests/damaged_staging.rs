@@ -1,11 +1,11 @@
-//! Damage to a standby's staged writes that is found while its stream is running.
+//! Damage to a standby's staged writes that is found while its stream is running, or after a crash.
 
 use std::io;
 use std::sync::Arc;
 
 use tidewater_mirror::{Content, CutoverMessage, Inbound, Message, Span, Step};
 use tidewater_ownership::{CopyId, Epoch, MoveId, Position, Sequence};
-use tidewater_simulation::{Disk, new_identity};
+use tidewater_simulation::{Disk, Fault, new_identity};
 use tidewater_volume::storage::Limits;
 use tidewater_volume::{BLOCK_BYTES, Checkpoint, RecoveryPoint, Volume};
 
@@ -34,7 +34,11 @@ struct Standby {
 impl Standby {
     /// Returns a standby at point 0, which has staged a write to the whole disk.
     fn catching_up() -> Self {
-        let disk = Disk::new(Limits::default());
+        Self::catching_up_within(Limits::default())
+    }
+
+    fn catching_up_within(limits: Limits) -> Self {
+        let disk = Disk::new(limits);
         let volume = Volume::create(Arc::new(disk.clone()), &new_identity(CopyId(2)), SIZE_BYTES);
         let volume = Arc::new(volume.unwrap());
         let (inbound, _) = Inbound::open(&volume, 0).unwrap();
@@ -74,6 +78,18 @@ impl Standby {
         };
         let durably = true;
         self.apply(Message::Point { point, durably }, Vec::new())
+    }
+
+    /// Kills the agent, damages every byte of the sectors that hold the end of the last recovery point in
+    /// `journal.0`, and returns the point that the copy then has.
+    fn point_after_damage_at(self, end: u64) -> Option<RecoveryPoint> {
+        self.disk.crash(Fault::Kill);
+        self.disk.restart();
+        for offset in (end - 1) / 512 * 512..(end + 64).next_multiple_of(512) {
+            self.disk.damage("journal.0".as_ref(), offset);
+        }
+        let volume = Volume::open(Arc::new(self.disk)).unwrap().unwrap();
+        volume.replica().point()
     }
 
     /// Checks that the standby offers nothing that it lacks, and that it takes a new stream.
@@ -122,4 +138,30 @@ fn no_checkpoint_is_saved_once_a_reader_has_found_the_journal_damaged() {
     assert!(replica.open_snapshot(0).unwrap().is_none());
     Inbound::save(&standby.volume, CHECKPOINT).unwrap_err();
     standby.assert_starts_over();
+}
+
+/// The catch-up's one record has the whole disk, and its point follows within a sector.
+const FIRST_POINT_END: u64 = SIZE_BYTES + 128;
+
+#[test]
+fn a_damaged_sector_at_the_end_of_the_journal_does_not_pass_for_a_torn_write() {
+    let mut standby = Standby::catching_up();
+    standby.seal(1).unwrap();
+    assert_eq!(standby.point_after_damage_at(FIRST_POINT_END), None);
+}
+
+#[test]
+fn a_damaged_sector_at_the_end_of_an_older_segment_does_not_pass_for_its_end() {
+    let mut standby = Standby::catching_up_within(Limits {
+        segment_bytes: SIZE_BYTES,
+        ..Limits::default()
+    });
+    standby.seal(1).unwrap();
+    let blocks = Message::Blocks(vec![Span {
+        bytes: 0..BLOCK_BYTES,
+        content: Content::Data,
+    }]);
+    standby.apply(blocks, vec![2; 4096]).unwrap();
+    standby.seal(2).unwrap();
+    assert_eq!(standby.point_after_damage_at(FIRST_POINT_END), None);
 }

@@ -20,7 +20,7 @@ use tidewater_device::Buffer;
 
 use super::{File, Reserve, is_out_of_space};
 use crate::error::{Corruption, VolumeError};
-use crate::units::{in_memory, pieces};
+use crate::units::{BLOCK_BYTES, in_memory, pieces};
 
 const HEADER_BYTES: usize = 28;
 /// Bounds what a reader allocates for one record. `journal/volume-bounds.md` shows that every kind
@@ -99,22 +99,57 @@ impl Writer {
         )
     }
 
+    /// Like [`Writer::append`], for a file that is never synced and is read only while its page cache
+    /// lasts. A record is safe there once it has been written, and the empty record that ends the same
+    /// write says so. The next record takes that one's place.
+    pub(crate) fn append_cached(
+        &mut self,
+        value: &impl Serialize,
+        payload: &[u8],
+    ) -> io::Result<()> {
+        let value = postcard::to_stdvec(value).map_err(VolumeError::Encoding)?;
+        let end = self.end_after(&value, payload)?;
+        let header = self.header(self.end, self.end, &value, payload);
+        let proof = self.header(end, end, &[], &[]);
+        self.write_at(&[&header, &value, payload, &proof], self.end)?;
+        self.end = end;
+        Ok(())
+    }
+
     fn append_encoded(&mut self, value: &[u8], payload: &[u8]) -> io::Result<()> {
+        let end = self.end_after(value, payload)?;
+        let header = self.header(self.end, self.durable, value, payload);
+        self.write_at(&[&header, value, payload], self.end)?;
+        self.end = end;
+        Ok(())
+    }
+
+    /// Returns where the next record would end.
+    fn end_after(&self, value: &[u8], payload: &[u8]) -> io::Result<u64> {
         let length = value.len() + payload.len();
         if length > BODY_BYTES_MAX {
             return Err(VolumeError::RecordTooLarge { bytes: length }.into());
         }
+        Ok(self.end + (HEADER_BYTES + length) as u64)
+    }
+
+    fn header(
+        &self,
+        offset: u64,
+        durable: u64,
+        value: &[u8],
+        payload: &[u8],
+    ) -> [u8; HEADER_BYTES] {
+        let length = value.len() + payload.len();
         let mut header = [0; HEADER_BYTES];
         let (fields, mut check) = header.split_at_mut(HEADER_BYTES - 4);
         let mut cursor = &mut *fields;
         cursor.put_u64_le(self.salt);
-        cursor.put_u64_le(self.durable);
+        cursor.put_u64_le(durable);
         cursor.put_uint_le(length as u64, 4);
         cursor.put_u32_le(body_crc(value, payload));
-        check.put_u32_le(header_crc(fields, self.end));
-        self.write_at(&[&header, value, payload], self.end)?;
-        self.end += (HEADER_BYTES + length) as u64;
-        Ok(())
+        check.put_u32_le(header_crc(fields, offset));
+        header
     }
 
     /// Makes all records durable. After an error nothing unsynced can be relied on, and the file
@@ -125,6 +160,15 @@ impl Writer {
         // The empty record says that the last real record is durable, so that damage to that one is
         // detected too.
         self.append_encoded(&[], &[])
+    }
+
+    /// Durably says in a block of its own that the records end no sooner than here, so that damage to their
+    /// last block cannot erase the proof too. They must be durable, and none may follow.
+    pub(crate) fn finish(&mut self) -> io::Result<()> {
+        let offset = self.end.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES;
+        let header = self.header(offset, self.durable, &[], &[]);
+        self.write_at(&[&header], offset)?;
+        self.file.sync()
     }
 
     /// Returns the file, and how much of it is durable.

@@ -91,6 +91,20 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         )))
     }
 
+    /// Like [`Slot::open`], for a value that is replaced in place. A process may have died in a sync that
+    /// failed, and left a value that only the page cache has. Its page looks clean, so it is written again.
+    pub fn open_and_rewrite(
+        directory: &dyn Directory,
+        name: &Path,
+    ) -> io::Result<Option<(Self, T)>> {
+        let mut opened = Self::open(directory, name)?;
+        // The first value was synced before the file got its name.
+        if let Some((slot, value)) = opened.as_mut().filter(|(slot, _)| slot.revision > 1) {
+            slot.store_large(value)?;
+        }
+        Ok(opened)
+    }
+
     /// Rewrites the file in the present format, if it exists and has an older one. From then on an
     /// older version refuses the file.
     pub fn upgrade(directory: &dyn Directory, name: &Path) -> io::Result<()> {

@@ -8,6 +8,9 @@
 //! every batch goes through it.** The image is synced before the log is opened and before it is
 //! closed, and the state file says which it is.
 //!
+//! A power cut may tear the last record, so damage to that one could not be noticed. Each record is
+//! therefore written twice, with one write.
+//!
 //! ```text
 //! salt: u64 | length: u32 | crc: u32 | sequence and ranges | data | zeroes up to a whole block
 //! ```
@@ -35,6 +38,15 @@ const FILE_BYTES_MAX: u64 = 256 << 20;
 
 /// A batch's number, and for each of its writes the range and whether data follows.
 type Contents = (Sequence, Vec<(ByteRange, bool)>);
+
+/// Which of a record's copies this is. It is stored as a mask over the checksum.
+#[derive(Clone, Copy, Debug)]
+enum Twin {
+    /// An earlier version wrote each record once.
+    Only = 0,
+    First = 0x5477_6e31,
+    Second = 0x2b9d_04c2,
+}
 
 /// A commit log that is open.
 #[derive(Debug)]
@@ -89,21 +101,24 @@ impl CommitLog {
         let body_bytes = contents.len() + data_bytes;
         let length = ((HEADER_BYTES + body_bytes) as u64).next_multiple_of(BLOCK_BYTES);
         let offset = self.room.start;
-        if offset + length > self.room.end {
+        if offset + 2 * length > self.room.end {
             return Ok(false);
         }
 
-        let mut record = Buffer::new(in_memory(length));
-        let (mut header, body) = record.split_at_mut(HEADER_BYTES);
-        let mut rest = &mut *body;
-        rest.put_slice(&contents);
-        writes
-            .iter()
-            .for_each(|write| rest.put_slice(write.payload()));
-        rest.fill(0);
-        header.put_u64_le(self.salt);
-        header.put_uint_le(body_bytes as u64, 4);
-        header.put_u32_le(checksum(&body[..body_bytes], offset));
+        let mut record = Buffer::new(in_memory(2 * length));
+        let twins = [(Twin::First, offset), (Twin::Second, offset + length)];
+        for (copy, (twin, offset)) in record.chunks_mut(in_memory(length)).zip(twins) {
+            let (mut header, body) = copy.split_at_mut(HEADER_BYTES);
+            let mut rest = &mut *body;
+            rest.put_slice(&contents);
+            writes
+                .iter()
+                .for_each(|write| rest.put_slice(write.payload()));
+            rest.fill(0);
+            header.put_u64_le(self.salt);
+            header.put_uint_le(body_bytes as u64, 4);
+            header.put_u32_le(checksum(&body[..body_bytes], offset) ^ twin as u32);
+        }
 
         self.room.start = self.room.end;
         let write = Operation::Write {
@@ -112,13 +127,13 @@ impl CommitLog {
             durably: true,
         };
         Arc::clone(&self.file).submit(write).await?;
-        self.room.start = offset + length;
+        self.room.start = offset + 2 * length;
         Ok(true)
     }
 }
 
-/// Returns the batches in the log that has this `salt`, in order. It fails if one is damaged, other
-/// than the last, which a power cut may have torn.
+/// Returns the batches in the log that has this `salt`, in order. It fails if both copies of one are
+/// damaged, other than the last, which a power cut may have torn.
 pub(super) fn read(
     directory: &dyn Directory,
     salt: u64,
@@ -133,13 +148,20 @@ pub(super) fn read(
     let mut batches = Vec::new();
     let mut next_offset = 0;
     for offset in (0..length).step_by(in_memory(BLOCK_BYTES)) {
-        let Some(body) = body_at(&log, offset, salt).filter(|_| offset >= next_offset) else {
+        let Some((body, twin)) = body_at(&log, offset, salt).filter(|_| offset >= next_offset)
+        else {
             continue;
         };
-        if offset > next_offset {
+        let length = ((HEADER_BYTES + body.len()) as u64).next_multiple_of(BLOCK_BYTES);
+        let (expected, copies) = match twin {
+            Twin::Only => (next_offset, 1),
+            Twin::First => (next_offset, 2),
+            Twin::Second => (next_offset + length, 2),
+        };
+        if offset != expected {
             return Err(VolumeError::CommitLogDamaged.into());
         }
-        next_offset += ((HEADER_BYTES + body.len()) as u64).next_multiple_of(BLOCK_BYTES);
+        next_offset += copies * length;
         batches.push(decode(&body).ok_or(Corruption::ImpossibleStagedWrite)?);
     }
     Ok(batches)
@@ -151,13 +173,16 @@ fn checksum(body: &[u8], offset: u64) -> u32 {
 }
 
 /// Returns the body of the record at `offset`, if there is a whole one.
-fn body_at(log: &Bytes, offset: u64, salt: u64) -> Option<Bytes> {
+fn body_at(log: &Bytes, offset: u64, salt: u64) -> Option<(Bytes, Twin)> {
     let mut rest = log.slice(in_memory(offset)..);
     if rest.len() < HEADER_BYTES || rest.get_u64_le() != salt {
         return None;
     }
     let (length, check) = (rest.get_u32_le() as usize, rest.get_u32_le());
-    (checksum(rest.get(..length)?, offset) == check).then(|| rest.slice(..length))
+    let mask = checksum(rest.get(..length)?, offset) ^ check;
+    let twins = [Twin::Only, Twin::First, Twin::Second];
+    let twin = twins.into_iter().find(|twin| *twin as u32 == mask)?;
+    Some((rest.slice(..length), twin))
 }
 
 fn decode(body: &Bytes) -> Option<(Sequence, Vec<WriteOp>)> {

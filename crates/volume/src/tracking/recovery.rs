@@ -14,7 +14,7 @@ use super::replayed_bitmap::ReplayedBitmap;
 use super::staging_log::Batch;
 use crate::error::Corruption;
 use crate::image::Image;
-use crate::state::{COUNT_MAX, StateFile};
+use crate::state::{COUNT_MAX, Cache, StateFile};
 use crate::storage::{Directory, Reader, sync_and_evict};
 use crate::units::{BlockBitmap, PackedBlocks, Runs, block_count};
 use crate::write_op::WriteOp;
@@ -138,6 +138,12 @@ pub(crate) fn recover(
     }
 
     let read_staged = |sequence| {
+        if matches!(state.get().cache, Cache::Held(_))
+            && Batch::is_damaged(directory, staging_salt, sequence)?
+        {
+            tracing::error!("the staging log is damaged, so unflushed writes may have been lost");
+            state.update(|state| state.cache = Cache::Lost)?;
+        }
         let mut batch = Batch::recover(directory, staging_salt, sequence)?;
         let writes = std::mem::take(&mut batch.writes);
         let is_outside = |write: &WriteOp| write.bytes().end > image.size_bytes();

@@ -13,7 +13,8 @@ use std::time::Instant;
 use super::intent_log::Entry;
 use crate::error::Corruption;
 use crate::storage::{
-    Directory, File, Reader, Reservation, Reserve, Writer, is_out_of_space, reuse_or_create,
+    Directory, File, Reader, Reservation, Reserve, Writer, is_corrupt, is_out_of_space,
+    reuse_or_create,
 };
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory, overlap};
 use crate::write_op::WriteOp;
@@ -123,6 +124,31 @@ impl Batch {
         Ok(batch)
     }
 
+    /// Whether the file of batch `sequence` shows that it had more writes than can be read. The answer
+    /// means nothing after a power cut, which may keep any part of the file.
+    pub(crate) fn is_damaged(
+        directory: &dyn Directory,
+        salt: u64,
+        sequence: Sequence,
+    ) -> io::Result<bool> {
+        let Some(file) = directory.open(Path::new(STAGING_FILES[file_index(sequence)]))? else {
+            return Ok(false);
+        };
+        let salt = salt.wrapping_add(sequence.0);
+        let mut first_salt = [0; 8];
+        file.read_at(&mut first_salt, 0)?;
+        // A later batch has begun to take the file over.
+        if u64::from_le_bytes(first_salt) == salt.wrapping_add(STAGING_FILES.len() as u64) {
+            return Ok(false);
+        }
+        let mut reader = Reader::new(file, salt);
+        while reader.read::<ByteRange>()?.is_some() {}
+        match reader.finish() {
+            Err(error) if is_corrupt(&error) => Ok(true),
+            result => result.map(|_| false),
+        }
+    }
+
     pub(crate) fn cost_bytes(&self) -> u64 {
         self.cost_bytes
     }
@@ -215,7 +241,7 @@ impl StagingFiles {
             && (write.payload().is_empty() || !self.reserve.is_nearly_spent());
         self.writer
             .set_reserve(may_use_reserve.then(|| Arc::clone(&self.reserve)));
-        match self.writer.append(&write.bytes(), write.payload()) {
+        match self.writer.append_cached(&write.bytes(), write.payload()) {
             Ok(()) => Ok(Staged::Yes),
             Err(error) if is_out_of_space(&error) && !is_first => Ok(Staged::Full),
             Err(error) => Err(error),

@@ -23,7 +23,7 @@ use super::pins::Pin;
 use crate::crash;
 use crate::error::{Corruption, VolumeError};
 use crate::state::{JournalOffset, RecoveryPoint, Staging};
-use crate::storage::{Directory, File, Limits, Writer};
+use crate::storage::{Directory, File, Limits, Writer, is_out_of_space};
 use crate::units::{BlockBitmap, BlockRange, ByteRange, block_count};
 use crate::write_op::WriteOp;
 
@@ -59,7 +59,8 @@ pub(super) struct Journal {
     synced_bytes: u64,
     /// The blocks that the unsealed writes touch, if those writes are a catch-up.
     catch_up: Option<BlockBitmap>,
-    /// Where the writes ended at the last checkpoint inside a catch-up.
+    /// Where the last durable recovery point ends, or the writes at a later checkpoint inside a catch-up.
+    /// A journal that ends before this place is damaged.
     saved: Option<JournalOffset>,
     /// How much may be unfolded before the stream has to wait. See [`Journal::is_fold_overdue`].
     unfolded_bytes_max: u64,
@@ -349,9 +350,9 @@ impl Journal {
         progress.point = Some(point);
         progress.durable_bytes = self.unsealed.start;
         drop(progress);
+        self.saved = Some(self.current.place(self.unsealed.start));
         (self.older_early_batch).take_if(|batch| !self.early_list.has_writes_up_to(*batch));
-        self.rotate_if_due();
-        Ok(())
+        self.rotate_if_due()
     }
 
     /// Keeps zeroes ahead of a guest that flushes every few writes. A sync that lengthens the file would
@@ -369,10 +370,15 @@ impl Journal {
 
     /// Starts a segment in the other file, if that is free and the current segment is long enough
     /// and ends with a durable recovery point.
-    fn rotate_if_due(&mut self) {
+    fn rotate_if_due(&mut self) -> io::Result<()> {
         let is_full = self.unsealed.end >= self.limits.segment_bytes;
         let is_at_point = !self.has_unsealed_writes() && self.unsynced_point.is_none();
         if is_full && is_at_point && self.older.is_none() {
+            // Recovery goes on into the next segment, so nothing else would show that this one was longer.
+            match self.writer.finish() {
+                Err(error) if is_out_of_space(&error) => return Ok(()),
+                result => result?,
+            }
             let next = self.next_segment();
             self.writer = Writer::new(Arc::clone(&next.file), next.salt);
             self.older = Some(std::mem::replace(&mut self.current, next));
@@ -380,6 +386,7 @@ impl Journal {
             self.unsealed = 0..0;
             self.synced_bytes = 0;
         }
+        Ok(())
     }
 
     /// Makes the catch-up so far durable. It survives a restart once [`Journal::staging`] is stored.
@@ -464,8 +471,7 @@ impl Journal {
             older.file.set_length(0)?;
         }
         // A guest that has fallen idle brings no further point to free a long segment.
-        self.rotate_if_due();
-        Ok(())
+        self.rotate_if_due()
     }
 
     fn next_segment(&self) -> Arc<Segment> {

@@ -161,6 +161,10 @@ impl Replica {
             points.durable = Some(point);
             points.has_unsynced_point = false;
         }
+        // The journal's own proof that the point was durable lies in the same sector as the point.
+        if let Err(error) = self.state.note_journal_end(journal.staging()) {
+            tracing::warn!(%error, "cannot store where the journal ends");
+        }
     }
 
     pub(super) fn store_point(&self, point: RecoveryPoint, staging: Staging) -> io::Result<()> {
