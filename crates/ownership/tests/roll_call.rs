@@ -326,6 +326,25 @@ fn a_move_outlasts_a_cold_start_at_which_its_source_cannot_be_opened() {
 }
 
 #[test]
+fn an_owner_that_cannot_be_opened_is_not_called_lost() {
+    let record = record_after(&[add_standby(BIRCH, Mode::Async)]);
+    let mut answers = [replica(BIRCH, at(1, 5))];
+    answers[0].has_point = true;
+    let wait = |unreadable: &[_]| {
+        hold(WARM, &answers, Answered, |call| {
+            let call = RollCall {
+                unreadable,
+                ..*call
+            };
+            record.settle(&call).wait
+        })
+    };
+    assert_eq!(wait(&[]), Some(Wait::Operator(Obstacle::OwnerLost)));
+    let obstacle = Obstacle::Unreadable(host(ASH));
+    assert_eq!(wait(&[location(ASH)]), Some(Wait::Operator(obstacle)));
+}
+
+#[test]
 fn a_move_whose_source_is_lost_is_forgotten_only_if_it_may_have_ended() {
     let record = record_after(&[start_move(FIRST, BIRCH)]);
     let destination = [replica(BIRCH, at(1, 5))];

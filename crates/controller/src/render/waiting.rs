@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_api::{Candidate, Waiting};
-use tidewater_ownership::{Attendance, DiskRecord, HostName, RollCall, Settlement, Wait};
+use tidewater_ownership::{Attendance, DiskRecord, HostName, Obstacle, RollCall, Settlement, Wait};
 
 use crate::assess;
 use crate::cluster::Cluster;
@@ -43,6 +43,13 @@ pub(crate) fn waiting(
         Wait::Replicas(hosts) => (
             Vec::from_iter(hosts),
             "the owner's copy may be older than a replica there".into(),
+        ),
+        Wait::Operator(obstacle @ Obstacle::Unreadable(_)) => (
+            vec![&record.owner.host],
+            format!(
+                "{obstacle} (its agent keeps trying, so first remove the cause that the alert \
+                 `copy_error` gives, which loses nothing)"
+            ),
         ),
         Wait::Operator(obstacle) => (vec![&record.owner.host], obstacle.to_string()),
     };

@@ -264,6 +264,9 @@ impl DiskRecord {
                 next.rebuild((call.new_copy_id)()).ok();
                 return None;
             }
+            _ if obstacle == Obstacle::OwnerLost && call.unreadable.contains(&self.owner) => {
+                Obstacle::Unreadable(self.owner.host.clone())
+            }
             _ => obstacle,
         };
         if !next.candidates(call).is_empty() {
