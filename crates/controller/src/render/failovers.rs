@@ -113,7 +113,7 @@ fn blockage(cluster: &Cluster, host: &HostName, entry: &FailoverEntry) -> Option
 }
 
 /// Explains why each disk of `group` still depends on the failed host. A disk that is only attached
-/// there is listed only if it is itself the obstacle.
+/// there is listed unless another disk of its VM is the obstacle.
 fn refusals(cluster: &Cluster, entry: &FailoverEntry, group: &Group) -> Vec<RefusedDisk> {
     let host = group.host;
     let obstacle =
@@ -125,6 +125,9 @@ fn refusals(cluster: &Cluster, entry: &FailoverEntry, group: &Group) -> Vec<Refu
         let again = format!("Run `tidewater failover --host {host}` again");
         let reason = match (obstacle(record), culprit) {
             (Some(obstacle), _) => explain_obstacle(cluster, host, record, &obstacle),
+            (None, None) if record.owner.host != *host && record.attachments.on(host).is_some() => {
+                format!("its guest on {host} has not been fenced. {again}")
+            }
             _ if record.owner.host != *host => return None,
             (None, Some(culprit)) => format!(
                 "{}, which belongs to the same VM, cannot be failed over. Deal with that disk first. \

@@ -58,6 +58,13 @@ fn fail_over_ash(cluster: &Cluster) -> Result<(Option<i32>, Value)> {
     finish(cluster.begin("failover --host ash --wait")?)
 }
 
+/// The latest failover of ash, as it stands now.
+fn failover_of_ash(cluster: &Cluster) -> Result<Value> {
+    let address = cluster.node("controller-0").listen_address();
+    let page = tidewater_rig::http(address, "GET /v1/failovers/ash", "", TIMEOUT)?;
+    Ok(serde_json::from_str(&page)?)
+}
+
 fn promoted(result: &Value) -> Vec<&str> {
     let names = result["promoted"].as_array().into_iter().flatten();
     let mut names = Vec::from_iter(names.filter_map(Value::as_str));
@@ -329,5 +336,40 @@ fn no_host_is_failed_over_while_too_many_are_silent() -> Result<()> {
                 .contains(&"failover_held_back".into())
         );
         Ok(())
+    })
+}
+
+#[test]
+fn a_guest_that_a_failover_has_not_fenced_is_listed_as_refused() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.cli().disk_create("db", GIB, "birch")?;
+        ensure!(fail_over_ash(cluster)?.0 == Some(0));
+        cluster.operate("disk attach db --host ash")?;
+        assert_refused(&failover_of_ash(cluster)?, "db", "has not been fenced");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_restore_does_not_take_up_a_failover_whose_promotions_have_ended() -> Result<()> {
+    with_cluster(|cluster| {
+        let _old = protected_vm(cluster)?;
+        cluster.node("ash").kill();
+        ensure!(fail_over_ash(cluster)?.0 == Some(0));
+        cluster.node("ash").start()?;
+        let attachment = cluster.operate("disk attach root --host ash")?;
+        let guest = Connection::open(attachment["nbd_uri"].as_str().context("no URI")?)?;
+
+        // This is what a roll call makes of a backup that was taken while the failover was being prepared.
+        let backup = cluster.sandbox().path("backup.json");
+        cluster.back_up_registry(&backup)?;
+        let text = std::fs::read_to_string(&backup)?;
+        ensure!(text.contains("Done"), "{text}");
+        std::fs::write(&backup, text.replace("Done", "Preparing"))?;
+        cluster.replace_registry(Some(&backup))?;
+        wait_until("the failover to end", TIMEOUT, || {
+            Ok(failover_of_ash(cluster)?["state"] == "ended")
+        })?;
+        guest.write(0, &[1; 512])
     })
 }

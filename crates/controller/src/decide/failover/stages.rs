@@ -80,7 +80,10 @@ pub(super) fn advance(
         .find_map(|record| failure(cluster, host, group, record));
     if group.stage == FailoverStage::Preparing {
         let returned = || is_needless.then(|| format!("{host} has reported again"));
-        if let Some(why) = failure.or_else(returned) {
+        // A held promotion does not complete, so this stage is from before a restore of the registry.
+        let has_ended = under_way.clone().next().is_none();
+        let ended = || has_ended.then(|| "its promotions have ended without it".to_owned());
+        if let Some(why) = failure.or_else(returned).or_else(ended) {
             let abort = |record: &DiskRecord| {
                 let job = promotion(group, record).filter(|job| job.held);
                 Vec::from_iter(job.map(|job| Change::Abort(job.id)))
