@@ -335,6 +335,10 @@ pub struct CopyReport {
     /// The attachments that the copy has stored and enforces.
     #[serde(default, skip_serializing_if = "Attachments::is_unused")]
     pub attachments: Attachments,
+    /// Whether this owner has a standby that is in sync, and has yet to store those attachments.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub standby_lacks_attachments: bool,
     /// Whether the copy has just been retired, and has yet to store what a return to its host needs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_retiring: bool,

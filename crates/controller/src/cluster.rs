@@ -158,7 +158,9 @@ impl Cluster<'_> {
     /// does not matter, because the owner reports only what it has stored.
     pub(crate) fn are_fences_enforced(&self, record: &DiskRecord) -> bool {
         let owner = self.copy_report(&record.owner);
-        owner.is_some_and(|copy| copy.attachments.includes(&record.attachments))
+        owner.is_some_and(|copy| {
+            copy.attachments.includes(&record.attachments) && !copy.standby_lacks_attachments
+        })
     }
 
     /// Whether `host` is down, and an operator has said that no disk is to wait for it.

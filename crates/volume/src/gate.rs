@@ -123,6 +123,12 @@ impl Gate {
         self.state.lock().fence.enforced().clone()
     }
 
+    /// Waits until the attachments that are durable and in force satisfy `is_due`.
+    pub async fn await_enforced(&self, is_due: impl Fn(&Attachments) -> bool) {
+        self.until(|state| is_due(state.fence.enforced()).then_some(()))
+            .await;
+    }
+
     /// Waits until a guest's request needs the registry to record a step of a newcomer.
     pub async fn newcomer_request(&self) -> NewcomerRequest {
         let is_refusing = |state: &State| state.setting == Setting::Refusing;

@@ -358,6 +358,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         cannot_open: false,
         is_unreadable: false,
         is_image_apart: false,
+        standby_lacks_attachments: false,
         is_retiring: false,
         error: None,
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use tidewater_ownership::{Attachment, CopyLocation};
+use tidewater_ownership::{Attachment, Attachments, CopyLocation};
 use tidewater_volume::unblock;
 use tokio::time::timeout;
 
@@ -28,7 +28,8 @@ pub(super) async fn keep_enforced(copy: &LocalCopy) {
     tokio::join!(
         learn_from_records(copy),
         store_and_enforce(copy),
-        record_newcomer_steps(copy)
+        record_newcomer_steps(copy),
+        share_with_standby(copy)
     );
 }
 
@@ -64,6 +65,54 @@ async fn store_and_enforce(copy: &LocalCopy) {
                 copy.set_error(WORK, error);
                 backoff.pause().await;
             }
+        }
+    }
+}
+
+/// The standby that could take the disk from this owner, if it is not known to have stored `enforced`.
+pub(super) fn uninformed_standby(copy: &LocalCopy, enforced: &Attachments) -> Option<CopyLocation> {
+    let record = copy.record_cache.record()?;
+    // A record has a lineage only in a cluster whose agents all understand the request.
+    let is_due = record.owner.copy == copy.id() && record.lineage.is_some();
+    let standby = record.in_sync().filter(|_| is_due)?;
+    let shared = copy.shared_attachments.lock();
+    let has_stored =
+        (shared.as_ref()).is_some_and(|(id, list)| *id == standby.copy && list == enforced);
+    (!has_stored).then(|| standby.clone())
+}
+
+/// Has a standby that is in sync store each list that this owner enforces. Its orders may be late, and it
+/// may be all that is left to tell a restored registry of a fence.
+async fn share_with_standby(copy: &LocalCopy) {
+    let gate = copy.volume.gate();
+    let mut records = copy.record_cache.subscribe();
+    let mut backoff = Backoff::up_to(RETRY_PAUSE_MAX);
+    loop {
+        let list = gate.enforced_attachments();
+        let Some(standby) = uninformed_standby(copy, &list) else {
+            tokio::select! {
+                changed = records.changed() => if changed.is_err() { return },
+                () = gate.await_enforced(|enforced| *enforced != list) => {}
+            }
+            continue;
+        };
+        let hello = PeerHello {
+            disk: copy.volume.identity().disk,
+            copy: standby.copy,
+            request: PeerRequest::Attachments {
+                from: copy.id(),
+                list: list.clone(),
+            },
+        };
+        // Dialling is rare, so its future is kept out of that of every copy.
+        if let Ok((_, PeerResponse::Attachments)) =
+            Box::pin(dial(&copy.context, &standby, &hello)).await
+        {
+            *copy.shared_attachments.lock() = Some((standby.copy, list));
+            copy.context.report_due.notify_one();
+            backoff = Backoff::up_to(RETRY_PAUSE_MAX);
+        } else {
+            backoff.pause().await;
         }
     }
 }

@@ -56,6 +56,9 @@ pub(crate) struct LocalCopy {
     /// The thread that sends a cutover writes this, even if the handoff has been cancelled.
     pub(super) standby_seed: SeedSlot,
     pub(super) backups: OpenBackups,
+    /// The standby that has last confirmed this owner's attachments, and the list that it has stored.
+    pub(super) shared_attachments:
+        parking_lot::Mutex<Option<(CopyId, tidewater_ownership::Attachments)>>,
     /// Tells the task to shut the copy down.
     pub(super) stopped: CancellationToken,
     /// Fires once the task and all of its streams have ended.

@@ -59,6 +59,7 @@ impl LocalCopy {
             .replica()
             .point()
             .filter(|_| epochs.won == Epoch::UNINITIALIZED);
+        let attachments = volume.gate().enforced_attachments();
         report.copies.push(CopyReport {
             disk: identity.disk,
             name: identity.name.clone(),
@@ -83,7 +84,9 @@ impl LocalCopy {
                 LocalRole::Owner { no_loss_since } => Some(no_loss_since),
                 _ => None,
             },
-            attachments: volume.gate().enforced_attachments(),
+            standby_lacks_attachments: super::attachments::uninformed_standby(self, &attachments)
+                .is_some(),
+            attachments,
             is_retiring: status.is_retiring,
             cannot_open: false,
             is_unreadable: false,

@@ -129,6 +129,7 @@ pub(crate) fn start(
         received: watch::Sender::default(),
         standby_seed: SeedSlot::default(),
         backups: OpenBackups::default(),
+        shared_attachments: Default::default(),
         stopped: CancellationToken::new(),
         finished: CancellationToken::new(),
     });

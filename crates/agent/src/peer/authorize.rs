@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tidewater_mirror::LaneId;
 use tidewater_ownership::{
-    AttachmentNumber, Backup, BackupId, BackupState, CopyId, DiskId, DiskName, DiskRecord, Epoch,
-    Origin, Position, Requester, Role,
+    ATTACHED_MAX, AttachmentNumber, Backup, BackupId, BackupState, CopyId, DiskId, DiskName,
+    DiskRecord, Epoch, Origin, Position, Requester, Role,
 };
 use tidewater_transport::{ClientCertProof, Connection, Identity};
 use tokio::time::timeout;
@@ -161,6 +161,25 @@ impl PeerAuthorizer {
             PeerRequest::ChangeRecord { from, id, position } => {
                 self.find_backup(&disk, &copy, peer, from, id).await?;
                 return Ok(Grant::ChangeRecord { copy, id, position });
+            }
+            PeerRequest::Attachments { from, ref list } => {
+                let may_tell = |record: &DiskRecord| {
+                    record.replicas().any(|replica| replica.copy == copy.id())
+                        && is_owner(peer, from, record)
+                };
+                let record = self.record(&disk, may_tell).await?;
+                if !may_tell(&record) || list.live().len() > ATTACHED_MAX {
+                    return Err(PeerResponse::Forbidden(
+                        "only the disk's owner may ask that".into(),
+                    ));
+                }
+                let gate = copy.volume.gate();
+                gate.learn_attachments(list);
+                let stored = gate.await_enforced(|enforced| enforced.includes(list));
+                return Err(match timeout(COPY_TIMEOUT, stored).await {
+                    Ok(()) => PeerResponse::Attachments,
+                    Err(_) => PeerResponse::Refused("it has yet to store them".into()),
+                });
             }
             PeerRequest::Template(ref name) => {
                 let new = self.check_new_disk(name, hello.disk, peer).await?;

@@ -15,8 +15,8 @@ use socket2::SockRef;
 use tidewater_mirror::LaneId;
 use tidewater_mirror::wire::{FrameReader, FrameWriter, exchange_versions};
 use tidewater_ownership::{
-    AttachmentNumber, BackupId, CopyId, CopyLocation, CutId, DiskId, DiskName, Epoch, Gaps,
-    HostName, Position, Requester,
+    AttachmentNumber, Attachments, BackupId, CopyId, CopyLocation, CutId, DiskId, DiskName, Epoch,
+    Gaps, HostName, Position, Requester,
 };
 use tidewater_transport::{ClientCertProof, Connection};
 use tidewater_version::Version;
@@ -108,6 +108,14 @@ pub enum PeerRequest {
     /// that, as NBD.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Template(DiskName),
+    /// An owner wants its standby to store the attachments that it enforces.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Attachments {
+        /// The owner's copy.
+        from: CopyId,
+        /// The attachments.
+        list: Attachments,
+    },
 }
 
 /// The instant that a standby is to export for a backup.
@@ -190,6 +198,9 @@ pub enum PeerResponse {
         /// The size of the disk at that instant.
         size_bytes: u64,
     },
+    /// The standby has stored the attachments.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Attachments,
 }
 
 /// Why a connection to a peer was not established.

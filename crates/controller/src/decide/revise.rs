@@ -41,8 +41,12 @@ pub(crate) fn revise_within(
     expect_settled(cluster, record)?;
     let refuse = |why| ApiError::conflict(format!("cannot change disk {}: {why}", record.name));
     let mut changes = changes.to_vec();
-    if changes.iter().any(|it| matches!(it, Change::Attach(..)))
-        && record.lineage.is_none()
+    if changes.iter().any(|it| {
+        matches!(
+            it,
+            Change::Attach(..) | Change::Detach(_) | Change::Fence(_)
+        )
+    }) && record.lineage.is_none()
         && cluster.catalog.cluster_version() >= Version::LINEAGES
     {
         changes.insert(0, Change::KeepLineage);

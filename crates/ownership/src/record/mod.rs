@@ -108,7 +108,7 @@ pub struct DiskRecord {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub protected_with: Vec<DiskId>,
-    /// Where the disk's guest may have come from. It is kept from the first attachment that is made once
+    /// Where the disk's guest may have come from. It is kept from the first change of attachments once
     /// the cluster's version allows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]

@@ -75,6 +75,7 @@ fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport
         size_bytes: record.size_bytes,
         imported_path: None,
         is_image_apart: false,
+        standby_lacks_attachments: false,
         state: CopyState::Serving,
         epochs: DurableEpochs {
             won: Epoch(99),

@@ -1,0 +1,24 @@
+# A fence that `disk attach --force` had confirmed was lost
+
+Date: 2027-01-05. Finding: ownership 6. Status: fixed.
+
+## How it showed
+
+A sync standby's link to the controller was slow, and the machine with the owner and the registry died. After a restore, a waiver and a promotion, the fenced guest wrote again.
+
+## Cause
+
+Only the owner had to store a fence before it was confirmed, and a standby heard of it only through its orders.
+
+## Fix
+
+The owner sends each list that it enforces to a standby that is in sync, with a new request on the peer port. It reports whether that standby has stored the list, and no fence is confirmed until then. Waiting for the
+standby's own report would have been simpler, but a standby that is cut off from the controllers would then block every fence.
+
+## Test
+
+`a_fence_reaches_a_sync_standby_that_gets_no_orders` in `attachments.rs`.
+
+## Cost
+
+A change of attachments takes one more connection and one more sync. No guest waits for those. The protocol has a new request, and reports have a new field. Both are used only at cluster version 9.
