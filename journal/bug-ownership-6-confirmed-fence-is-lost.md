@@ -17,7 +17,7 @@ standby's own report would have been simpler, but a standby that is cut off from
 
 ## Test
 
-`a_fence_reaches_a_sync_standby_that_gets_no_orders` in `attachments.rs`.
+`an_attach_waits_for_an_owner_that_serves_and_for_its_standby` in the controller's tests. Every acceptance test that attaches a disk with a sync standby needs the new request to work.
 
 ## Cost
 

@@ -136,6 +136,10 @@ pub struct Report {
     /// For each disk in `sockets`, the live attachment to this host that the agent knows of.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub attachments: BTreeMap<DiskName, AttachmentNumber>,
+    /// For each disk that has several attachments to this host, those that a guest is connected through.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub used_attachments: BTreeMap<DiskName, Vec<AttachmentNumber>>,
     /// The new disks whose first contents this host is copying.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]

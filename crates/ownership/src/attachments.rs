@@ -264,6 +264,11 @@ impl Attachments {
         self.keep_only(|attachment| attachment.host != *host);
     }
 
+    /// Fences one attachment, unless it is fenced already.
+    pub(crate) fn fence(&mut self, number: AttachmentNumber) {
+        self.keep_only(|attachment| attachment.number != number);
+    }
+
     /// Takes one step for a newcomer. A step that is repeated or delayed does no harm: it changes
     /// nothing once the attachment is the writer, and a takeover never fences a later migration.
     pub(crate) fn advance(

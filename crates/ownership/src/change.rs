@@ -241,6 +241,9 @@ pub enum Change {
     /// Begins to keep [`crate::DiskRecord::lineage`].
     #[cfg_attr(feature = "previous-version", serde(skip))]
     KeepLineage,
+    /// Fences one attachment, and leaves its host's others.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    FenceAttachment(AttachmentNumber),
 }
 
 impl Change {

@@ -215,6 +215,7 @@ impl Agent {
             drives: Vec::new(),
             guests: Default::default(),
             failing_guests: Default::default(),
+            used_attachments: Default::default(),
             forwarders: Default::default(),
             sockets: Default::default(),
             attachments: Default::default(),

@@ -238,6 +238,7 @@ impl Reporter {
             drives,
             guests: host.guests(),
             failing_guests: context.guests.failing(),
+            used_attachments: host.used_attachments(),
             forwarders: host.sessions.forwarders(),
             sockets: host.sockets.lock().clone(),
             attachments: host.attachment_numbers(),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
-use tidewater_ownership::{ConnectionNumber, ConnectionOrder, DiskId, Requester};
+use tidewater_ownership::{AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, Requester};
 use tidewater_transport::LivenessProbe;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -73,6 +73,12 @@ impl Connections {
             groups.insert(key, Arc::downgrade(&group));
             group
         })
+    }
+
+    /// Whether any connection to `disk` came through this attachment.
+    pub(crate) fn is_used(&self, disk: &DiskName, attachment: AttachmentNumber) -> bool {
+        let key = (disk.clone(), Requester::Attached(attachment));
+        (self.groups.lock().get(&key)).is_some_and(|group| group.strong_count() > 0)
     }
 
     /// Adds a connection that uses `device` on behalf of `requester`. The caller must see a sign

@@ -178,6 +178,28 @@ impl Host {
         }
     }
 
+    /// For each disk that has several attachments to this host, returns those that a guest uses.
+    pub(crate) fn used_attachments(&self) -> BTreeMap<DiskName, Vec<AttachmentNumber>> {
+        let used = |record: Arc<DiskRecord>| {
+            let live = record.attachments.live().iter();
+            let own = live.filter(|attachment| attachment.host == *self.context.name());
+            own.clone().nth(1)?;
+            let is_used = |number: &AttachmentNumber| {
+                self.connections.is_used(&record.name, *number)
+                    || self.context.guests.is_running(&record.name, *number)
+            };
+            let used = own.map(|attachment| attachment.number).filter(is_used);
+            Some((record.name.clone(), used.collect()))
+        };
+        let records = Vec::from_iter(
+            self.attached
+                .lock()
+                .values()
+                .filter_map(RecordCache::record),
+        );
+        records.into_iter().filter_map(used).collect()
+    }
+
     /// Returns the live attachments to this host, according to the cached records.
     pub(crate) fn attachment_numbers(&self) -> BTreeMap<DiskName, AttachmentNumber> {
         let number = |record: Arc<DiskRecord>| {

@@ -456,6 +456,7 @@ impl State {
             fillings: BTreeMap::new(),
             forwarded_bytes_per_second: 0,
             failing_guests: Default::default(),
+            used_attachments: Default::default(),
             forwarders: Default::default(),
             forwarding_demand: Default::default(),
             copies: self.copies.values().cloned().chain(missing).collect(),

@@ -1,6 +1,7 @@
 //! Tests of an `attach` that another operator overtakes after it has changed the record.
 
 use reqwest::{Method, StatusCode};
+use tidewater_api::agent::CopyState;
 use tidewater_ownership::AttachmentNumber;
 use tokio::task::JoinHandle;
 
@@ -10,6 +11,7 @@ on_both_registries! {
     an_attach_that_is_fenced_before_its_response_is_not_refused,
     an_attach_whose_disk_is_deleted_before_its_response_is_not_refused,
     an_attach_does_not_respond_with_a_later_attachment_of_its_host,
+    an_attach_waits_for_an_owner_that_serves_and_for_its_standby,
 }
 
 /// Starts an `attach`, and returns once it has made the attachment `number`. A scripted agent makes
@@ -63,4 +65,32 @@ async fn an_attach_does_not_respond_with_a_later_attachment_of_its_host(cluster:
     owner.await;
     assert_eq!(migration.await.unwrap(), StatusCode::OK);
     assert_eq!(overtaken.await.unwrap(), StatusCode::SERVICE_UNAVAILABLE);
+}
+
+async fn an_attach_waits_for_an_owner_that_serves_and_for_its_standby(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    attach(&cluster, "birch", 1).await;
+    let record = cluster.record("db").await;
+    cluster.agents["birch"].script(|report| {
+        report.attachments.insert(name("db"), AttachmentNumber(1));
+        report.sockets.insert(name("db"), Ok("/db.sock".into()));
+    });
+    for (state, standby_lacks_them, expected) in [
+        (CopyState::Claiming, false, StatusCode::SERVICE_UNAVAILABLE),
+        (CopyState::Serving, true, StatusCode::SERVICE_UNAVAILABLE),
+        (CopyState::Serving, false, StatusCode::OK),
+    ] {
+        let attachments = record.attachments.clone();
+        cluster.agents["ash"].script(move |report| {
+            for copy in &mut report.copies {
+                copy.attachments = attachments.clone();
+                copy.state = state;
+                copy.standby_lacks_attachments = standby_lacks_them;
+            }
+        });
+        let is_serving = state == CopyState::Serving;
+        (cluster.disk_until("db", |disk| disk.serving == is_serving)).await;
+        let response = attach(&cluster, "birch", 1).await;
+        assert_eq!(response.await.unwrap(), expected, "{state:?}");
+    }
 }

@@ -458,3 +458,15 @@ fn a_migration_is_not_confirmed_until_the_owner_has_stored_its_attachment() -> R
         Connection::open(&uri)?.write(0, &NEW)
     })
 }
+
+#[test]
+fn forcing_keeps_the_attachment_that_the_hosts_guest_is_connected_through() -> Result<()> {
+    with_cluster(|cluster| {
+        drop(first_guest(cluster, "ash")?);
+        attach(cluster, "--host birch --migrating")?;
+        let uri = attach(cluster, "--host ash --migrating")?;
+        let returned = Connection::open(&uri)?;
+        ensure!(attach(cluster, "--host ash --force")? == uri);
+        returned.write(0, &NEW)
+    })
+}

@@ -4,13 +4,15 @@
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use tidewater_api::{AttachOptions, Attachment, Disk};
-use tidewater_ownership::{AttachmentNumber, Change, DiskId, DiskName, DiskRecord, HostName};
+use tidewater_ownership::{
+    AttachMode, AttachmentNumber, Change, DiskId, DiskName, DiskRecord, HostName, NewcomerStage,
+};
 use utoipa_axum::routes;
 
 use crate::cluster::Cluster;
 use crate::controller::Caller;
 use crate::decide;
-use crate::failure::ApiError;
+use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::render;
 use crate::store::Versioned;
@@ -31,27 +33,75 @@ async fn attach_disk(
     Query(AttachOptions { mode }): Query<AttachOptions>,
 ) -> Reply<Attachment> {
     controller.await_hosts().await;
+    let asked_at = controller.read(|cluster| cluster.fleet.now());
+    // The host's guest may have changed attachments since its last report.
+    let is_guest_known = |cluster: &Cluster| {
+        let live = cluster.record(&disk).map(|it| it.attachments.live());
+        let mut own = live.into_iter().flatten().filter(|it| it.host == host);
+        mode != AttachMode::Force
+            || own.nth(1).is_none()
+            || cluster.has_reported_since(&host, asked_at)
+    };
+    controller
+        .wait_at_most(REPORT_TIMEOUT, is_guest_known)
+        .await;
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.host_entry(&host)?;
         decide::expect_up(cluster, &host)?;
         let record = cluster.record(&disk)?;
         let edit = cluster.new_update().expect(&host, Some(entry));
-        let attach = [Change::Attach(host.clone(), mode)];
+        let mut attach = match mode {
+            AttachMode::Force => fence_unused(cluster, record, &host),
+            AttachMode::Exclusive | AttachMode::Migrating => Vec::new(),
+        };
+        attach.push(Change::Attach(host.clone(), mode));
         let edit = decide::revise_within(cluster, edit, record, &attach, None)?;
-        let after = record.apply(&attach[0], 0).map_err(ApiError::conflict)?;
-        let made = after.record.attachments.on(&host);
+        let apply = |record: DiskRecord, change| record.apply(change, 0).map(|it| it.record);
+        let after = attach.iter().try_fold(record.value.clone(), apply);
+        let after = after.map_err(ApiError::conflict)?;
+        let made = after.attachments.on(&host);
         let made = made.expect("a host that is attached has an attachment");
         Ok((edit, (record.id, made.number)))
     });
     let made = decision.await?;
     // The change may have fenced a guest, so no failure from here on is a refusal.
     let ready = |cluster: &Cluster| {
-        ready_attachment(cluster, &disk, &host, made).map_err(ApiError::unavailable)
+        let attachment = ready_attachment(cluster, &disk, &host, made);
+        let attachment = attachment.map_err(ApiError::unavailable)?;
+        expect_current_session(cluster, cluster.record(&disk)?).map(|()| attachment)
     };
     controller
         .wait_at_most(REPORT_TIMEOUT, |cluster| ready(cluster).is_ok())
         .await;
     controller.read(ready).map(Json)
+}
+
+/// The changes that fence the attachments to `host` which have no guest, if another of them has one.
+fn fence_unused(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> Vec<Change> {
+    let status = cluster.host_status(host);
+    let used = status.and_then(|status| status.used_attachments.get(&record.name));
+    let own = (record.attachments.live().iter())
+        .filter(|it| it.host == *host && it.stage != NewcomerStage::SecondBoot);
+    let (used, unused): (Vec<_>, Vec<_>) =
+        (own.map(|it| it.number)).partition(|number| used.is_some_and(|it| it.contains(number)));
+    match used.is_empty() {
+        true => Vec::new(),
+        false => unused.into_iter().map(Change::FenceAttachment).collect(),
+    }
+}
+
+/// Fails unless the owner serves in the write session that the record names. The name of an export includes
+/// that session, and an owner that has rebooted ends it with its next claim.
+fn expect_current_session(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
+    let since = (cluster.copy_report(&record.owner)).and_then(|copy| copy.no_loss_since);
+    if cluster.is_serving(record) && since.is_none_or(|since| since <= record.no_loss_since) {
+        return Ok(());
+    }
+    let (disk, owner) = (&record.name, &record.owner.host);
+    Err(ApiError::unavailable(format!(
+        "{disk} is attached, but its owner {owner} does not serve it yet, so its export is not known. \
+         `tidewater disk show {disk}` says why. Run this command again once it is served"
+    )))
 }
 
 /// The attachment that a request has made, once a guest can rely on it. Otherwise this says why no
