@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-/// Numbers connections in the order in which they were opened.
+/// Numbers connections in the order in which they first read or wrote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ConnectionNumber(pub u64);
 
@@ -19,8 +19,9 @@ pub struct ConnectionNumber(pub u64);
 ///    [`ConnectionOrder::begin_write`] returned had been opened.
 /// 2. [`ConnectionOrder::is_clear`] is true of the write's own connection.
 ///
-/// So the writes of a client that died before a connection was opened either end before that
-/// connection's first write starts, or never start.
+/// A connection counts as opened at its first read or write, and its first read waits for the second
+/// condition too. So the writes of a client that has died by then either end before that request starts,
+/// or never start.
 #[derive(Clone, Debug, Default)]
 pub struct ConnectionOrder {
     newest_writer: ConnectionNumber,
@@ -35,6 +36,14 @@ impl ConnectionOrder {
         self.newest_writer = self.newest_writer.max(connection);
         *self.writes.entry(self.newest_writer).or_default() += 1;
         self.newest_writer
+    }
+
+    /// Notes that `connection` has made its first request. Returns the newest connection before it, which
+    /// its own client must be shown to have outlived before it writes.
+    pub fn begin_use(&mut self, connection: ConnectionNumber) -> ConnectionNumber {
+        let previous = self.newest_writer;
+        self.newest_writer = previous.max(connection);
+        previous
     }
 
     /// Whether every write has ended whose client may have died before `connection` was opened.

@@ -167,6 +167,11 @@ impl GuestFence {
         self.enforced.get(number).is_some_and(is_marked)
     }
 
+    /// Whether the writer's next write would mark a newcomer as a second boot.
+    pub fn has_reading_newcomer(&self) -> bool {
+        self.known.reading_newcomer().is_some()
+    }
+
     /// Decides a write from the guest that may write according to the known list.
     fn admit_write(&mut self) -> Admission {
         if let Some(newcomer) = self.known.reading_newcomer() {

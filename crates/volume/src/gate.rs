@@ -129,6 +129,11 @@ impl Gate {
             .await;
     }
 
+    /// Whether the writer's next write would mark a newcomer as a second boot.
+    pub fn has_reading_newcomer(&self) -> bool {
+        self.state.lock().fence.has_reading_newcomer()
+    }
+
     /// Waits until a guest's request needs the registry to record a step of a newcomer.
     pub async fn newcomer_request(&self) -> NewcomerRequest {
         let is_refusing = |state: &State| state.setting == Setting::Refusing;

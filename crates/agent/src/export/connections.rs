@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 use tidewater_ownership::{AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, Requester};
 use tidewater_transport::LivenessProbe;
+use tidewater_volume::Volume;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -46,8 +47,13 @@ pub(super) struct Group {
 pub(crate) struct Ordered<D> {
     device: D,
     group: Arc<Group>,
-    number: ConnectionNumber,
-    /// The client was alive after this connection had been opened. The lock is held during a probe.
+    /// The connection's number and that of the one before it, from its first read or write on.
+    numbers: OnceLock<(ConnectionNumber, ConnectionNumber)>,
+    /// Whether every write has ended that began before the connection got its number.
+    is_clear: AtomicBool,
+    /// The volume of an owner to which another host forwards requests through this connection.
+    volume: Option<Arc<Volume>>,
+    /// The client was alive after this number had been given out. The lock is held during a probe.
     alive_after: tokio::sync::Mutex<ConnectionNumber>,
     socket: OnceLock<Arc<OwnedFd>>,
     probe: LivenessProbe,
@@ -76,8 +82,8 @@ impl Connections {
     }
 
     /// Whether any connection to `disk` came through this attachment.
-    pub(crate) fn is_used(&self, disk: &DiskName, attachment: AttachmentNumber) -> bool {
-        let key = (disk.clone(), Requester::Attached(attachment));
+    pub(crate) fn is_used(&self, disk: DiskId, attachment: AttachmentNumber) -> bool {
+        let key = (disk, Requester::Attached(attachment));
         (self.groups.lock().get(&key)).is_some_and(|group| group.strong_count() > 0)
     }
 
@@ -88,7 +94,9 @@ impl Connections {
         Ordered {
             device,
             group: self.group(disk, requester),
-            number,
+            numbers: OnceLock::new(),
+            is_clear: AtomicBool::new(false),
+            volume: None,
             alive_after: number.into(),
             socket: OnceLock::new(),
             probe: LivenessProbe::default(),
@@ -122,10 +130,31 @@ impl<D> Ordered<D> {
         self.socket.get_or_init(|| socket);
     }
 
-    /// Waits until the client has shown that it outlived the opening of `newest_writer`.
-    async fn await_sign_of_life(&self, newest_writer: ConnectionNumber) -> io::Result<()> {
+    /// Has a write prove that its sender is alive, if it would mark a newcomer on `volume` as a second boot.
+    /// The late write of an agent that has died says nothing about whether its guest still runs.
+    pub(crate) fn forwarded_to(mut self, volume: Arc<Volume>) -> Self {
+        self.volume = Some(volume);
+        self
+    }
+
+    /// Returns the connection's number, and that of the connection which was the newest until it got one.
+    fn numbers(&self) -> (ConnectionNumber, ConnectionNumber) {
+        *self.numbers.get_or_init(|| {
+            let mut order = self.group.order.lock();
+            let number = ConnectionNumber(next(&self.group.last_number));
+            (number, order.begin_use(number))
+        })
+    }
+
+    /// Waits until the client has shown that it was alive after `since` had been given out. The write that
+    /// needs this began after `newest_writer`.
+    async fn await_sign_of_life(
+        &self,
+        since: ConnectionNumber,
+        newest_writer: ConnectionNumber,
+    ) -> io::Result<()> {
         let mut alive_after = self.alive_after.lock().await;
-        if *alive_after >= newest_writer {
+        if *alive_after >= since {
             return Ok(());
         }
         let newest = ConnectionNumber(self.group.last_number.load(Ordering::SeqCst));
@@ -140,15 +169,13 @@ impl<D> Ordered<D> {
         }
     }
 
-    /// Waits until a write that began after `newest_writer` had written may start.
-    async fn await_turn(&self, newest_writer: ConnectionNumber) -> io::Result<()> {
-        if newest_writer > self.number {
-            self.await_sign_of_life(newest_writer).await?;
-        }
+    /// Waits until every write has ended that began before this connection got its number.
+    async fn await_clear(&self) {
+        let (number, _) = self.numbers();
         loop {
             let write_ended = self.group.write_ended.notified();
-            if self.group.order.lock().is_clear(self.number) {
-                return Ok(());
+            if self.group.order.lock().is_clear(number) {
+                return self.is_clear.store(true, Ordering::Relaxed);
             }
             write_ended.await;
         }
@@ -166,17 +193,35 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
         if !request.is_write() {
+            if matches!(request, Request::Read { .. }) && !self.is_clear.load(Ordering::Relaxed) {
+                let clear = Box::pin(self.hung_up.run_until_cancelled(self.await_clear()));
+                (clear.await).ok_or_else(|| Error::MustDisconnect("the guest has gone".into()))?;
+            }
             return self.device.execute(request).await;
         }
+        let (number, previous) = self.numbers();
+        let would_mark = (self.volume.as_ref()).is_some_and(|it| it.gate().has_reading_newcomer());
         let (newest_writer, is_clear) = {
             let mut order = self.group.order.lock();
-            (order.begin_write(self.number), order.is_clear(self.number))
+            (order.begin_write(number), order.is_clear(number))
         };
+        let since = if would_mark {
+            ConnectionNumber(next(&self.group.last_number))
+        } else if newest_writer == number {
+            previous
+        } else {
+            newest_writer
+        };
+        let is_alive = (self.alive_after.try_lock()).is_ok_and(|after| *after >= since);
         // Waiting is rare, so its future is kept out of that of every request.
-        let turn = if newest_writer == self.number && is_clear && !self.hung_up.is_cancelled() {
+        let turn = if is_alive && is_clear && !self.hung_up.is_cancelled() {
             Some(Ok(()))
         } else {
-            let turn = self.await_turn(newest_writer);
+            let turn = async {
+                self.await_sign_of_life(since, newest_writer).await?;
+                self.await_clear().await;
+                io::Result::Ok(())
+            };
             Box::pin(self.hung_up.run_until_cancelled(turn)).await
         };
         let reply = match turn {
@@ -201,5 +246,66 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
 
     fn probe_client(&self, send: impl FnOnce()) {
         self.probe.send_if_wanted(send);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+
+    use bytes::Bytes;
+
+    use super::*;
+
+    #[derive(Debug)]
+    struct Sink;
+
+    impl BlockDevice for Sink {
+        fn size_bytes(&self) -> u64 {
+            512
+        }
+
+        fn is_read_only(&self) -> bool {
+            false
+        }
+
+        async fn execute(&self, _: Request) -> Result<Reply, Error> {
+            Ok(Reply::Done)
+        }
+    }
+
+    /// Returns a connection, and its client's end of the socket.
+    fn connect(connections: &Connections) -> (Ordered<Sink>, UnixStream) {
+        let (ours, theirs) = UnixStream::pair().unwrap();
+        let connection = connections.add(DiskId::nil(), Requester::Plain, Sink);
+        connection.set_socket(Arc::new(ours.into()));
+        (connection, theirs)
+    }
+
+    #[tokio::test]
+    async fn a_dead_clients_write_does_not_follow_any_first_request_of_another_connection() {
+        let write = || Request::Write {
+            offset: 0,
+            data: Bytes::from_static(&[1; 512]),
+            fua: false,
+        };
+        let read = Request::Read {
+            offset: 0,
+            length: 512,
+        };
+        for first_request in [write(), read] {
+            for has_written in [false, true] {
+                let connections = Connections::default();
+                let (spare, _alive) = connect(&connections);
+                let (doomed, client) = connect(&connections);
+                if has_written {
+                    doomed.execute(write()).await.unwrap();
+                }
+                client.shutdown(std::net::Shutdown::Both).unwrap();
+                spare.execute(first_request.clone()).await.unwrap();
+                assert!(doomed.execute(write()).await.is_err());
+                spare.execute(write()).await.unwrap();
+            }
+        }
     }
 }

@@ -185,7 +185,7 @@ impl Host {
             let own = live.filter(|attachment| attachment.host == *self.context.name());
             own.clone().nth(1)?;
             let is_used = |number: &AttachmentNumber| {
-                self.connections.is_used(&record.name, *number)
+                self.connections.is_used(record.id, *number)
                     || self.context.guests.is_running(&record.name, *number)
             };
             let used = own.map(|attachment| attachment.number).filter(is_used);

@@ -88,8 +88,11 @@ impl Sessions {
         let drive = copy.drive.device;
         let requester = open.session.requester;
         let disk = copy.volume.identity().disk;
+        let volume = Arc::clone(&copy.volume);
         let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
-        let device = connections.add(disk, requester, device);
+        let device = connections
+            .add(disk, requester, device)
+            .forwarded_to(volume);
         threads::FORWARDED
             .serve(drive, connection, async move |mut connection| {
                 device.set_socket(connection.as_fd().try_clone_to_owned()?.into());

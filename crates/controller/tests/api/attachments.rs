@@ -76,7 +76,7 @@ async fn an_attach_waits_for_an_owner_that_serves_and_for_its_standby(cluster: C
         report.sockets.insert(name("db"), Ok("/db.sock".into()));
     });
     for (state, standby_lacks_them, expected) in [
-        (CopyState::Claiming, false, StatusCode::SERVICE_UNAVAILABLE),
+        (CopyState::Closed, false, StatusCode::SERVICE_UNAVAILABLE),
         (CopyState::Serving, true, StatusCode::SERVICE_UNAVAILABLE),
         (CopyState::Serving, false, StatusCode::OK),
     ] {

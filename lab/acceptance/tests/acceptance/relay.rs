@@ -12,12 +12,24 @@ use tidewater_rig::TIMEOUT;
 pub(crate) struct Delayed {
     release: Sender<()>,
     server_closed: Receiver<()>,
+    client_closed: Receiver<()>,
 }
 
 impl Delayed {
     /// Sends the bytes on, and waits until the server has closed their connection.
     pub(crate) fn deliver(self) -> Result<()> {
         self.release.send(())?;
+        self.await_server()
+    }
+
+    /// Sends the bytes on, and waits until the client's close has followed them.
+    pub(crate) fn deliver_and_close(&self) -> Result<()> {
+        self.release.send(())?;
+        Ok(self.client_closed.recv_timeout(TIMEOUT)?)
+    }
+
+    /// Waits until the server has closed the connection.
+    pub(crate) fn await_server(&self) -> Result<()> {
         Ok(self.server_closed.recv_timeout(TIMEOUT)?)
     }
 }
@@ -46,6 +58,7 @@ fn carry(
     announce: &Sender<Delayed>,
 ) -> Result<()> {
     let (release, released) = mpsc::channel();
+    let (pass_close, client_closed) = mpsc::channel();
     let (close, server_closed) = mpsc::channel();
     let (mut from_server, mut to_client) = (server.try_clone()?, client.try_clone()?);
     thread::spawn(move || {
@@ -58,6 +71,7 @@ fn carry(
     let mut delayed = Some(Delayed {
         release,
         server_closed,
+        client_closed,
     });
     let mut buffer = vec![0; 1 << 16];
     while let Ok(length @ 1..) = client.read(&mut buffer) {
@@ -69,5 +83,7 @@ fn carry(
         }
         server.write_all(bytes)?;
     }
-    Ok(server.shutdown(Shutdown::Write)?)
+    server.shutdown(Shutdown::Write)?;
+    pass_close.send(()).ok();
+    Ok(())
 }

@@ -2,6 +2,8 @@
 //!
 //! These guests are NBD connections. `lab/guests` takes the same routes with real QEMU.
 
+use std::net::TcpListener;
+
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_acceptance::Connection;
@@ -9,7 +11,8 @@ use tidewater_device::Request;
 use tidewater_rig::{Cluster, Run, StandbyState, TIMEOUT, wait_for};
 
 use crate::attachments::{NEW, OLD, attach, ensure_cannot_write, ensure_holds, first_guest};
-use crate::harness::{ClusterExt, with_cluster, words};
+use crate::harness::{ClusterExt, run_scenario, three_hosts, with_cluster, words};
+use crate::relay::relay;
 
 /// Connects and reads what a hypervisor reads when it starts, whether or not its guest runs.
 fn start_hypervisor(uri: &str) -> Result<Connection> {
@@ -197,5 +200,30 @@ fn a_leftover_attachment_does_not_let_a_plain_attach_through() -> Result<()> {
         let refusal = cluster.refusal("disk attach db --host birch")?;
         ensure!(refusal.contains("attached to ash"), refusal);
         Ok(())
+    })
+}
+
+#[test]
+fn a_late_write_of_the_sources_dead_agent_does_not_fence_the_vm_that_has_migrated() -> Result<()> {
+    const LATE: [u8; 512] = [0xd1; 512];
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let address = listener.local_addr()?.to_string();
+    let hosts = three_hosts()?.args("ash", &["--advertise", &address]);
+    run_scenario(hosts, |cluster| {
+        let delays = relay(listener, cluster.node("ash").listen_address(), &LATE[..64]);
+        let (_, source) = first_guest(cluster, "birch")?;
+        let uri = attach(cluster, "--host cedar --migrating")?;
+        let writing = std::thread::spawn(move || source.write(0, &LATE));
+        let delayed = delays.recv_timeout(TIMEOUT)?;
+        cluster.node("birch").kill();
+        ensure!(writing.join().is_ok_and(|outcome| outcome.is_err()));
+        let arrived = boot(&uri)?;
+        // The owner finds the write and the end of its connection together, as it would without a relay.
+        cluster.node("ash").pause()?;
+        delayed.deliver_and_close()?;
+        cluster.node("ash").resume()?;
+        delayed.await_server()?;
+        arrived.write(0, &NEW)?;
+        ensure_holds(cluster, &NEW)
     })
 }
