@@ -77,15 +77,15 @@ def host_of_a_promotable_disk_is_removed(disk):
 
 class LossyRelay(Relay):
     "Of the connections that ask for a change, it either holds the request up, or breaks the connection in place of the answer."
-    def __init__(self, is_request_held):
-        self.changing, self.is_request_held, self.is_over = set(), is_request_held, False
+    def __init__(self, is_request_held, before_break=lambda: None):
+        self.changing, self.is_request_held, self.before_break, self.is_over = set(), is_request_held, before_break, False
         super().__init__('10.9.0.254', 0); self.target = ctl.ip, 7400
 
     def carry(self, number, source, sink, is_towards_server):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 20):
                 if is_towards_server and data.startswith((b'DELETE', b'POST', b'PUT')): self.changing.add(number)
-                if number in self.changing and not is_towards_server and not self.is_request_held: break
+                if number in self.changing and not is_towards_server and not self.is_request_held: self.before_break(); break
                 if number in self.changing and self.is_request_held and not self.is_over:
                     eventually(lambda: self.is_over, 120)
                     with socket.create_connection(self.target) as late: late.sendall(data); late.recv(1)
@@ -118,6 +118,14 @@ def answer_is_lost(disk):
 
 def restore(meanwhile=lambda: None):
     ctl.kill(); shutil.rmtree(f'{ctl.dir}/store'); sh(f'{BIN} registry restore {ROOT}/registry.json --store {ctl.dir}/store'); meanwhile(); ctl.start()
+
+def restore_during_a_command(disk):
+    "A promotion that was carried out twice would bring the disk back to its first host."
+    guest, _, standby, _ = protected(disk); tw(f'registry backup {ROOT}/registry.json'); pending = [restore]
+    relay = LossyRelay(False, lambda: pending and pending.pop()())
+    answer = command(f'standby promote {disk}', TIDEWATER_CONTROLLER=f'{relay.address},{ctl.ip}:7400'); hosts_up(*agents.values()); time.sleep(2)
+    judge(105, answer.code == 3 and eventually(lambda: show(disk)['owner'] == standby.name), lambda: f'the promotion exited {answer.code}, and the disk is on {show(disk)["owner"]}')
+    guest.end(); guest.ledger.check((1, 82), eventually(lambda: read_whole(follow(disk))), 'the disk after a restore', only_flushed=True)
 
 def is_controller_alive():
     if not judge((82, 86), ctl.running['controller'].poll() is None, lambda: f'the controller has ended: {ctl.log("controller")[-300:]}'): raise RuntimeError('no controller')
@@ -162,4 +170,4 @@ def settle():
     judge(78, load.goes_on(), lambda: f'another disk\'s guest has {load.error or "no answer"}')
 
 play([owner_dies_as_its_standby_is_evacuated, owner_dies_before_a_prepared_evacuation, standby_of_a_dead_owner_is_removed, host_of_a_promotable_disk_is_removed,
-      controller_dies_as_standbys_are_replaced, controller_dies_after_a_move, deletion_is_late, answer_is_lost, restore_to_a_creation, restore_during_an_attachment], clean, settle)
+      controller_dies_as_standbys_are_replaced, controller_dies_after_a_move, deletion_is_late, answer_is_lost, restore_to_a_creation, restore_during_an_attachment, restore_during_a_command], clean, settle)

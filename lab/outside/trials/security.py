@@ -104,16 +104,20 @@ def tokens(name):
         line = f'mount -t tmpfs none /var/lib && mkdir /var/lib/tidewater-authority && mount --bind {CA} /var/lib/tidewater-authority && {ROOT}/tidewater token create {arguments}'
         secret = sp.run(['unshare', '-m', 'sh', '-c', line], capture_output=True, text=True, check=True).stdout.strip().split('/')[-1]
         sp.run(['chown', '-R', '65534', CA], check=True); return secret
-    def redeem(host, secret):
-        new_key = f'openssl req -new -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout /dev/null -subj /CN={host}'.split()
-        requests = {role: sp.run(new_key, capture_output=True, text=True, check=True).stdout for role in ('host', 'libvirt', 'controller')}
+    def new_keys():
+        line = 'openssl req -new -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout /dev/null -subj /CN=any'.split()
+        return {role: sp.run(line, capture_output=True, text=True, check=True).stdout for role in ('host', 'libvirt', 'controller')}
+    def redeem(host, secret, requests=None):
         def receive(s): return json.loads(peer.exactly(s, struct.unpack('>I', peer.exactly(s, 4))[0]))
         s = socket.create_connection((IP, 7403), 10); s = ssl.create_default_context(cadata=receive(s)).wrap_socket(s, server_hostname='authority.tidewater.internal')
-        request = json.dumps(dict(host=host, secret=secret, address=s.getsockname()[0], signing_requests=requests)).encode()
+        request = json.dumps(dict(host=host, secret=secret, address=s.getsockname()[0], signing_requests=requests or new_keys())).encode()
         s.sendall(struct.pack('>I', len(request)) + request); return 'Err' not in receive(s)
     brief, voided, secret = create(f'{name}-brief --valid-for 1s'), create(name), create(name)
     judge(96, not redeem(name, voided), 'a token works although a newer one was made'); judge(96, not redeem(f'{name}-other', secret), 'a token works for another name')
     assert redeem(name, secret); judge(96, not redeem(name, secret), 'a token works twice')
+    secret, keys = create(f'{name}-again'), new_keys()
+    os.chmod(f'{CA}/tokens', 0o555); redeem(f'{name}-again', secret, keys); os.chmod(f'{CA}/tokens', 0o755)
+    judge(120, redeem(f'{name}-again', secret, keys), 'a join cannot be run again after the authority has failed to write')
     time.sleep(2); judge(96, not redeem(f'{name}-brief', brief), 'a token works after it has expired')
 
 def hostile_input(_):

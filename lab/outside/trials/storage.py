@@ -71,6 +71,36 @@ def standby_is_damaged(disk):
     if command(f'standby promote {disk}').code == 0: guest.audit((1, 16, 54))
     end(disk, guest)
 
+def own_file_is_damaged(disk):
+    "Both agents are killed, and one sector of one of their own files is damaged. The disk may then stay down, but must not serve wrong data."
+    guest = busy(disk, 'ash', 'birch --sync'); assert eventually(lambda: show(disk)['standby']['can_promote']); time.sleep(draw.uniform(0.2, 1))
+    host = draw.choice(('ash', 'birch', 'birch')); directory = os.path.dirname(next(copy['path'] for copy in show(disk)['copies'] if copy['host'] == host))
+    with guest.idle():
+        last = range(FIRST, FIRST + 8); guest.ledger.write(guest.link, last); guest.ledger.flush(guest.link); kill('ash'); kill('birch'); guest.is_over = True
+    guest.end(); newest = guest.ledger.stamp(last[3], guest.ledger.writes)[:64]
+    files = {path: open(path, 'rb').read() for path in glob.glob(f'{directory}/*') if not path.endswith('.raw')}
+    places = [(path, data.index(newest)) for path, data in files.items() if newest in data and draw.random() < 0.7]
+    places = places or [(path, draw.randrange(len(data.rstrip(b'\0')))) for path, data in files.items() if any(data)]
+    path, at = draw.choice(places); say('damaging', os.path.basename(path), 'on', host, 'at', at)
+    with open(path, 'r+b') as file: file.seek(at - at % SECTOR); file.write(draw.randbytes(min(SECTOR, len(files[path]) - file.tell())))
+    rig.agent('birch')
+    if host == 'birch': eventually(lambda: not is_up('ash')); command(f'standby promote {disk}', 20)
+    rig.agent('ash'); assert eventually(lambda: is_up('ash') and is_up('birch'))
+    if image := eventually(lambda: read_whole(follow(disk)), 10): guest.ledger.check((1, 115), image, f'the disk, after damage to {os.path.basename(path)} on {host},', only_flushed=True)
+    else: judge(115, alerts(disk), 'the disk is down after damage to a file, and no alert says so')
+    end(disk)
+
+def imported_volume_is_reverted(disk):
+    volume = f'{ROOT}/{disk}'
+    drive.sh(f'mkdir {volume}; truncate -s 32M {volume}.dev; mkfs.ext4 -q -b 4096 {volume}.dev; mount -o loop {volume}.dev {volume}; truncate -s {SIZE} {volume}/image')
+    rig.mounts.append(volume); tw(f'disk import {disk} --host ash --path {volume}/image'); guest = Guest(disk, follow(disk)); guest.goes_on()
+    drive.sh(f'fsfreeze -f {volume}; cp {volume}.dev {volume}.old; fsfreeze -u {volume}'); time.sleep(2); guest.goes_on(); guest.end()
+    agents['ash']['p'].send_signal(draw.choice((9, 15))); agents['ash']['p'].wait()
+    assert eventually(lambda: sp.run(['umount', volume], capture_output=True).returncode == 0); drive.sh(f'mount -o loop {volume}.old {volume}'); rig.agent('ash')
+    is_told = eventually(lambda: 'copy_quarantined' in alerts(disk), 10)
+    with contextlib.suppress(Failed): guest.ledger.check((7, 114), Nbd(uri('ash', disk), 1).request('read', 0, count=SECTORS, seconds=1), 'the reverted image', only_flushed=True)
+    judge(114, is_told, lambda: f'the alerts about a reverted image are {alerts(disk)}'); end(disk)
+
 def marked(export, since):
     extents = json.loads(sp.run(['nbdinfo', '--json', f'--map=qemu:dirty-bitmap:{since}', export], capture_output=True, timeout=20, check=True).stdout)
     return {sector for extent in extents if extent['type'] for sector in range(extent['offset'] // SECTOR, (extent['offset'] + extent['length']) // SECTOR)}
@@ -106,4 +136,4 @@ def keep_logs_and_clean():
     if os.environ.get('RIG_LOGS'): drive.sh(f'mkdir -p $RIG_LOGS; cp {ROOT}/*.log $RIG_LOGS')
     drive.clean(); rig.clean()
 
-play([flush_fails, standby_is_damaged, backups_fail], keep_logs_and_clean)
+play([flush_fails, standby_is_damaged, own_file_is_damaged, imported_volume_is_reverted, backups_fail], keep_logs_and_clean)
