@@ -55,3 +55,14 @@ The parts were storm, trials, strict, drills, with the seed 3 and the scale 1. C
 
 Almost no fix had landed yet. Every report was one of the known defects above, or else P35, where the copy of a template ignored its rack's cap (promises 11). `copies` again stopped at ownership 4.
 This run's test of a paused evacuation (P34) could not fail, and has since been replaced.
+
+## 25b49329, on 2027-01-05 at 17:33
+
+The parts were storm, trials, strict, drills, with the seed 5 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** P10 (in trial-clocks), P35 (in trial-operations), P54 (in trial-storage), P56 (in trial-copies), P58 (in trial-guests), P60 (in trial-guests), P81 (in trial-copies), P82 (in trial-clocks, trial-copies), P95 (in trial-security), P109 (in trial-clocks), P119 (in trial-upgrades).
+- **Not checked:** P7, P89, P90, P105, P114, P115, P120, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (183729), P2 (134969), P3 (184187), P4 (80969), P5 (135023), P6 (134969), P8 (1), P9 (3), P11 (13789), P12 (54541), P13 (1787), P14 (18033), P15 (128), P16 (80433), P17 (80462), P18 (37), P19 (306), P20 (46), P21 (2), P22 (1157), P23 (21), P24 (1), P25 (48), P26 (283302), P27 (282124), P28 (16), P29 (21), P30 (14), P31 (3), P32 (4), P33 (13722), P34 (3), P36 (740), P37 (88), P38 (9843), P39 (703), P40 (239), P41 (1), P42 (86), P43 (4), P44 (282124), P45 (29), P46 (7), P47 (6), P48 (5), P49 (5), P50 (1), P51 (1), P52 (1), P53 (2541), P55 (1), P57 (5), P59 (10), P61 (221), P62 (824), P63 (47), P64 (33), P65 (37), P66 (3), P67 (13875), P68 (4), P69 (2), P70 (133), P71 (73), P72 (55), P73 (2), P74 (13), P75 (22), P76 (5), P77 (1), P78 (192), P79 (21), P80 (1), P83 (14104), P84 (806), P85 (637), P86 (1211), P87 (22), P88 (2), P91 (18), P92 (14), P93 (297), P94 (8), P96 (4), P97 (7), P98 (47), P99 (10), P100 (1), P101 (2), P102 (15), P103 (6), P104 (28), P106 (1), P107 (1), P108 (1), P110 (1), P111 (1), P112 (1), P113 (1), P116 (2), P117 (1), P118 (2), P121 (1).
+
+Every report was a known defect whose fix had not landed yet: ownership 15 and controller 16 (P10, P82, P109), ownership 5 (P56, P82), controller 12 (P81), exports 2 (P58), promises 9 (P60),
+promises 11 (P35), security 11 (P95), mirror 2 (P54) and upgrades 3 (P119). The stories behind volume 3, exports 1 and 4, security 1 and 2, ownership 4, and controller 1, 2, 5 and 8 now held.

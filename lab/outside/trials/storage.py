@@ -97,9 +97,11 @@ def imported_volume_is_reverted(disk):
     drive.sh(f'fsfreeze -f {volume}; cp {volume}.dev {volume}.old; fsfreeze -u {volume}'); time.sleep(2); guest.goes_on(); guest.end()
     agents['ash']['p'].send_signal(draw.choice((9, 15))); agents['ash']['p'].wait()
     assert eventually(lambda: sp.run(['umount', volume], capture_output=True).returncode == 0); drive.sh(f'mount -o loop {volume}.old {volume}'); rig.agent('ash')
-    is_told = eventually(lambda: 'copy_quarantined' in alerts(disk), 10)
-    with contextlib.suppress(Failed): guest.ledger.check((7, 114), Nbd(uri('ash', disk), 1).request('read', 0, count=SECTORS, seconds=1), 'the reverted image', only_flushed=True)
-    judge(114, is_told, lambda: f'the alerts about a reverted image are {alerts(disk)}'); end(disk)
+    judge(114, eventually(lambda: any(kind.startswith('copy_') for kind in alerts(disk)), 10), 'no alert names a reverted image')
+    try: Nbd(uri('ash', disk), 1).request('read', 0, count=1, seconds=1); is_served = True
+    except Failed: is_served = False
+    judge((7, 114), not is_served, 'a reverted image is served'); time.sleep(3)
+    judge(87, 'copy_quarantined' in alerts(disk), lambda: f'`copy_quarantined` has ended for a reverted image, and the alerts are {alerts(disk)}'); end(disk)
 
 def marked(export, since):
     extents = json.loads(sp.run(['nbdinfo', '--json', f'--map=qemu:dirty-bitmap:{since}', export], capture_output=True, timeout=20, check=True).stdout)
