@@ -343,6 +343,10 @@ pub struct CopyReport {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub standby_lacks_attachments: bool,
+    /// Whether the copy is a replica that may match no state which the disk ever had.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub may_be_incomplete: bool,
     /// Whether the copy has just been retired, and has yet to store what a return to its host needs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_retiring: bool,

@@ -62,6 +62,7 @@ fn replica(copy: CopyId, position: Position) -> Answer {
         has_point: true,
         has_proof: false,
         may_predate_registry: true,
+        may_be_incomplete: false,
         notes: Default::default(),
         kept: None,
         no_loss_since: None,
@@ -599,4 +600,17 @@ fn a_standby_that_is_larger_than_its_disk_starts_over() {
     let record = settled.record.unwrap();
     assert_eq!(record.role(BIRCH), Some(Role::Retired));
     assert_eq!(record.standby.unwrap().location.host, host(BIRCH));
+}
+
+#[test]
+fn a_destination_that_was_only_prepared_for_a_handoff_is_no_candidate() {
+    let record = record_after(&[add_standby(CEDAR, Mode::Async), start_move(FIRST, BIRCH)]);
+    let mut destination = replica(BIRCH, at(1, 9));
+    (destination.has_point, destination.may_be_incomplete) = (false, true);
+    destination.epochs.asked = Epoch(2);
+    let answers = [destination, replica(CEDAR, at(1, 5))];
+    let candidates = hold(WARM, &answers, Answered, |call| {
+        Vec::from_iter(record.candidates(call).iter().map(|it| it.location.copy))
+    });
+    assert_eq!(candidates, [CEDAR]);
 }

@@ -360,6 +360,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         is_unreadable: false,
         is_image_apart: false,
         standby_lacks_attachments: false,
+        may_be_incomplete: false,
         is_retiring: false,
         error: None,
     }

@@ -320,6 +320,7 @@ fn missing(disk: &Disk) -> Vec<CopyReport> {
             notes: ReplicaNotes::default(),
             proof: None,
             kept: None,
+            may_be_incomplete: false,
             is_retiring: false,
             cannot_open: error.is_some_and(|error| !matches!(error, StoreError::DirectoryGone)),
             is_unreadable: found.is_some() || error.is_some_and(StoreError::may_hide_copy),

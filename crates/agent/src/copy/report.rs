@@ -87,6 +87,8 @@ impl LocalCopy {
             standby_lacks_attachments: super::attachments::uninformed_standby(self, &attachments)
                 .is_some(),
             attachments,
+            may_be_incomplete: epochs.won == Epoch::UNINITIALIZED
+                && volume.replica().may_be_incomplete(),
             is_retiring: status.is_retiring,
             cannot_open: false,
             is_unreadable: false,

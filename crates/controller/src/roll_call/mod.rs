@@ -279,6 +279,7 @@ fn answer(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> Answ
         doubt: copy.is_in_doubt.then_some(copy.open_id),
         is_serving: copy.state == CopyState::Serving,
         has_point: copy.point_taken_at.is_some(),
+        may_be_incomplete: copy.may_be_incomplete,
         has_proof: has_proof(cluster, location, copy),
         may_predate_registry: may_predate_registry(cluster, &location.host),
         notes: copy.notes.clone(),

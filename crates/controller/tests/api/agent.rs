@@ -538,6 +538,7 @@ fn new_copy(record: &DiskRecord, copy: CopyId, role: Role) -> CopyReport {
         bytes_received: 0,
         no_loss_since: None,
         attachments: Default::default(),
+        may_be_incomplete: false,
         is_retiring: false,
         cannot_open: false,
         is_unreadable: false,

@@ -267,6 +267,7 @@ impl Inbound {
             if self.volume.epochs().won == Epoch::UNINITIALIZED {
                 self.volume.track_only(&[])?;
             }
+            replica.forget_cutover()?;
             if !resumes {
                 replica.forget_checkpoint()?;
             } else if replica
@@ -370,7 +371,7 @@ impl Inbound {
         {
             return Err(ProtocolError::CutoverWithoutLastPoint.into());
         }
-        replica.save(cutover.checkpoint)?;
+        replica.save_cutover(cutover.checkpoint)?;
         crash::point("destination-after-sync");
 
         for (resume_state, unreplicated) in &cutover.standbys {

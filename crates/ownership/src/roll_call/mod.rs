@@ -100,6 +100,8 @@ pub struct Answer {
     pub is_serving: bool,
     /// Whether the copy holds a standby's recovery point.
     pub has_point: bool,
+    /// Whether the copy is a replica that has taken data since any cutover, and has no recovery point.
+    pub may_be_incomplete: bool,
     /// Whether the copy can prove that the registry granted it the epoch that it says it has won.
     pub has_proof: bool,
     /// Whether the copy's host may have brought it from an earlier registry, whose proofs this one
@@ -282,10 +284,13 @@ impl DiskRecord {
     }
 
     /// Returns the copies that an operator may choose as the owner, the newest first. A stale copy
-    /// never serves again, and a move's destination is incomplete until its handoff has begun.
+    /// never serves again, and a move's destination is incomplete unless its last stream has ended
+    /// with a cutover.
     pub fn candidates<'a>(&self, call: &RollCall<'a>) -> Vec<&'a Answer> {
         let is_whole = |answer: &Answer| {
-            answer.has_owned() || answer.has_point || answer.epochs.asked > answer.position.epoch
+            let is_cut_over =
+                answer.epochs.asked > answer.position.epoch && !answer.may_be_incomplete;
+            answer.has_owned() || answer.has_point || is_cut_over
         };
         let mut candidates: Vec<_> = self
             .copies_in_use(call)

@@ -36,6 +36,7 @@ impl LocalCopy {
             has_point: self.has_point,
             has_proof: self.has_proof,
             may_predate_registry: true,
+            may_be_incomplete: false,
             notes: self.notes.clone(),
             kept: self.kept,
             no_loss_since: None,

@@ -52,6 +52,7 @@ fn lie(liar: HostId, world: &World, near: Epoch, random: &mut Random) -> Answer 
         has_point: random.one_in(2),
         has_proof: false,
         may_predate_registry: true,
+        may_be_incomplete: false,
         notes: ReplicaNotes {
             in_sync: Some((noted.copy, random.pick(&epochs))),
             replicas: Vec::from_iter(random.one_in(2).then_some(noted)),

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, Epoch, Position, Validity};
 
 use super::Volume;
-use crate::state::{Checkpoint, Staging};
+use crate::state::Checkpoint;
 use crate::storage::{FileTime, Slot};
 use crate::units::Runs;
 
@@ -80,7 +80,7 @@ impl Volume {
         let early_blocks = self.replica.early_blocks()?;
         let state = self.state.get();
         // A standby's checkpoint may cover a catch-up that is staged beside the image.
-        if state.staging != Staging::Nothing {
+        if !state.staging.is_empty() {
             tracing::info!("a catch-up is unfinished, so a return will compare hashes");
             return Ok(());
         }

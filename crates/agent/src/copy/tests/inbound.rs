@@ -167,6 +167,25 @@ async fn a_replica_ends_its_stream_when_a_late_commit_makes_it_the_owner() {
 }
 
 #[tokio::test]
+async fn a_destination_is_whole_only_from_a_cutover_until_the_next_stream() {
+    let cluster = destination().await;
+    let volume = &cluster.birch.copy.volume;
+    assert!(volume.replica().may_be_incomplete());
+    let checkpoint = Checkpoint {
+        lineage: LINEAGE,
+        number: 1,
+        position: Position::default(),
+    };
+    volume.replica().save_cutover(checkpoint).unwrap();
+    assert!(!volume.replica().may_be_incomplete());
+
+    let mut stream = open_stream(&cluster).await;
+    stream.send(Message::Prepare(EPOCH)).await;
+    until("birch is prepared", || volume.epochs().asked > EPOCH).await;
+    assert!(volume.replica().may_be_incomplete());
+}
+
+#[tokio::test]
 async fn an_owners_volume_refuses_replicated_writes() {
     let cluster = Cluster::start().await;
     cluster.ash.write(7).await.unwrap();

@@ -400,7 +400,35 @@ impl Replica {
     /// Makes everything that was received before this call durable, and stores `checkpoint`. A copy
     /// with no recovery point can go on applying writes meanwhile.
     pub fn save(&self, checkpoint: Checkpoint) -> io::Result<()> {
-        let store = |state: &mut State| state.checkpoint = Some(checkpoint);
+        self.save_with(|state| state.checkpoint = Some(checkpoint))
+    }
+
+    /// Like [`Replica::save`], for the checkpoint of a cutover, with which the image is a whole disk.
+    pub fn save_cutover(&self, checkpoint: Checkpoint) -> io::Result<()> {
+        let has_point = self.point().is_some();
+        self.save_with(|state| {
+            state.checkpoint = Some(checkpoint);
+            if !has_point {
+                state.staging = Staging::AFTER_CUTOVER;
+            }
+        })
+    }
+
+    /// Durably takes back what [`Replica::save_cutover`] has said. Call this before a stream writes.
+    pub fn forget_cutover(&self) -> io::Result<()> {
+        if self.state.get().staging != Staging::CutOver {
+            return Ok(());
+        }
+        self.state.update(|state| state.staging = Staging::Nothing)
+    }
+
+    /// Returns whether this replica may match no state that the disk ever had. It takes a recovery
+    /// point or a cutover to rule that out.
+    pub fn may_be_incomplete(&self) -> bool {
+        self.point().is_none() && self.state.get().staging != Staging::AFTER_CUTOVER
+    }
+
+    fn save_with(&self, store: impl Fn(&mut State) + Copy) -> io::Result<()> {
         crash::point("checkpoint-before-sync");
         if self.point().is_none() {
             self.expect_no_damage()?;

@@ -75,7 +75,7 @@ impl Replica {
                 return Err(error);
             }
         };
-        if staging != Staging::Nothing && matches!(area, StagingArea::Empty) {
+        if !staging.is_empty() && matches!(area, StagingArea::Empty) {
             self.image.sync()?;
             self.state.update(|state| {
                 state.point = point;
@@ -148,7 +148,7 @@ impl Replica {
         let directory = &*self.directory;
         let size_bytes = self.image.size_bytes();
         match staging {
-            Staging::Nothing => Ok((None, StagingArea::Empty)),
+            Staging::Nothing | Staging::CutOver => Ok((None, StagingArea::Empty)),
             Staging::Journal { salt, first, saved } => {
                 let journal = Journal::open(directory, size_bytes, salt, first, saved)?;
                 self.empty_journal(folder, journal)

@@ -58,6 +58,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
 fn pretended_copy(record: &DiskRecord, disk: DiskId, copy: CopyId) -> CopyReport {
     CopyReport {
         attachments: Default::default(),
+        may_be_incomplete: false,
         is_retiring: false,
         cannot_open: false,
         is_unreadable: false,
