@@ -21,6 +21,8 @@ that ends before either is damaged, and the standby gives up its point and is co
 
 The two tests `a_damaged_sector_at_the_end_of_*` in `lab/simulation/tests/damaged_staging.rs`.
 
+The script of suspicions 1 damaged the file's last sector, which now holds only the new empty record. It now damages the last sector of the records before that one.
+
 ## Cost
 
 Two writes to the page cache for each sync of the journal, and one more sync for each segment. This was not measured. Both proofs use fields that the format had.
