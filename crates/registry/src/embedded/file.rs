@@ -1,7 +1,9 @@
 //! The embedded store's file: its tables, and blocking reads and writes of them.
 
 use std::{
-    fs::{self, File},
+    fs::{self, DirBuilder, File, Permissions},
+    io,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
     path::Path,
 };
 
@@ -52,13 +54,32 @@ struct State {
     stamp: Option<u64>,
 }
 
+/// Opens the file at `path` in `directory`, and makes both if they are missing. The store holds keys and
+/// passwords, so only its owner may read it, even if an earlier version has made it.
+fn create_private(directory: &Path, path: &Path) -> io::Result<File> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)?;
+    let file = File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .open(path)?;
+    if file.metadata()?.permissions().mode() & 0o077 != 0 {
+        file.set_permissions(Permissions::from_mode(0o600))?;
+    }
+    Ok(file)
+}
+
 impl StoreFile {
     /// Opens the file. Anything may have happened to it while it was closed, so this begins a new
     /// run, unless the file holds exactly what the `interrupted` run left in it.
     pub(super) fn open(directory: &Path, interrupted: Option<&Run>) -> Result<Self, OpenError> {
         let failed = |error| open_error(directory, error);
         let path = directory.join(FILE_NAME);
-        fs::create_dir_all(directory).map_err(|error| failed(error.into()))?;
+        create_private(directory, &path).map_err(|error| failed(error.into()))?;
         drop_cached_pages(&path).map_err(|error| failed(error.into()))?;
         // Without this check, redb trusts a file that was closed cleanly, and would return damaged
         // contents as data.
@@ -103,9 +124,8 @@ impl StoreFile {
             return Err(OpenError::Occupied(directory.to_owned()));
         }
         let write = || {
-            fs::create_dir_all(directory)?;
             let partial = path.with_extension("partial");
-            File::create(&partial)?;
+            create_private(directory, &partial)?.set_len(0)?;
             initialise(&Database::create(&partial)?, listing)?;
             fs::rename(&partial, &path)?;
             sync_names(directory)

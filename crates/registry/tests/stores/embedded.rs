@@ -1,6 +1,8 @@
 //! What only the embedded store promises.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 
 use tidewater_registry::{OpenError, Relist};
 
@@ -20,6 +22,26 @@ async fn a_reopened_store_keeps_everything_but_its_history() {
     assert_eq!(store.list("").await, before);
     assert_eq!(store.watch("", first).next().await, Err(Relist));
     assert!(put(&store, "a", "3").await > second);
+}
+
+#[tokio::test]
+async fn no_other_user_can_read_a_new_store_or_a_restored_one_or_one_that_was_readable() {
+    let mode = |path: &Path| path.metadata().unwrap().permissions().mode() & 0o777;
+    let parent = tempfile::tempdir().unwrap();
+    let [new, restored] = ["new", "restored"].map(|name| parent.path().join(name));
+    let listing = open(new.to_str().unwrap()).await.list("").await.unwrap();
+    tidewater_registry::backup(listing, &restored)
+        .await
+        .unwrap();
+    for directory in [&new, &restored] {
+        assert_eq!(mode(directory), 0o700);
+        assert_eq!(mode(&directory.join("registry.redb")), 0o600);
+    }
+
+    let file = restored.join("registry.redb");
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o644)).unwrap();
+    open(restored.to_str().unwrap()).await;
+    assert_eq!(mode(&file), 0o600);
 }
 
 /// The copy is taken while the store is open, so it is also what a crash would leave.
