@@ -6,11 +6,13 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
+use tokio::sync::watch;
 use tokio_rustls::TlsStream;
 
 use crate::cert_proof::ClientCertProof;
 use crate::identity::Identity;
 use crate::read_ahead::ReadAhead;
+use crate::revocation::Revocations;
 use crate::socket::{Socket, forward_io};
 
 /// How much data TLS may encrypt before the socket takes it, and so how much can be sent in one
@@ -23,12 +25,16 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A byte stream over TCP or a Unix socket, with or without TLS.
 ///
 /// A connection starts without TLS, and [`Security`](crate::Security) upgrades it. TLS buffers what
-/// is written, so a writer must always flush.
+/// is written, so a writer must always flush. Every read and write fails once the other end's certificate
+/// has been revoked. One that is already waiting is not woken, so a caller that must end at once also waits for
+/// [`Security::revoked`](crate::Security::revoked).
 #[derive(Debug)]
 pub struct Connection {
     stream: Stream,
     peer: Option<Identity>,
     cert_proof: Option<ClientCertProof>,
+    /// Under TLS, the revocations that this process knows of.
+    revocations: Option<watch::Receiver<Revocations>>,
 }
 
 #[derive(Debug)]
@@ -66,7 +72,10 @@ impl Connection {
     pub(crate) fn secured(
         mut stream: TlsStream<ReadAhead>,
         cert_proof: Option<ClientCertProof>,
+        mut revocations: watch::Receiver<Revocations>,
     ) -> Self {
+        // A revocation may have arrived since the handshake checked the certificate.
+        revocations.mark_changed();
         match &mut stream {
             TlsStream::Client(tls) => tls
                 .get_mut()
@@ -91,7 +100,21 @@ impl Connection {
             stream: Stream::Tls(Box::new(stream)),
             peer,
             cert_proof,
+            revocations: Some(revocations),
         }
+    }
+
+    /// Returns the stream, unless the other end's certificate has been revoked.
+    fn trusted_stream(&mut self) -> io::Result<&mut Stream> {
+        if let Some((revocations, peer)) = self.revocations.as_mut().zip(self.peer.as_ref())
+            && revocations.has_changed().unwrap_or(true)
+            && revocations.borrow_and_update().cover(peer)
+        {
+            revocations.mark_changed();
+            let why = format!("the certificate of {peer} has been revoked");
+            return Err(io::Error::new(io::ErrorKind::ConnectionAborted, why));
+        }
+        Ok(&mut self.stream)
     }
 
     /// Returns the socket, on which a TLS handshake can start.
@@ -120,7 +143,7 @@ impl Connection {
 
 forward_io!(
     Connection,
-    |connection| &mut connection.stream,
+    |connection| connection.trusted_stream()?,
     Stream::Plain,
     Stream::Tls
 );
@@ -131,6 +154,7 @@ impl From<TcpStream> for Connection {
             stream: Stream::Plain(Socket::tcp(stream)),
             peer: None,
             cert_proof: None,
+            revocations: None,
         }
     }
 }
@@ -141,6 +165,7 @@ impl From<UnixStream> for Connection {
             stream: Stream::Plain(Socket::Unix(stream)),
             peer: None,
             cert_proof: None,
+            revocations: None,
         }
     }
 }

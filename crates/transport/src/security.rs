@@ -166,7 +166,11 @@ impl Security {
             signed: signed.message,
             signature: signed.signature,
         });
-        Ok(Connection::secured(stream.into(), cert_proof))
+        Ok(Connection::secured(
+            stream.into(),
+            cert_proof,
+            trust.revocations.subscribe(),
+        ))
     }
 
     /// Checks a proof that another host has passed on, and returns the identity of the client that
@@ -213,6 +217,7 @@ impl Security {
         Ok(Connection::secured(
             with_timeout(handshake).await?.into(),
             None,
+            trust.revocations.subscribe(),
         ))
     }
 }

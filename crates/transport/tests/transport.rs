@@ -272,6 +272,27 @@ async fn a_revoked_host_is_out_until_it_is_issued_a_new_certificate() {
     );
 }
 
+#[tokio::test]
+async fn nothing_more_is_read_from_a_revoked_peer_or_written_to_it_at_either_end() {
+    let cluster = Cluster::new();
+    let ash = cluster.member(Role::Host, "ash");
+    let birch = cluster.member(Role::Host, "birch");
+    let (dialled, answered) = connect_pair(&ash, &birch, "birch").await.unwrap();
+    let (dialling, accepted) = connect_pair(&birch, &ash, "ash").await.unwrap();
+    ash.set_revoked([Revocation {
+        role: Role::Host,
+        name: "birch".into(),
+        issued_until: Some(Timestamp::MAX),
+        serials: [].into(),
+    }]);
+    for (mut ours, mut theirs) in [(dialled, answered), (accepted, dialling)] {
+        theirs.write_u8(1).await.unwrap();
+        theirs.flush().await.unwrap();
+        ours.read_u8().await.unwrap_err();
+        ours.write_u8(1).await.unwrap_err();
+    }
+}
+
 #[test]
 fn a_serial_number_revokes_one_certificate_whatever_the_clocks_said() {
     let cluster = Cluster::new();
