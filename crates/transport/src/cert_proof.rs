@@ -6,7 +6,8 @@
 //! of that handshake has seen the signature.
 //!
 //! The proof does not say which server that was, or when. Any host that is shown a proof can
-//! therefore present it again.
+//! therefore present it again. For that reason only a guest's certificate makes a proof. An operator's opens every
+//! disk, and any server that it was ever shown to, even for its metrics, could use it for that.
 
 use std::fmt;
 
@@ -41,9 +42,8 @@ pub struct ClientCertProof {
 impl ClientCertProof {
     /// Checks the certificate and the signature, and returns the holder's identity.
     ///
-    /// A guest's certificate is accepted even if it has expired. Expiry does not end an open
-    /// connection, so it must not end one when the disk next moves either. Other roles can do too
-    /// much to be given that exception.
+    /// The certificate is accepted even if it has expired. Expiry does not end an open connection, so it
+    /// must not end one when the disk next moves either.
     pub(crate) fn verify(&self, trust: &Trust) -> Result<Identity, Error> {
         let chain: Vec<_> = self
             .chain
@@ -52,9 +52,12 @@ impl ClientCertProof {
             .collect();
         let (own, intermediates) = chain.split_first().ok_or(Error::NoCertificatesPresented)?;
         let identity = trust.identify(own)?;
+        if identity.role != Role::Guest {
+            let why = format!("{identity} is no guest, and may not open a disk by a proof");
+            return Err(Error::General(why));
+        }
         let expired_at = chain.iter().filter_map(|link| expiry(link)).min();
         let last_moment = expired_at
-            .filter(|_| identity.role == Role::Guest)
             .and_then(|at| at.as_duration().try_into().ok())
             .map(UnixTime::since_unix_epoch);
         let now = UnixTime::now();

@@ -205,7 +205,11 @@ impl Exports {
             )));
         }
         let cert_proof = match peer {
-            Peer::Authenticated(_, cert_proof) => Some(cert_proof.clone()),
+            Peer::Authenticated(identity, cert_proof)
+                if identity.role == tidewater_transport::Role::Guest =>
+            {
+                Some(cert_proof.clone())
+            }
             // The owner would refuse it, and the guest would only find out by hanging.
             _ if context.security.is_tls() && !record.trusts(host) => {
                 return Err(Refusal::Forbidden(no_part(host, name)));

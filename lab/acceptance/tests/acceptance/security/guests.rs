@@ -16,7 +16,7 @@ pub(super) fn nbdinfo(flag: &str, uri: &str) -> Result<String> {
 }
 
 #[test]
-fn a_disk_opens_to_its_guest_and_to_operators_through_any_host_and_to_nobody_else() -> Result<()> {
+fn a_disk_opens_to_its_guest_through_any_host_and_to_operators_and_to_nobody_else() -> Result<()> {
     under_tls(|cluster| {
         let (guest, _) = tenant(cluster, "db", "ash")?;
         tenant(cluster, "web", "ash")?;
@@ -40,7 +40,12 @@ fn a_disk_opens_to_its_guest_and_to_operators_through_any_host_and_to_nobody_els
                 )?;
             }
             for (role, name) in [("guest", "db"), ("operator", "olga")] {
+                let is_forwarded = uri == cedar.follow_uri("db");
                 let uri = showing(&cluster.issue(role, name)?, &uri);
+                if role == "operator" && is_forwarded {
+                    refused(nbdinfo("--size", &uri), "policy")?;
+                    cluster.operate("standby add db --to cedar")?;
+                }
                 nbdinfo("--content", &uri).and_then(|_| guest.verify(&uri))?;
             }
         }

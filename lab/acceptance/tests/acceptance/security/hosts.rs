@@ -28,7 +28,12 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
                 cedar.forward(&record, None).await,
                 "cedar has no part in db",
             )?;
-            for (role, name) in [("guest", "web"), ("viewer", "db"), ("host", "ash")] {
+            for (role, name) in [
+                ("guest", "web"),
+                ("viewer", "db"),
+                ("host", "ash"),
+                ("operator", "olga"),
+            ] {
                 let cert_proof = meet(role, name).await?;
                 refused(
                     cedar.forward(&record, Some(cert_proof)).await,
@@ -46,12 +51,8 @@ fn a_host_is_served_a_disk_only_with_a_part_in_it_or_its_guests_voucher() -> Res
                 cedar.forward(&record, Some(public_only)).await,
                 "BadSignature",
             )?;
-            for cert_proof in [genuine.clone(), meet("operator", "olga").await?] {
-                cedar
-                    .forward(&record, Some(cert_proof))
-                    .await
-                    .map_err(anyhow::Error::msg)?;
-            }
+            let forwarded = cedar.forward(&record, Some(genuine.clone())).await;
+            forwarded.map_err(anyhow::Error::msg)?;
             let session = Session {
                 through: "ash".parse()?,
                 incarnation: 0,
@@ -154,27 +155,6 @@ fn what_a_dead_agent_forwarded_never_lands_once_its_successor_is_served() -> Res
             );
             successor.execute(write.clone()).await?;
             Ok(bystander.execute(write).await.map(drop)?)
-        })
-    })
-}
-
-#[test]
-fn an_operators_voucher_ends_with_its_certificate() -> Result<()> {
-    under_tls(|cluster| {
-        tenant(cluster, "db", "ash")?;
-        let cedar = Rogue::new(cluster, "host", "cedar")?;
-        let cert_proof = wait_for("an operator to connect in time", TIMEOUT, || {
-            let operator = Security::load(reissue(cluster, "operator", "olga", "--valid-for 3s")?)?;
-            speak(cedar.meet(&operator))
-        })?;
-        let record = speak(cedar.record("db"))?;
-        wait_for("the voucher to expire", TIMEOUT, || {
-            speak(async {
-                refused(
-                    cedar.forward(&record, Some(cert_proof.clone())).await,
-                    "expired",
-                )
-            })
         })
     })
 }
