@@ -374,6 +374,8 @@ impl<'a, D: Disk> Session<'a, D> {
         loop {
             if let Some(ended) = self.running.next().await {
                 self.complete_finished(ended);
+                // A guest can list thousands of large requests that fail at once, and others share the thread.
+                tokio::task::yield_now().await;
                 continue;
             }
             let setup = &mut *self.setup();

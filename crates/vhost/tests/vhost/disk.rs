@@ -22,6 +22,8 @@ pub(crate) struct State {
     pub first_attachment: u32,
     pub rollbacks: u32,
     pub executed: Vec<Request>,
+    /// How many requests had been executed each time that another task on the server's thread got a turn.
+    pub turns: Vec<usize>,
 }
 
 /// What happens to writes to [`SLOW_OFFSET`].
@@ -137,6 +139,11 @@ impl BlockDevice for Ram {
             return Err(Error::MustDisconnect("writes were lost".into()));
         }
         state.executed.push(request.clone());
+        let shared = Arc::clone(&self.state);
+        tokio::spawn(async move {
+            let state = &mut *shared.lock();
+            state.turns.push(state.executed.len());
+        });
         let range = |offset: u64, length: u64| {
             usize::try_from(offset).unwrap()..usize::try_from(offset + length).unwrap()
         };

@@ -99,6 +99,12 @@ impl Driver {
     }
 
     pub(crate) fn connect(&mut self, disk: &Ram) {
+        self.connect_disabled(disk);
+        (0..RINGS).for_each(|ring| self.frontend().set_vring_enable(ring.into(), true).unwrap());
+    }
+
+    /// Connects and starts the rings, but does not let the server take requests from them.
+    pub(crate) fn connect_disabled(&mut self, disk: &Ram) {
         let (ours, theirs) = UnixStream::pair().unwrap();
         let disk = disk.clone();
         let server = thread::spawn(move || disk.serve(theirs));
@@ -139,7 +145,6 @@ impl Driver {
             frontend.set_vring_kick(index, &self.kicks[index]).unwrap();
             frontend.set_vring_call(index, &event()).unwrap();
         }
-        (0..RINGS).for_each(|ring| frontend.set_vring_enable(ring.into(), true).unwrap());
         self.connection = Some((frontend, server));
     }
 
