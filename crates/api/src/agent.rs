@@ -115,6 +115,10 @@ pub struct Report {
     pub seen: RegistryMark,
     /// When the agent's certificate expires, in seconds of Unix time.
     pub certificate_expires_at: Option<u64>,
+    /// One revocation that the agent enforces and that its latest orders lacked, if there is any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub lost_revocation: Option<crate::Revocation>,
     /// The size of the file system that holds the data directory, or the sum over `drives`.
     pub capacity_bytes: u64,
     /// The free space there.

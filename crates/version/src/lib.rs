@@ -114,6 +114,9 @@ impl Version {
     /// The first version that stores when each host has joined or has ended its waiver.
     pub const ARRIVALS: Self = Self(9);
 
+    /// The first version that has an alert for a revocation which the registry has lost.
+    pub const LOST_REVOCATIONS: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

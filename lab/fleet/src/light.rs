@@ -216,6 +216,7 @@ impl Agent {
             guests: Default::default(),
             failing_guests: Default::default(),
             used_attachments: Default::default(),
+            lost_revocation: None,
             forwarders: Default::default(),
             sockets: Default::default(),
             attachments: Default::default(),

@@ -233,6 +233,7 @@ impl Reporter {
                 .security
                 .expires_at()
                 .and_then(|at| at.as_second().try_into().ok()),
+            lost_revocation: context.lost_revocation.lock().clone(),
             capacity_bytes,
             free_bytes,
             drives,

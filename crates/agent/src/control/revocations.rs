@@ -2,7 +2,11 @@
 //!
 //! Without that copy, a restarted agent would accept revoked certificates until its first orders.
 //! It could even take those orders from a revoked controller.
+//!
+//! A revocation cannot be undone, so the list only grows. If the registry has gone back to a time before one,
+//! the agent reports that. The registry does not simply take it back, because a host could then revoke anyone.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
@@ -38,9 +42,12 @@ impl Revocations {
         Self(watch::Sender::new(stored))
     }
 
-    /// Enforces the revocations that came with new orders, in place of the earlier ones.
-    pub(crate) fn replace(&self, context: &Context, revocations: Vec<Revocation>) {
+    /// Enforces the revocations that came with new orders, as well as the earlier ones.
+    pub(crate) fn add(&self, context: &Context, mut revocations: Vec<Revocation>) {
         self.0.send_if_modified(|current| {
+            let lost = lacking(&revocations, current);
+            *context.lost_revocation.lock() = lost.first().cloned();
+            revocations.extend(lost);
             if *current == revocations {
                 return false;
             }
@@ -76,6 +83,22 @@ impl Revocations {
             }
         }
     }
+}
+
+/// Returns those of the `known` revocations that `ordered` does not include.
+fn lacking(ordered: &[Revocation], known: &[Revocation]) -> Vec<Revocation> {
+    let mut by_name = BTreeMap::<_, Vec<_>>::new();
+    for revocation in ordered {
+        by_name
+            .entry(&revocation.name)
+            .or_default()
+            .push(revocation);
+    }
+    let is_lacking = |old: &&Revocation| {
+        let mut namesakes = by_name.get(&old.name).into_iter().flatten();
+        !namesakes.any(|new| new.includes(old))
+    };
+    known.iter().filter(is_lacking).cloned().collect()
 }
 
 fn of_controllers(revocations: &[Revocation]) -> impl Iterator<Item = &Revocation> {

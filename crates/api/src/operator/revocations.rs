@@ -46,6 +46,15 @@ pub struct Revocation {
     pub serials: BTreeSet<Serial>,
 }
 
+impl Revocation {
+    /// Whether this revokes every certificate that `other` does.
+    pub fn includes(&self, other: &Self) -> bool {
+        (self.role, &self.name) == (other.role, &other.name)
+            && self.at_unix_seconds >= other.at_unix_seconds
+            && self.serials.is_superset(&other.serials)
+    }
+}
+
 impl From<&Revocation> for tidewater_transport::Revocation {
     fn from(stored: &Revocation) -> Self {
         let seconds = i64::try_from(stored.at_unix_seconds).unwrap_or(i64::MAX);

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 
 use jiff::{SignedDuration, Timestamp};
 use tidewater_api::agent::{CopyReport, CopyState};
-use tidewater_api::{AlertKind, MoveState, Waiting};
+use tidewater_api::{AlertKind, MoveState, Revocation, Waiting};
 use tidewater_ownership::{CopyLocation, Difference, DiskId, DiskRecord, HostName, Role};
+use tidewater_version::Version;
 
 use super::disks::explain;
 use super::drives::{drive_alert, space_alert};
@@ -23,6 +24,8 @@ use crate::{assess, clock, decide};
 
 /// How long before a certificate expires its alert starts. A month is a judgement.
 const CERTIFICATE_NOTICE: SignedDuration = SignedDuration::from_hours(30 * 24);
+/// No common name in a certificate is longer than this.
+const NAME_CHARACTERS_MAX: usize = 64;
 
 /// How long a move may be without contact before its alert starts. It is a judgement, and is a
 /// tenth of the default time after which the move gives up.
@@ -397,6 +400,9 @@ fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
     };
     let expires_at = status.certificate_expires_at.map(clock::from_unix_seconds);
     firing.about_certificate(Some(host), expires_at);
+    if let Some(lost) = &status.lost_revocation {
+        check_revocation(cluster, host, lost, firing);
+    }
     for copy in status
         .troubled
         .iter()
@@ -404,6 +410,28 @@ fn check_host(cluster: &Cluster, host: &HostName, firing: &mut Firing) {
     {
         check_copy(cluster, host, copy, firing);
     }
+}
+
+/// Adds the one alert for lost revocations, if the registry lacks the one that `host` enforces.
+fn check_revocation(cluster: &Cluster, host: &HostName, lost: &Revocation, firing: &mut Firing) {
+    let mut stored = cluster.catalog.revocations.values();
+    if cluster.catalog.cluster_version() < Version::LOST_REVOCATIONS
+        || firing
+            .messages
+            .contains_key(&(AlertKind::RevocationLost, None, None))
+        || stored.any(|stored| stored.includes(lost))
+    {
+        return;
+    }
+    // A host chooses this name, so it is cut short and quoted.
+    let name = String::from_iter(lost.name.chars().take(NAME_CHARACTERS_MAX));
+    let message = format!(
+        "the registry has lost a revocation of {} {name:?}, which {host} still enforces. The \
+         controllers accept that certificate until you revoke it again. That host's \
+         revocations.json has the details",
+        lost.role
+    );
+    firing.about_host(AlertKind::RevocationLost, None, message);
 }
 
 fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mut Firing) {

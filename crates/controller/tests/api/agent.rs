@@ -457,6 +457,7 @@ impl State {
             forwarded_bytes_per_second: 0,
             failing_guests: Default::default(),
             used_attachments: Default::default(),
+            lost_revocation: None,
             forwarders: Default::default(),
             forwarding_demand: Default::default(),
             copies: self.copies.values().cloned().chain(missing).collect(),

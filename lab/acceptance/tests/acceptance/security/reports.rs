@@ -46,6 +46,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         forwarded_bytes_per_second: u64::MAX,
         failing_guests: Default::default(),
         used_attachments: Default::default(),
+        lost_revocation: None,
         forwarders: Default::default(),
         forwarding_demand: Default::default(),
         copies,

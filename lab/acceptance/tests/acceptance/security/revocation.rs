@@ -108,6 +108,32 @@ fn a_revoked_operator_or_viewer_is_cut_off_and_stays_out_after_a_restart() -> Re
 }
 
 #[test]
+fn agents_keep_a_revocation_that_the_registry_has_lost_and_an_alert_says_so() -> Result<()> {
+    under_tls(|cluster| {
+        let (_, uri) = tenant(cluster, "db", "ash")?;
+        let controller = cluster.node("controller-0");
+        controller.stop()?;
+        let snapshot = controller.snapshot()?;
+        controller.start()?;
+        cluster.wait_until_up()?;
+        cluster.operate("tls revoke --role guest --name db")?;
+        wait_until("ash to refuse the guest", TIMEOUT, || {
+            Ok(Connection::open(&uri).is_err())
+        })?;
+
+        controller.kill();
+        controller.roll_back(&snapshot)?;
+        controller.start()?;
+        let is_firing = || Ok(cluster.alert_kinds()?.contains(&"revocation_lost".into()));
+        wait_until("the alert to fire", TIMEOUT, is_firing)?;
+        ensure!(Connection::open(&uri).is_err(), "the guest is back");
+
+        cluster.operate("tls revoke --role guest --name db")?;
+        wait_until("the alert to end", TIMEOUT, || Ok(!is_firing()?))
+    })
+}
+
+#[test]
 fn a_revoked_guest_is_cut_off_and_stays_out_of_an_agent_that_restarts_alone() -> Result<()> {
     under_tls(|cluster| {
         let (guest, uri) = tenant(cluster, "db", "ash")?;
