@@ -11,6 +11,7 @@ mod failover;
 pub mod libvirt;
 pub mod metrics;
 mod operator;
+pub mod suspension;
 pub mod units;
 pub mod wire;
 

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Instant;
 
 use tidewater_api::agent::{CopyReport, LagBound};
+use tidewater_api::suspension;
 use tidewater_ownership::CopyId;
 
 /// The latest bound for each standby, with a moment at or before the one at which it held.
@@ -37,7 +38,7 @@ impl LagBounds {
     /// Returns the bounds, aged to `now`.
     pub(crate) fn at(&self, now: Instant) -> BTreeMap<CopyId, LagBound> {
         let aged = self.0.iter().map(|(copy, (bound, since))| {
-            let seconds = bound.seconds + now.saturating_duration_since(*since).as_secs_f64();
+            let seconds = bound.seconds + suspension::time_between(*since, now).as_secs_f64();
             (*copy, LagBound { seconds, ..*bound })
         });
         aged.collect()

@@ -206,6 +206,7 @@ impl Reporter {
     pub(crate) fn measure(&mut self) -> Report {
         let host = &self.host;
         let context = &self.host.context;
+        tidewater_api::suspension::notice();
         let now = Instant::now();
         // A capacity of zero tells the controller that the space is unknown.
         let mut drives = context.drives.report();

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use tidewater_api::agent::{
     CopyReport, CopyState, DifferingReplica, MoveReport, Phase, Report, StandbyReport,
 };
+use tidewater_api::suspension;
 use tidewater_mirror::{MirrorStats, Status};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, Role, Validity};
 
@@ -241,7 +242,7 @@ impl LocalCopy {
             epoch: self.volume.epochs().won,
             seeded: stats.has_point,
             caught_up: status.is_caught_up && !status.is_lost,
-            lag_seconds: as_of.map(|as_of| now.saturating_duration_since(as_of).as_secs_f64()),
+            lag_seconds: as_of.map(|as_of| suspension::time_between(as_of, now).as_secs_f64()),
             durable: stats.durable,
             open_id: stats.open_id,
             bytes_per_second: meters

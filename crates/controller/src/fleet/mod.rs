@@ -25,7 +25,7 @@ use tidewater_api::agent::{
     CopyReport, CopyState, HostTask, LagBound, MonotonicTimestamp, Phase, Report, Verified,
 };
 use tidewater_api::libvirt::{Task, TaskId};
-use tidewater_api::{Alert, AlertKind, MoveState};
+use tidewater_api::{Alert, AlertKind, MoveState, suspension};
 use tidewater_ownership::{
     CopyId, DiskId, DiskName, DiskRecord, HostName, Move, MoveId, MoveStats, Position, Role,
 };
@@ -234,9 +234,14 @@ impl Fleet {
         });
     }
 
-    /// The present time on this fleet's monotonic clock.
+    /// The present time on this fleet's monotonic clock. That goes on while this machine is suspended,
+    /// because the standbys' lags grow by it.
     pub(crate) fn now(&self) -> Seconds {
-        self.started.elapsed().as_secs_f64()
+        self.elapsed().as_secs_f64()
+    }
+
+    fn elapsed(&self) -> Duration {
+        suspension::time_between(self.started, Instant::now())
     }
 
     /// Detects that this process was paused, and so received no reports. The leader's loops call it
@@ -269,12 +274,7 @@ impl Fleet {
     /// The timestamp for a receipt. The host echoes it in its next report, which bounds that
     /// report's age without comparing two machines' clocks.
     pub(crate) fn stamp(&self) -> MonotonicTimestamp {
-        let micros = self
-            .started
-            .elapsed()
-            .as_micros()
-            .try_into()
-            .unwrap_or(u64::MAX);
+        let micros = self.elapsed().as_micros().try_into().unwrap_or(u64::MAX);
         MonotonicTimestamp {
             clock: self.clock,
             micros,

@@ -1,0 +1,24 @@
+# After the owner's host had been suspended, the lag was too low
+
+Date: 2027-01-05. Finding: history 10. Status: fixed.
+
+## How it showed
+
+An async standby missed a flushed write, and its owner's host was then suspended for 20 s. Afterwards the lag was shown as 2 to 5 s, and its alert ended.
+
+## Cause
+
+Lag was measured on Linux's monotonic clock, which stops during a suspension. The standby's host and the leader age that figure on the same kind of clock.
+
+## Fix
+
+`api/suspension.rs` notices a suspension by comparing that clock with `CLOCK_BOOTTIME`, and adds it to any time that may span it. All three places use it. To a leader, a suspension now looks like any other pause.
+A VM whose hypervisor hides a pause from both of its clocks cannot know of it.
+
+## Test
+
+`a_suspension_counts_for_the_instants_before_it_and_for_no_later_ones` in `crates/api/src/suspension.rs`, and `lab/defects/history/suspended_host_reports_too_little_lag.py`, which imitates the suspension of a real agent.
+
+## Cost
+
+For one report after a suspension, the lag of a standby that has just caught up may be too high.
