@@ -378,8 +378,11 @@ impl Controller {
     /// Gives the hosts time to report to a new leader, before their silence counts against them,
     /// and gives a new generation time to settle the records.
     pub(crate) async fn await_hosts(&self) {
-        self.await_reports(|cluster| cluster.catalog.hosts.keys().all(|host| cluster.is_up(host)))
-            .await;
+        let are_in = |cluster: &Cluster| {
+            let mut hosts = cluster.catalog.hosts.keys();
+            hosts.all(|host| cluster.is_up(host) || cluster.is_known_down(host))
+        };
+        self.await_reports(are_in).await;
         let is_settling = |cluster: &Cluster| {
             let mut unsettled = cluster.catalog.records(cluster.catalog.unsettled());
             cluster.leading

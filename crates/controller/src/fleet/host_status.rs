@@ -17,6 +17,9 @@ pub(crate) type Seconds = f64;
 /// A host counts as up for this long after a report arrives. Agents report at least once a second,
 /// so this allows for several lost reports. It is a judgement.
 pub(crate) const UP_SECONDS: Seconds = 5.0;
+/// A leader that has just been elected, or has just ended a pause, hears a host that is up within this time.
+/// With the half second between two checks of the alerts, it makes the 2 s within which a lag alert must fire.
+pub(crate) const HEARING_SECONDS: Seconds = 1.5;
 /// A report that was made longer ago than this is not taken as evidence of the present state. It is
 /// a judgement, like [`UP_SECONDS`].
 pub(crate) const FRESH_SECONDS: Seconds = 3.0;

@@ -12,11 +12,12 @@ mod libvirt;
 mod roll_calls;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 pub(crate) use events::{EventLog, event};
 pub(crate) use failovers::{Failovers, Silence};
-pub(crate) use host_status::{FRESH_SECONDS, HostStatus, Seconds, UP_SECONDS};
+pub(crate) use host_status::{FRESH_SECONDS, HEARING_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use jiff::SignedDuration;
 pub(crate) use lag::{LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED, Lag, ReportedPosition};
 pub(crate) use libvirt::{LIBVIRT_UP_SECONDS, LibvirtStatus};
@@ -40,6 +41,9 @@ const CREATION_FAILURES_KEPT: usize = 1024;
 /// leads by then. A minute is a judgement that leaves room for an election.
 const FINAL_STATS_TIMEOUT: SignedDuration = SignedDuration::from_secs(60);
 
+/// This many periods of [`HEARING_SECONDS`] are longer than [`UP_SECONDS`].
+const LISTENING_PERIODS_KEPT: usize = 4;
+
 /// The leader's soft state.
 ///
 /// [`Fleet::apply_report`] feeds it the hosts' reports, and [`Fleet::follow`] the changes to disk
@@ -52,9 +56,10 @@ pub(crate) struct Fleet {
     clock: u64,
     /// The zero of that clock.
     started: Instant,
-    /// Since when this process has been able to receive reports without interruption. A host's
-    /// silence counts only from here.
+    /// Since when this process has been able to receive reports without interruption.
     pub listening_since: Seconds,
+    /// The latest earlier periods in which it listened for long enough to hear every host that was up.
+    listened: VecDeque<Range<Seconds>>,
     /// When [`Fleet::notice_pause`] was last called.
     last_awake: Seconds,
     /// When this leader learnt of the registry's generation.
@@ -180,6 +185,7 @@ impl Fleet {
             clock,
             started: Instant::now(),
             listening_since: 0.0,
+            listened: VecDeque::new(),
             last_awake: 0.0,
             generation_since: 0.0,
             hosts: HashMap::new(),
@@ -247,9 +253,17 @@ impl Fleet {
     /// Detects that this process was paused, and so received no reports. The leader's loops call it
     /// several times a second, so a long gap between two calls means a pause.
     pub(crate) fn notice_pause(&mut self) {
-        let now = self.now();
-        if now - std::mem::replace(&mut self.last_awake, now) > FRESH_SECONDS {
-            self.listening_since = now;
+        self.note_awake(self.now());
+    }
+
+    fn note_awake(&mut self, now: Seconds) {
+        let paused_at = std::mem::replace(&mut self.last_awake, now);
+        if now - paused_at > FRESH_SECONDS {
+            let since = std::mem::replace(&mut self.listening_since, now);
+            if paused_at - since >= HEARING_SECONDS {
+                self.listened.push_front(since..paused_at);
+                self.listened.truncate(LISTENING_PERIODS_KEPT);
+            }
         }
     }
 
@@ -259,10 +273,18 @@ impl Fleet {
         now - self.last_awake <= FRESH_SECONDS && now - self.listening_since >= UP_SECONDS
     }
 
-    /// Whether `host` has had time to report to this leader, and has not done so recently.
+    /// Whether `host` has had time to report to this leader, and has not done so recently. A pause of this
+    /// leader is left out of a host's silence, but does not make that begin again.
     pub(crate) fn is_known_down(&self, host: &HostName, now: Seconds) -> bool {
-        now - self.listening_since >= UP_SECONDS
-            && self.hosts.get(host).is_none_or(|status| !status.is_up(now))
+        let status = self.hosts.get(host);
+        if status.is_some_and(|status| status.is_up(now)) {
+            return false;
+        }
+        let heard = status.map_or(0.0, |status| status.received);
+        let silence = |period: &Range<Seconds>| (period.end - period.start.max(heard)).max(0.0);
+        let listening = now - self.listening_since;
+        let earlier: Seconds = self.listened.iter().map(silence).sum();
+        listening >= HEARING_SECONDS && listening + earlier >= UP_SECONDS
     }
 
     /// Whether a report of `host` has arrived in the registry's present generation.
@@ -589,5 +611,26 @@ impl MoveProgress {
             ended: None,
             announced: None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_that_keeps_pausing_finds_a_silent_host_down_but_not_just_after_a_pause() {
+        let host = "ash".parse().unwrap();
+        let mut fleet = Fleet::new(&Catalog::default());
+        let mut is_down_at = |now| {
+            fleet.note_awake(now);
+            fleet.is_known_down(&host, now)
+        };
+        let first_run = [1.0, 2.0, 3.0].map(&mut is_down_at);
+        assert_eq!(first_run, [false; 3]);
+        let second_run = [7.0, 8.0, 9.0, 10.0].map(&mut is_down_at);
+        assert_eq!(second_run, [false, false, true, true]);
+        let third_run = [14.0, 15.0, 16.0].map(&mut is_down_at);
+        assert_eq!(third_run, [false, false, true]);
     }
 }

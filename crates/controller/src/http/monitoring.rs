@@ -7,13 +7,13 @@ use axum::extract::{Query, State};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use tidewater_api::agent::RegistryMark;
-use tidewater_api::{Alert, Event, EventCursor, EventFilter, Events, Status, Whoami};
+use tidewater_api::{Alert, AlertKind, Event, EventCursor, EventFilter, Events, Status, Whoami};
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::controller::Caller;
 use crate::failure::{ApiError, ApiResult};
-use crate::fleet::EventLog;
+use crate::fleet::{EventLog, HEARING_SECONDS};
 use crate::render;
 use crate::store::Backup;
 use crate::tasks::refresh_alerts;
@@ -70,9 +70,21 @@ async fn status(State(controller): Shared) -> Reply<Status> {
 #[utoipa::path(get, path = "/v1/alerts", tag = "monitoring", responses((status = OK, body = [Alert])))]
 async fn alerts(State(controller): Shared) -> Reply<Vec<Alert>> {
     // A new leader must listen for long enough to notice silent hosts. Otherwise it would show no
-    // alerts for them.
-    controller.await_hosts().await;
-    controller.await_figures().await;
+    // alerts for them. But a lag alert is promised sooner than that.
+    let has_heard = async {
+        controller.await_hosts().await;
+        controller.await_figures().await;
+    };
+    let has_lag_alert = controller.until(|cluster| {
+        let mut kinds = cluster.fleet.alerts.keys().map(|(kind, ..)| *kind);
+        let has_listened = cluster.seconds_listening() >= HEARING_SECONDS;
+        (has_listened && kinds.any(|kind| kind == AlertKind::StandbyLag)).then_some(())
+    });
+    tokio::select! {
+        biased;
+        () = has_heard => {}
+        () = has_lag_alert => {}
+    }
     refresh_alerts(&controller);
     Ok(Json(controller.read(|cluster| {
         cluster.fleet.alerts.values().cloned().collect()

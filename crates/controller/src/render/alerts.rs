@@ -19,7 +19,7 @@ use super::guest_alerts::{check_guests, check_machines};
 use super::standbys::lag_seconds;
 use super::waiting::explain_wait;
 use crate::cluster::Cluster;
-use crate::fleet::{AlertKey, LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED, UP_SECONDS};
+use crate::fleet::{AlertKey, HEARING_SECONDS, LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED};
 use crate::{assess, clock, decide};
 
 /// How long before a certificate expires its alert starts. A month is a judgement.
@@ -545,7 +545,7 @@ fn check_standby(
     // An alert that is firing ends only when a lower lag is measured, and not because this leader
     // has yet to receive new reports.
     let could_tell = is_firing
-        || cluster.seconds_listening() >= UP_SECONDS
+        || cluster.seconds_listening() >= HEARING_SECONDS
         || assess::is_lag_reported(cluster, record);
     let lag_seconds = lag_seconds(cluster, record, standby);
     let is_late = counts && could_tell && lag_seconds > limit;

@@ -16,6 +16,7 @@ on_both_registries! {
     a_lag_alert_outlasts_a_dip_below_its_level,
     a_new_leader_gives_an_owner_that_is_connecting_time_to_measure_the_lag,
     a_new_leader_alerts_on_an_owner_that_never_reaches_its_standby,
+    a_new_leader_shows_a_lag_alert_before_it_can_call_the_silent_owner_down,
     no_leader_credits_a_rolled_back_standby_with_the_lag_that_its_owner_still_reports,
     a_standby_that_lost_its_point_is_seeding_and_offers_nothing,
     a_standby_that_fell_silent_while_seeding_stays_seeded_when_its_owner_forgets_it,
@@ -126,6 +127,21 @@ async fn a_new_leader_gives_an_owner_that_is_connecting_time_to_measure_the_lag(
 
 async fn a_new_leader_alerts_on_an_owner_that_never_reaches_its_standby(cluster: Cluster) {
     assert!(alerts_on_connecting_owner(cluster, u64::MAX).await);
+}
+
+async fn a_new_leader_shows_a_lag_alert_before_it_can_call_the_silent_owner_down(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.agent("ash").stop().await;
+    until(async || cluster.alert(AlertKind::StandbyLag).await).await;
+    cluster.kill_controllers().await;
+    cluster.start_controllers().await;
+
+    let alerts = cluster.client.alerts().await.unwrap();
+    let kinds = Vec::from_iter(alerts.iter().map(|alert| alert.kind));
+    assert_eq!(kinds, [AlertKind::StandbyLag]);
 }
 
 /// An agent's first report is such a one, and a new leader has no other way to know the lag.
