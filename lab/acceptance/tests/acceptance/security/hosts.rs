@@ -7,7 +7,7 @@ use tidewater_mirror::wire::{FRAME_BYTES_MAX, FrameReader, FrameWriter};
 use tidewater_mirror::{LaneId, Message, ReceiverHello, Reply};
 use tidewater_ownership::{Change, DiskRecord, Epoch, MoveStats, Position, Requester};
 use tidewater_rig::{MoveState, StandbyState, TIMEOUT, wait_for, wait_until};
-use tidewater_transport::{ClientCertProof, Security};
+use tidewater_transport::ClientCertProof;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 
