@@ -229,6 +229,15 @@ pub enum Task {
     /// Does nothing. The report that shows it as done lists the domains as they were after it was given.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Survey,
+    /// Finishes what a migration has left undone on the host that keeps the domain. It resumes a guest that
+    /// the migration has left paused.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Settle {
+        /// The domain's name.
+        vm: String,
+        /// Whether to mark the domain for autostart.
+        autostart: bool,
+    },
     /// Takes the place and the id of a [`Task::Adopt`] that is to stop. It fails once nothing is being copied
     /// or switched, with an error that names the disks that have been switched over.
     #[cfg_attr(feature = "previous-version", serde(skip))]
@@ -247,6 +256,7 @@ impl Task {
             Self::Migrate { vm, .. }
             | Self::AwaitIdle { vm, .. }
             | Self::Receive { vm, .. }
+            | Self::Settle { vm, .. }
             | Self::Restart { vm, .. }
             | Self::Inspect { vm, .. }
             | Self::Adopt { vm, .. }

@@ -59,7 +59,12 @@ fn task(cluster: &Cluster, host: &HostName, vm: &str, entry: &VmEntry) -> Option
     }
     // The entry may have been rolled back, and only the attachments can contradict it.
     assess::are_disks_settled(cluster, vm).then_some(())?;
-    if entry.host == *host {
+    if let Some(settling) =
+        (entry.settling).filter(|_| entry.host == *host && entry.restart.is_none())
+    {
+        let (vm, autostart) = (vm.to_owned(), settling.autostart);
+        return Some((settling.task, Task::Settle { vm, autostart }));
+    } else if entry.host == *host {
         let restart = Task::Restart {
             vm: vm.to_owned(),
             start: entry.is_running,

@@ -32,6 +32,10 @@ pub(crate) struct VmEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub last_ran_on: Option<HostName>,
+    /// What a migration has left for `host` to finish.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub settling: Option<Settling>,
     /// Why the latest migration failed, until one succeeds.
     pub failure: Option<Failure>,
     /// The latest evacuation that has migrated the machine.
@@ -63,6 +67,14 @@ pub(crate) struct VmEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub bypassed: Option<DiskName>,
+}
+
+/// The task that resumes a guest which a migration has left paused, and carries over its mark for autostart.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Settling {
+    pub task: TaskId,
+    /// Whether the mark is still owed.
+    pub autostart: bool,
 }
 
 /// A disk as it was when a running guest began to use it.
@@ -150,6 +162,7 @@ impl VmEntry {
             migration: None,
             restart: None,
             last_ran_on: None,
+            settling: None,
             failure: None,
             moved_by: None,
             leftovers: BTreeMap::new(),

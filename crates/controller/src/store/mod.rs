@@ -30,7 +30,9 @@ use edit::Note;
 pub(crate) use edit::{RegistryUpdate, ReportedFigures};
 pub(crate) use entries::*;
 pub(crate) use failovers::{FailoverEntry, FailoverGroup, FailoverStage};
-pub(crate) use machines::{Adoption, Failure, FoundDisk, Migration, NamedMachine, Stage, VmEntry};
+pub(crate) use machines::{
+    Adoption, Failure, FoundDisk, Migration, NamedMachine, Settling, Stage, VmEntry,
+};
 use tidewater_registry::{Outcome, Registry, Revision};
 use tidewater_version::Version;
 

@@ -4,12 +4,13 @@
 //! concludes where the machine runs. The controller does that, from the reports of both hosts.
 
 use std::io;
+use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
 use tidewater_api::libvirt::DomainState;
 use tidewater_ownership::HostName;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Run;
 use crate::virsh::{Outcome, Virsh, field};
@@ -28,6 +29,9 @@ const DURATION_MIN: Duration = Duration::from_secs(300);
 const PASSES_MAX: u64 = 10;
 /// The bytes per second that this limit assumes if the link's rate is not known.
 const ASSUMED_RATE: u64 = 100_000_000;
+/// How long the destination's libvirt may take to list its domains. It answers nobody while a hook runs, so
+/// this outlasts the hook.
+const PEER_TIMEOUT: Duration = Duration::from_secs(20);
 /// Where libvirt keeps definitions and marks for autostart. It syncs neither directory.
 const STORED_DIRECTORIES: [&str; 2] = ["/etc/libvirt/qemu", "/etc/libvirt/qemu/autostart"];
 
@@ -56,6 +60,8 @@ pub(super) async fn migrate(
     let xml = DomainXml::parse(&virsh.definition(vm).await?, &config.host.vhost_dir)?;
 
     let peer = (config.peer_uri.replace("{address}", address)).replace("{host}", to.as_str());
+    run.unless_cancelled(expect_answer(&config.virsh, &peer, to))
+        .await?;
     let data_uri = format!("tcp://{address}");
     let mib_per_second = bytes_per_second.map(|rate| (rate >> 20).max(1).to_string());
     let mut args = vec!["migrate", "--domain", vm, "--desturi", &peer, "--p2p"];
@@ -73,6 +79,14 @@ pub(super) async fn migrate(
     let seconds_per_pass = xml.memory_bytes / bytes_per_second.unwrap_or(ASSUMED_RATE).max(1);
     let limit = DURATION_MIN + Duration::from_secs(seconds_per_pass.saturating_mul(PASSES_MAX));
     supervise(run, vm, &args, limit).await
+}
+
+/// Fails if the libvirt at the URI `peer` hangs. A migration cannot be aborted while it is connecting, and
+/// would hold the domain for as long as that lasts. Any other failure is left for the migration to report.
+async fn expect_answer(program: &Path, peer: &str, host: &HostName) -> Outcome<()> {
+    let virsh = Virsh::new(program.to_owned(), peer.to_owned());
+    let answer = timeout(PEER_TIMEOUT, virsh.run_for_long(&["list"], "")).await;
+    (answer.map(drop)).map_err(|_| format!("libvirt on {host} gave no answer in {PEER_TIMEOUT:?}"))
 }
 
 /// Refuses a domain that is shut off, if it would lose something by migrating in that state.
@@ -148,6 +162,18 @@ async fn is_busy(virsh: &Virsh, vm: &str) -> Outcome<bool> {
 pub(super) async fn receive(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()> {
     await_idle(virsh, vm).await?;
     keep(virsh, vm, autostart).await
+}
+
+/// Like [`receive`], once the other host has been detached. libvirt leaves a guest paused if it cannot tell
+/// whether that runs elsewhere, and now it is known not to. A guest that an operator has paused stays so.
+pub(super) async fn settle(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()> {
+    receive(virsh, vm, autostart).await?;
+    if virsh.state(vm).await? == Some(DomainState::Paused)
+        && (virsh.on(vm, "domstate", &["--reason"]).await?).contains("(migrating)")
+    {
+        virsh.on(vm, "resume", &[]).await?;
+    }
+    Ok(())
 }
 
 /// Makes the stored definition of `vm` outlast a power cut, if it has one, and marks it for `autostart`.

@@ -92,7 +92,10 @@ impl Run {
                 Ok(_) => tracing::info!(?task, "a task is done"),
                 Err(error) => tracing::warn!(?task, error, "a task has failed"),
             }
-            let must_succeed = matches!(task, Task::Restart { .. } | Task::Remove { .. });
+            let must_succeed = matches!(
+                task,
+                Task::Restart { .. } | Task::Remove { .. } | Task::Settle { .. }
+            );
             let is_final = outcome.is_ok() || !must_succeed;
             self.set_state(TaskState::Done(outcome));
             self.service.survey_due.notify_one();
@@ -135,6 +138,9 @@ impl Run {
             }
             Task::Receive { vm, autostart } => {
                 (self.unless_cancelled(migration::receive(virsh, vm, *autostart))).await
+            }
+            Task::Settle { vm, autostart } => {
+                (self.unless_cancelled(migration::settle(virsh, vm, *autostart))).await
             }
             Task::Restart {
                 vm,

@@ -8,11 +8,13 @@
 //! | `stored`, `live` | the domain's definition, and the XML that it runs with |
 //! | `autostart` | the domain is marked for autostart |
 //! | `saved`, `snapshot` | the domain has saved its memory, or has a snapshot |
+//! | `stopped` | a migration has left the guest paused |
 //! | `incoming`, `outgoing` | a migration is under way |
 //!
 //! A test steers the migrations from a host with files in the host's directory. While `stall` exists they do
 //! not end. With `fail` they fail. With `lose-reply` the domain runs on both hosts afterwards, and they fail.
 //! While `stall-early` exists they do not reach the destination.
+//! While `hang` exists, a host without active domains answers no other host, and notes their calls in `called`.
 //! The arguments of each migration are appended to `migrations`.
 
 use std::fs;
@@ -45,6 +47,10 @@ fn run(args: &[String]) -> Result<()> {
         bail!("give --connect and a command");
     };
     let host = Path::new(host);
+    // A host's own service lists its active domains only if it has any.
+    if command == "list" && !has("--all") {
+        answer_peer(host)?;
+    }
     if command == "list" {
         let filters = [
             ("--autostart", "autostart"),
@@ -70,6 +76,8 @@ fn run(args: &[String]) -> Result<()> {
     ensure!(domain.exists(), "failed to get domain '{}'", domain.name);
     match command.as_str() {
         "dumpxml" => print!("{}", domain.get("stored").or_else(|_| domain.get("live"))?),
+        "domstate" if domain.has("stopped") => println!("paused (migrating)"),
+        "resume" => domain.remove("stopped"),
         "domstate" => println!("{}", domain.state()),
         "domjobinfo" if domain.has("incoming") => bail!("statistics are only on the source"),
         "domjobinfo" if domain.has("outgoing") => {
@@ -119,6 +127,15 @@ fn run(args: &[String]) -> Result<()> {
     Ok(())
 }
 
+/// Waits for as long as `host` hangs.
+fn answer_peer(host: &Path) -> Result<()> {
+    while host.join("hang").exists() {
+        fs::write(host.join("called"), "")?;
+        sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}
+
 fn domains(host: &Path) -> Result<Vec<Domain>> {
     let mut domains = Vec::new();
     for entry in fs::read_dir(host)? {
@@ -157,6 +174,7 @@ fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>)
     job.context("cannot acquire state change lock")?;
     let send = || {
         let xml = domain.get("live")?;
+        answer_peer(&copy.host)?;
         while domain.host.join("stall-early").exists() {
             sleep(Duration::from_millis(20));
         }
@@ -243,7 +261,10 @@ impl Domain {
     }
 
     fn state(&self) -> &str {
-        match (self.has("incoming"), self.has("live")) {
+        match (
+            self.has("incoming") || self.has("stopped"),
+            self.has("live"),
+        ) {
             (true, true) => "paused",
             (_, true) => "running",
             (_, false) => "shut off",

@@ -12,7 +12,7 @@ use crate::changes::random_id;
 use crate::cluster::Cluster;
 use crate::planner::Transit;
 use crate::store::{
-    EvacuationEntry, Failure, Migration, RegistryUpdate, Stage, Versioned, VmEntry,
+    EvacuationEntry, Failure, Migration, RegistryUpdate, Settling, Stage, Versioned, VmEntry,
 };
 use crate::{assess, clock};
 
@@ -180,11 +180,19 @@ fn conclude(
         migration: None,
         ..entry.clone()
     };
+    let settling = |autostart| Settling {
+        task: random_id(),
+        autostart,
+    };
     let (loser, may_linger) = match verdict {
         Verdict::Arrived => {
             ended.host = to.clone();
             ended.wants_disks = true;
             ended.failure = None;
+            let is_owed = entry.autostart
+                && migration.evacuation.is_some()
+                && stage_result(cluster, to, migration, Stage::Receiving) != Some(Ok(()));
+            ended.settling = is_owed.then(|| settling(true));
             ended.moved_by = migration.evacuation.clone().or(ended.moved_by);
             (
                 from,
@@ -193,6 +201,9 @@ fn conclude(
         }
         Verdict::Stayed => {
             ended.failure = Some(failure(entry, migration));
+            if matches!(evidence.source, Seen::Paused | Seen::Unknown) {
+                ended.settling = Some(settling(entry.settling.is_some_and(|it| it.autostart)));
+            }
             // The only guest that runs is given up, so the machine boots anew.
             ended.restart = evidence.is_arrival_outdated().then(random_id);
             (to, evidence.destination.may_be_active())

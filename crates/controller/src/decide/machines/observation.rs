@@ -121,6 +121,9 @@ fn refresh(
                 bypassed: domain.disks.iter().find(is_bypassed).cloned(),
                 ..described(cluster, entry, domain)
             };
+            let is_done = |task| status.outcome(task).is_some_and(Result::is_ok);
+            current.settling.take_if(|it| is_done(it.task));
+            current.autostart |= current.settling.is_some_and(|it| it.autostart);
             if domain.state.is_active() {
                 let records = (domain.disks.iter()).filter_map(|disk| cluster.catalog.named(disk));
                 saved_memory::note_disks(cluster, &mut current, records);

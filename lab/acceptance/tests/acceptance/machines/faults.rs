@@ -188,3 +188,54 @@ fn a_registry_that_is_restored_or_lost_learns_where_the_machine_is_and_stops_not
         libvirt.write("web", host, 5)
     })
 }
+
+#[test]
+fn a_guest_that_a_failed_migration_has_left_paused_is_resumed() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.set("ash", "web/stopped", true)?;
+        libvirt.set("ash", "fail", true)?;
+        libvirt.await_vm("web", "ash", "paused")?;
+        ensure!(libvirt.migrate("web", "ash", "birch").is_err());
+        libvirt.await_vm("web", "ash", "running")?;
+        libvirt.write("web", "ash", 2)
+    })
+}
+
+#[test]
+fn the_mark_for_autostart_is_owed_until_the_destinations_service_is_back() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.define("web", "ash", &["web"], "ash")?;
+        libvirt.virsh("ash", "autostart --domain web")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.await_vm("web", "ash", "running")?;
+        libvirt.set("ash", "stall", true)?;
+        cluster.operate("vm move web --to birch")?;
+        libvirt.await_incoming("web")?;
+        libvirt.kill_service("birch");
+        libvirt.set("ash", "stall", false)?;
+        libvirt.await_vm("web", "birch", "unknown")?;
+
+        libvirt.start_service("birch", "--memory 4G")?;
+        wait_until("the mark", TIMEOUT, || {
+            Ok(libvirt.has("web", "birch", "autostart"))
+        })
+    })
+}
+
+#[test]
+fn a_migration_to_a_libvirt_that_hangs_can_be_called_off() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.set("birch", "hang", true)?;
+        let ordered = cluster.operate("vm move web --to birch")?;
+        libvirt.await_vm("web", "ash", "migrating")?;
+        wait_until("ash to call birch", TIMEOUT, || {
+            Ok(libvirt.path("birch", "called").exists())
+        })?;
+        cluster.operate(&format!("evacuation cancel {}", text(&ordered["id"])))?;
+        let outcome = libvirt.await_vm("web", "ash", "running");
+        libvirt.set("birch", "hang", false)?;
+        outcome.map(drop)
+    })
+}
