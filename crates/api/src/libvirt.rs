@@ -36,6 +36,10 @@ pub struct Report {
     pub tasks: BTreeMap<TaskId, TaskState>,
     /// Why libvirt cannot be asked. The domains are then out of date.
     pub problem: Option<String>,
+    /// The disks that the definitions of the active domains use through vhost-user.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub on_vhost_user: Vec<DiskName>,
     /// Those of the domains' disks that lack their guests' latest writes, because a snapshot or a block
     /// copy has put an adopted guest on storage that its stored definition does not name.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]

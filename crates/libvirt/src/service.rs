@@ -126,6 +126,7 @@ impl Service {
             let bypassed =
                 disks.filter(|disk| adoption::bypass::is_bypassed(&self.config.host, disk));
             report.bypassed = bypassed.cloned().collect();
+            report.on_vhost_user = survey.on_vhost_user();
             if self.report.borrow().as_ref() != Some(&report) {
                 report.number += 1;
                 self.report.send_replace(Some(report.clone()));

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use tidewater_api::libvirt::Domain;
+use tidewater_ownership::DiskName;
 use tokio::time::Instant;
 
 use crate::virsh::{Listed, Outcome, Virsh};
-use crate::xml::DomainXml;
+use crate::xml::{DomainXml, Source};
 
 /// The stored XML of every domain. Reading one takes a process of its own, so each survey reads only those of
 /// the domains that have started or stopped, and the one that was read longest ago.
@@ -86,6 +87,16 @@ impl Survey {
             (vm.clone(), domain)
         };
         Ok(self.0.iter().map(describe).collect())
+    }
+
+    /// The disks that the stored definitions of the active domains use through vhost-user.
+    pub(crate) fn on_vhost_user(&self) -> Vec<DiskName> {
+        let active = self.0.values().filter(|it| it.listed.state.is_active());
+        let disks = active
+            .flat_map(|known| &known.xml)
+            .flat_map(|xml| &xml.disks);
+        let sockets = disks.filter(|(_, source)| matches!(source, Source::VhostUser(_)));
+        sockets.map(|(disk, _)| disk.clone()).collect()
     }
 
     /// The stored XML of each domain that has any of Tidewater's disks, as it was last read.

@@ -39,5 +39,5 @@ pub(crate) use standbys::{
 };
 pub(crate) use vms::{
     are_disks_settled, has_all_disks, is_lent, libvirt_problem, machine_homes, machines_left,
-    vm_host, vms_on,
+    on_vhost_user, vm_host, vms_on,
 };

@@ -9,7 +9,7 @@ use tidewater_ownership::{DiskRecord, HostName};
 use super::evacuations::is_spared;
 use super::returns::may_be_filled;
 use crate::cluster::Cluster;
-use crate::store::{EvacuationEntry, NamedMachine};
+use crate::store::{EvacuationEntry, NamedMachine, VmEntry};
 
 /// The VMs whose [`vm_host`] is `host`. This looks only at that host's disks and machines.
 pub(crate) fn vms_on<'a>(cluster: &Cluster<'a>, host: &HostName) -> BTreeSet<&'a str> {
@@ -57,6 +57,23 @@ pub(crate) fn is_lent(cluster: &Cluster, vm: &str, record: &DiskRecord, host: &H
     (cluster.catalog.machines.get(vm)).is_some_and(|entry| entry.is_without(record.id))
         && record.attachments.on(host).is_some()
         && (cluster.host_status(host)).is_some_and(|it| it.guests.contains_key(&record.name))
+}
+
+/// The disks that the active domain of `vm` has on vhost-user. A domain that has not booted since its adoption
+/// still uses NBD, whatever its definition says.
+pub(crate) fn on_vhost_user<'a>(
+    cluster: &Cluster<'a>,
+    vm: &str,
+    entry: &VmEntry,
+) -> Vec<&'a DiskRecord> {
+    let status = (cluster.libvirt(&entry.host)).filter(|_| entry.adoption.is_none());
+    let domain = cluster
+        .domain(&entry.host, vm)
+        .filter(|it| it.state.is_active());
+    let disks = domain.into_iter().flat_map(|domain| &domain.disks);
+    let disks =
+        disks.filter(|disk| status.is_some_and(|it| it.report.on_vhost_user.contains(disk)));
+    (disks.filter_map(|disk| Some(&cluster.catalog.named(disk)?.value))).collect()
 }
 
 /// Whether a roll call has settled every disk of `vm`, so that their attachments can be believed.

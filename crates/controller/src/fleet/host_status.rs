@@ -35,7 +35,7 @@ pub(crate) struct HostStatus {
     pub measured: Option<Seconds>,
     pub agent: Option<AgentId>,
     /// A random number that identifies one run of the agent.
-    incarnation: u64,
+    pub incarnation: u64,
     /// The report's sequence number within that run.
     number: u64,
     /// The agent's previous run, whose delayed reports must not replace this one.

@@ -123,6 +123,10 @@ pub(crate) struct Migration {
     /// error once the source's agent and libvirt service have both fallen silent before the verdict.
     pub result: Option<Result<(), String>>,
     pub started_at: Timestamp,
+    /// The incarnation of the destination's agent when its hook last ran.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub agent: Option<u64>,
 }
 
 /// The steps of a migration. It begins with one of the first two, and then takes the last two.

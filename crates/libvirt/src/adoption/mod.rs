@@ -31,6 +31,8 @@ use crate::virsh::{Outcome, Virsh, field};
 /// add up to a minute, which outlasts a restart of the agent or a domain's start after its host has booted.
 const ATTEMPTS: u32 = 8;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The first version of libvirt that keeps `<reconnect>` on an NBD disk.
+const RECONNECTING_LIBVIRT: (u32, u32) = (9, 2);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Lists the disks of `vm` that an adoption would take over, as JSON, or says why it cannot be adopted.
@@ -49,6 +51,7 @@ pub(crate) async fn inspect(virsh: &Virsh, vm: &str, vhost_dir: &Path) -> Outcom
         }
         Some(_) => {}
     }
+    expect_reconnection(&virsh.run(&["version", "--daemon"]).await?)?;
     let mut disks = BTreeMap::new();
     for target in Definition::parse(&running_xml(virsh, vm).await?)?.local_disks() {
         switch::check(virsh, vm, &target, &vhost_dir.join("any.sock")).await?;
@@ -61,6 +64,19 @@ pub(crate) async fn inspect(virsh: &Virsh, vm: &str, vhost_dir: &Path) -> Outcom
         disks.insert(target, disk);
     }
     serde_json::to_string(&disks).map_err(|error| error.to_string())
+}
+
+/// Refuses a libvirt that cannot tell QEMU to reconnect to NBD. `versions` is what `virsh version` prints.
+fn expect_reconnection(versions: &str) -> Outcome<()> {
+    let version = field(versions, "Running against daemon").unwrap_or_default();
+    let mut numbers = version.split('.').map_while(|it| it.parse::<u32>().ok());
+    match numbers.next().zip(numbers.next()) {
+        Some(found) if found < RECONNECTING_LIBVIRT => Err(format!(
+            "libvirt {version} cannot reconnect to NBD, so any restart of the agent would give the guest I/O \
+             errors. Upgrade libvirt to 9.2 or later, or shut the VM down and use `tidewater disk import`"
+        )),
+        _ => Ok(()),
+    }
 }
 
 /// Adopts `disks`. The output is a warning for the operator, or is empty. An error names the disks that have

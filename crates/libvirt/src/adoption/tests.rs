@@ -135,3 +135,14 @@ async fn a_cancellation_completes_and_names_a_switch_that_qemu_has_made() {
     let stored = fs::read_to_string(host.path().join("stored")).unwrap();
     assert!(stored.contains("/vhost/web-vda.sock"), "{stored}");
 }
+
+#[test]
+fn a_libvirt_that_cannot_reconnect_to_nbd_is_refused() {
+    let check = |version| {
+        expect_reconnection(&format!(
+            "Using library: libvirt 11.3.0\nRunning against daemon: {version}\n"
+        ))
+    };
+    assert!(check("9.0.0").is_err() && check("8.10.0").is_err());
+    assert!(check("9.2.0").is_ok() && check("11.0.0").is_ok());
+}

@@ -8,6 +8,7 @@
 //! | `stored`, `live` | the domain's definition, and the XML that it runs with |
 //! | `autostart` | the domain is marked for autostart |
 //! | `saved`, `snapshot` | the domain has saved its memory, or has a snapshot |
+//! | `connecting` | a migration has yet to reach its destination, and cannot be aborted |
 //! | `stopped` | a migration has left the guest paused |
 //! | `incoming`, `outgoing` | a migration is under way |
 //!
@@ -84,6 +85,7 @@ fn run(args: &[String]) -> Result<()> {
             println!("Job type: Unbounded\nOperation: Outgoing migration\nData remaining: 1 MiB");
         }
         "domjobinfo" => println!("Job type: None"),
+        "domjobabort" if domain.has("connecting") => {}
         "domjobabort" => domain.remove("outgoing"),
         "autostart" if has("--disable") => domain.remove("autostart"),
         "autostart" => domain.put("autostart", "")?,
@@ -174,7 +176,9 @@ fn migrate_live(domain: &Domain, copy: &Domain, define: impl Fn() -> Result<()>)
     job.context("cannot acquire state change lock")?;
     let send = || {
         let xml = domain.get("live")?;
+        domain.put("connecting", "")?;
         answer_peer(&copy.host)?;
+        domain.remove("connecting");
         while domain.host.join("stall-early").exists() {
             sleep(Duration::from_millis(20));
         }

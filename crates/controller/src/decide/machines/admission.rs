@@ -83,7 +83,10 @@ pub(crate) fn admit(
     }
     next.disks.extend(records.iter().map(|record| record.id));
     let mode = if is_arriving(entry, request) && next.host != *host {
-        next.migration = Some(announced(next.migration.take(), host, &records));
+        next.migration = Some(Migration {
+            agent: cluster.host_status(host).map(|status| status.incarnation),
+            ..announced(next.migration.take(), host, &records)
+        });
         AttachMode::Migrating
     } else {
         boot(cluster, &mut next, vm, host);

@@ -31,6 +31,7 @@ pub(super) fn new_migration(to: &HostName, stage: Stage) -> Migration {
         disks: Vec::new(),
         result: None,
         started_at: Timestamp::now(),
+        agent: None,
     }
 }
 
@@ -84,6 +85,12 @@ pub(super) fn advance(
             next.stage = Stage::Watching;
             next.result = Some(Err("it was called off".to_owned()));
         }
+        Stage::Sending
+            if result(source).is_none() && is_disconnected(cluster, vm, entry, migration) =>
+        {
+            next.stage = Stage::Watching;
+            next.result = Some(Err(format!("the agent on {} has restarted", migration.to)));
+        }
         Stage::Sending => {
             next.stage = Stage::Receiving;
             next.result = Some(result(source)?);
@@ -106,6 +113,14 @@ fn is_called_off(cluster: &Cluster, migration: &Migration) -> bool {
         .as_ref()
         .and_then(|id| evacuations.get(id));
     evacuation.is_none_or(|evacuation| evacuation.state.is_final())
+}
+
+/// Whether the hypervisor at the destination has lost a connection over vhost-user. QEMU 7.2 never makes that
+/// again, and a migration is cheap to repeat, so the version is not asked for.
+fn is_disconnected(cluster: &Cluster, vm: &str, entry: &VmEntry, migration: &Migration) -> bool {
+    let agent = cluster.host_status(&migration.to).zip(migration.agent);
+    agent.is_some_and(|(now, then)| now.incarnation != then)
+        && !assess::on_vhost_user(cluster, vm, entry).is_empty()
 }
 
 /// The result of the task that `host` has in `stage`, or `None` while it is awaited. A host that has fallen

@@ -239,3 +239,37 @@ fn a_migration_to_a_libvirt_that_hangs_can_be_called_off() -> Result<()> {
         outcome.map(drop)
     })
 }
+
+#[test]
+fn a_migration_over_vhost_user_is_called_off_if_the_destinations_agent_restarts() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        cluster.operate("disk create web --size 64M --host ash")?;
+        libvirt.define_on_vhost("web", "ash")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.await_vm("web", "ash", "running")?;
+        libvirt.set("ash", "stall", true)?;
+        // These agents keep their sockets in different directories.
+        let socket = |host| {
+            cluster
+                .node(host)
+                .data_dir()
+                .join("vhost")
+                .display()
+                .to_string()
+        };
+        let hook = std::fs::read_to_string(libvirt.path("birch", "hook"))?;
+        let edit = format!("sed 's|{}|{}|' |", socket("ash"), socket("birch"));
+        std::fs::write(
+            libvirt.path("birch", "hook"),
+            hook.replacen("exec", &edit, 1),
+        )?;
+        cluster.operate("vm move web --to birch")?;
+        libvirt.await_incoming("web")?;
+        cluster.node("birch").restart()?;
+        let outcome = libvirt.await_shown("web", |shown| {
+            text(&shown["machine"]["error"]).contains("the agent on birch has restarted")
+        });
+        libvirt.set("ash", "stall", false)?;
+        outcome.map(drop)
+    })
+}
