@@ -66,3 +66,17 @@ The parts were storm, trials, strict, drills, with the seed 5 and the scale 1. C
 
 Every report was a known defect whose fix had not landed yet: ownership 15 and controller 16 (P10, P82, P109), ownership 5 (P56, P82), controller 12 (P81), exports 2 (P58), promises 9 (P60),
 promises 11 (P35), security 11 (P95), mirror 2 (P54) and upgrades 3 (P119). The stories behind volume 3, exports 1 and 4, security 1 and 2, ownership 4, and controller 1, 2, 5 and 8 now held.
+
+## 99ecb152, on 2027-01-05 at 17:44
+
+The parts were storm, trials, strict, drills, with the seed 7 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** P35 (in trial-operations), P60 (in trial-guests), P81 (in trial-copies), P95 (in trial-security), P119 (in trial-upgrades), P120 (in trial-security).
+- **Not checked:** P7, P89, P90, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (214577), P2 (165201), P3 (214650), P4 (70888), P5 (165266), P6 (165201), P8 (1), P9 (2), P10 (2044), P11 (13709), P12 (94488), P13 (1306), P14 (10588), P15 (144), P16 (70723), P17 (70758), P18 (37), P19 (332), P20 (58), P21 (2), P22 (266), P23 (16), P24 (1), P25 (39), P26 (256214), P27 (254974), P28 (25), P29 (16), P30 (14), P31 (2), P32 (4), P33 (5820), P34 (3), P36 (673), P37 (94), P38 (10366), P39 (631), P40 (226), P41 (1), P42 (82), P43 (4), P44 (254974), P45 (24), P46 (4), P47 (12), P48 (15), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1357), P54 (13), P55 (1), P56 (175), P57 (5), P58 (151), P59 (12), P61 (150), P62 (533), P63 (51), P64 (33), P65 (29), P66 (3), P67 (5923), P68 (32), P69 (2), P70 (168), P71 (135), P72 (47), P73 (2), P74 (1), P75 (17), P76 (4), P77 (1), P78 (202), P79 (16), P80 (1), P82 (116), P83 (14680), P84 (810), P85 (630), P86 (1331), P87 (16), P88 (2), P91 (36), P92 (14), P93 (297), P94 (4), P96 (4), P97 (7), P98 (51), P99 (10), P100 (1), P101 (2), P102 (21), P103 (9), P104 (86), P105 (1), P106 (1), P107 (1), P108 (1), P109 (5), P110 (1), P111 (1), P112 (1), P113 (1), P114 (3), P115 (2), P116 (3), P117 (1), P118 (2), P121 (2).
+
+Every report was a known defect whose fix had not landed yet: promises 11 (P35), promises 9 (P60), controller 12 (P81), security 11 (P95), upgrades 3 (P119) and security 15 (P120).
+
+A new story, played alone, found a **new bug of rank 3** here and at 7da652d4. After a reverted imported image has been noticed, `copy_quarantined` ends within a second, and `copy_missing`
+says that the copy's directory is gone (P87). Nothing wrong is served. Its script is `promises/reverted_import_is_called_missing.py`. The story had first accepted an alert that fired for only a moment,
+as it did in this run. It now looks again after 3 s.
