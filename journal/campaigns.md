@@ -60,7 +60,7 @@ Two rounds at 19f49f1 made 14,504 faults over the four mixes. One cluster report
 It had handed the disk to a standby's replacement, and the checker knew only of handoffs to the standby that `disk show` names. It now allows a handoff to any copy that is listed as a standby (cd9ae83),
 and the saved history passes. The reviewer of that change noted a gap that was there before: once a replaced standby is no longer listed, the checker sets no limit on how long it may serve frozen reads.
 
-### Two reports that are still open
+### Two reports that were traced later
 
 A shorter round at 7ecaf36 made 2,891 faults, and had two reports. Neither has been explained, and the checker has not been changed for them.
 
@@ -77,6 +77,9 @@ A shorter round at 7ecaf36 made 2,891 faults, and had two reports. Neither has b
 
   The first suspect is how a restored record and the copies merge their attachments. If that is the cause, a second guest could write a disk after a restore of the registry.
 - **`AlertMissing`,** in the mix of failovers with seed 3828322128. An async standby's lag was shown as 5.4 s at 30.6 s, and no alert had been seen by 33.3 s.
+
+The first was [a real defect](bug-ownership-5-attachment-number-is-issued-twice.md). The second was probably [a flaw of the checker](bug-ownership-22-alert-check-spans-a-gap.md), or else
+[an alert that was late after a pause of the leader](bug-controller-21-lag-alert-late-under-new-leader.md).
 
 ## Whether the checks find the worst bugs without a script aimed at them
 
