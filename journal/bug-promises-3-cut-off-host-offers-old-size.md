@@ -24,3 +24,8 @@ A hypervisor on vhost-user-blk already waits for the owner before its first requ
 
 While no controller is in reach, opening `follow/` on a host other than the owner's takes one more exchange with the owner. If the owner is out of reach too, the client is refused and must try again.
 Before, it was accepted and its requests waited.
+
+## Attempts to break it
+
+`disk resize` exited 0 if the owner fell silent after it had agreed to the size and before it had grown. An owner that is only cut off then went on offering the old size. The command now exits 3 in that case, and says that the
+disk will grow once the host is back. The test is `a_resize_is_not_confirmed_if_the_owner_falls_silent_before_it_has_grown` in the controller's API tests.

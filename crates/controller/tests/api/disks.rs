@@ -9,6 +9,7 @@ use crate::cluster::{Cluster, assert_refused, name, until};
 
 on_both_registries! {
     a_disk_is_made_grown_and_deleted_and_its_name_is_free_again,
+    a_resize_is_not_confirmed_if_the_owner_falls_silent_before_it_has_grown,
     bad_input_is_refused_and_changes_nothing,
     a_disk_that_its_host_cannot_make_leaves_no_trace,
     a_creation_is_confirmed_only_once_its_host_has_stored_its_epoch,
@@ -29,6 +30,24 @@ fn request(disk: &str, size_bytes: u64, host: &str) -> CreateDisk {
         vm: None,
         from: None,
     }
+}
+
+async fn a_resize_is_not_confirmed_if_the_owner_falls_silent_before_it_has_grown(
+    mut cluster: Cluster,
+) {
+    const GROWN_BYTES: u64 = 4 << 40;
+    let size_bytes = cluster.create("db", "ash").await.size_bytes;
+    cluster.agent("ash").script(move |report| {
+        (report.copies.iter_mut()).for_each(|copy| copy.size_bytes = size_bytes);
+    });
+    let request = cluster.request(reqwest::Method::PUT, "/v1/disks/db/size");
+    let body = serde_json::json!({ "size_bytes": GROWN_BYTES });
+    let answer = tokio::spawn(request.json(&body).send());
+    until(async || (cluster.record("db").await.size_bytes == GROWN_BYTES).then_some(())).await;
+    cluster.agent("ash").stop().await;
+
+    let status = answer.await.unwrap().unwrap().status();
+    assert_eq!(status, reqwest::StatusCode::SERVICE_UNAVAILABLE);
 }
 
 async fn a_disk_is_made_grown_and_deleted_and_its_name_is_free_again(cluster: Cluster) {

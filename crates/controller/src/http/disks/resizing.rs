@@ -64,8 +64,13 @@ async fn resize_disk(
         let host = &record.owner.host;
         let report = cluster.copy_report(&record.owner);
         match report.and_then(|copy| copy.error.as_ref()) {
-            // An owner that comes back grows before it serves.
-            _ if has_grown(cluster, &record.owner) || cluster.is_owner_lost(record) => Some(Ok(())),
+            _ if has_grown(cluster, &record.owner) => Some(Ok(())),
+            // It may only be cut off, and would then go on offering the old size.
+            _ if cluster.is_known_down(host) => Some(Err(ApiError::unavailable(format!(
+                "{disk} will grow once {host} is back"
+            )))),
+            // An owner that does not serve grows before it does.
+            _ if cluster.is_owner_lost(record) => Some(Ok(())),
             Some(error) => Some(Err(ApiError::unavailable(format!(
                 "{disk} will grow once {host} is over this: {error}"
             )))),
