@@ -31,3 +31,18 @@ because two containers on one machine may see different ids. So the old machine'
 A compare-and-swap reads one more entry, in parallel with the others. Reports and hosts' entries gain an optional field, the API the error kind `superseded`, and
 data directories the file `id`. The id is not stored while the cluster has version 8, when only the address is checked. The guests of a replaced machine lose their disks
 when its agent stops. Its files are left as they are.
+
+## Attempts to break it
+
+The first fix had a hole. systemd started the old machine's agent again every second, and that took the name back as soon as its successor had been silent for 5 s. The successor then
+stopped in its turn, so a short partition cost its guests their disks (`lab/defects/controller/replaced_host_takes_its_name_back.py`).
+
+A host's entry now also stores its last 16 former directories. One of those gets the name back only on the registered machine, as when a drive is mounted again or moved there. At the registered address,
+it is turned away once the registered agent has been heard since its own first try. An agent that is superseded exits with 2, which systemd does not restart. The tests are
+`a_machine_that_was_replaced_does_not_get_the_name_back_while_its_successor_is_down` and the two after it. To give a name back on purpose, an operator must now delete the file `id`.
+
+The old machine can still take the name if its agent starts while its successor is down and both have one address, because that looks just like a drive that is mounted again. A restore from
+before the replacement forgets the former directory too, so whichever agent reports first then has the name.
+
+By reading, a restore or a rollback does not otherwise stop the rightful agent: a leader that loads the registry again forgets who was up, and the agent registers again after 5 s. A refused compare-and-swap is only repeated. A host can
+report under no other name than its own.

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use tidewater_api::ClientError;
+use tidewater_api::{ClientError, ProblemKind};
 
 use crate::output::{Output, remark};
 
@@ -36,7 +36,19 @@ pub(crate) fn conclude(outcome: anyhow::Result<()>, output: &Output) -> ExitCode
     ExitCode::from(match error.downcast_ref() {
         Some(ClientError::Unknown(_)) => OUTCOME_UNKNOWN,
         _ if error.is::<tidewater_join::Unanswered>() => OUTCOME_UNKNOWN,
-        _ if error.is::<BadUsage>() => BAD_USAGE,
+        _ if error.is::<BadUsage>() || is_superseded(&error) => BAD_USAGE,
         _ => REFUSED,
     })
+}
+
+/// Whether this is an agent whose name has been given to another. Like any bad usage, that does not get
+/// better if systemd starts it again.
+fn is_superseded(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(tidewater_agent::Error::Refused(ClientError::Refused {
+            kind: ProblemKind::Superseded,
+            ..
+        }))
+    )
 }

@@ -44,6 +44,15 @@ const FINAL_STATS_TIMEOUT: SignedDuration = SignedDuration::from_secs(60);
 /// This many periods of [`HEARING_SECONDS`] are longer than [`UP_SECONDS`].
 const LISTENING_PERIODS_KEPT: usize = 4;
 
+/// One run of an agent that could not register.
+#[derive(Debug)]
+pub(crate) struct RefusedAgent {
+    pub boot: u64,
+    pub incarnation: u64,
+    /// When it was first refused.
+    pub since: Seconds,
+}
+
 /// The leader's soft state.
 ///
 /// [`Fleet::apply_report`] feeds it the hosts' reports, and [`Fleet::follow`] the changes to disk
@@ -79,8 +88,8 @@ pub(crate) struct Fleet {
     pub host_tasks: HashMap<HostName, BTreeMap<u64, PendingHostTask>>,
     /// What each host's libvirt service has last reported.
     pub libvirt: HashMap<HostName, LibvirtStatus>,
-    /// For each host, the boot of the machine whose agent was last refused that name.
-    pub refused_boots: HashMap<HostName, u64>,
+    /// For each host, the agent that was last refused that name.
+    pub refused: HashMap<HostName, RefusedAgent>,
     /// The tasks for those services that requests are waiting for.
     pub libvirt_tasks: HashMap<HostName, BTreeMap<TaskId, Task>>,
     /// The latest disks that were deleted because they could not be created, with the reasons.
@@ -197,7 +206,7 @@ impl Fleet {
             high_water_marks: HashMap::new(),
             host_tasks: HashMap::new(),
             libvirt: HashMap::new(),
-            refused_boots: HashMap::new(),
+            refused: HashMap::new(),
             libvirt_tasks: HashMap::new(),
             creation_failures: VecDeque::new(),
             grants: HashMap::new(),
@@ -285,6 +294,18 @@ impl Fleet {
         let listening = now - self.listening_since;
         let earlier: Seconds = self.listened.iter().map(silence).sum();
         listening >= HEARING_SECONDS && listening + earlier >= UP_SECONDS
+    }
+
+    /// Notes that this run of an agent could not register as `host`.
+    pub(crate) fn note_refusal(&mut self, host: &HostName, boot: u64, incarnation: u64) {
+        if (self.refused.get(host)).is_none_or(|known| known.incarnation != incarnation) {
+            let refused = RefusedAgent {
+                boot,
+                incarnation,
+                since: self.now(),
+            };
+            self.refused.insert(host.clone(), refused);
+        }
     }
 
     /// Whether a report of `host` has arrived in the registry's present generation.

@@ -75,7 +75,7 @@ async fn report(
         let registered = controller.decide(&caller.without_request(), register).await;
         if let (Err(_), Some(agent)) = (&registered, report.agent) {
             let fleet = &mut controller.state.write().fleet;
-            fleet.refused_boots.insert(host.clone(), agent.boot);
+            fleet.note_refusal(&host, agent.boot, report.incarnation);
         }
         registered?;
     }
@@ -157,23 +157,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
     }
     let known = cluster.catalog.hosts.get(host);
     if let Some(old) = known.filter(|old| !is_same_agent(cluster, host, old, report)) {
-        let at = &old.registration.peer_address;
-        // A machine that has just been set up again at its old address waits until it counts as down.
-        let may_be_successor = *at == new.peer_address && report.echo.is_none();
-        if cluster.is_up(host) && !may_be_successor {
-            let refusal = match report.agent {
-                Some(_) => ApiError::superseded,
-                None => ApiError::conflict,
-            };
-            return Err(refusal(format!(
-                "another agent is running as {host}, at {at}. Give this one another --name, or \
-                 stop the other and wait 5 seconds"
-            )));
-        } else if !cluster.is_known_down(host) {
-            return Err(ApiError::unavailable(format!(
-                "the agent at {at} may still be {host}"
-            )));
-        }
+        expect_succession(cluster, host, old, report)?;
     }
     let mut drives = new.drives.clone();
     if let Some(known) = known {
@@ -182,10 +166,12 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
     if drive_list_bytes(&drives).max(drive_list_bytes(&new.drives)) > DRIVE_LIST_BYTES_MAX {
         return Err(ApiError::invalid("a host's list of drives is far too long"));
     }
+    let directory = cluster.catalog.directory_to_store(report);
     let entry = HostEntry {
         drives,
         registration: new.clone(),
-        directory: cluster.catalog.directory_to_store(report),
+        directory,
+        former_directories: known.map_or_else(Vec::new, |it| it.directories_before(directory)),
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
         has_guests: known.is_some_and(|entry| entry.has_guests),
@@ -207,6 +193,46 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         host,
         report,
     ))
+}
+
+/// Refuses `report`, unless its agent may take the name of `host` from the other agent that `entry` has.
+fn expect_succession(
+    cluster: &Cluster,
+    host: &HostName,
+    entry: &HostEntry,
+    report: &Report,
+) -> ApiResult<()> {
+    let (old, new) = (&entry.registration, &report.registration);
+    let at = &old.peer_address;
+    // An agent that has just started at the registered address may have followed the other on one machine,
+    // unless the other has been running since this one was first refused.
+    let is_outlived = cluster.fleet.refused.get(host).is_some_and(|refused| {
+        refused.incarnation == report.incarnation && cluster.has_reported_since(host, refused.since)
+    });
+    let is_rival =
+        cluster.is_up(host) && (*at != new.peer_address || report.echo.is_some() || is_outlived);
+    // A machine that has been replaced must not get the name back whenever its successor is silent. But a
+    // directory may return to the registered machine, as it does when its drive is mounted again.
+    let is_former =
+        (report.agent).is_some_and(|agent| entry.former_directories.contains(&agent.directory));
+    let was_accepted = is_former || (report.agent.is_some() && report.echo.is_some());
+    if (is_former && !is_same_place(old, new)) || (is_rival && was_accepted) {
+        Err(ApiError::superseded(format!(
+            "the name {host} has been given to the agent at {at}. To give it back to this one, stop \
+             the other, and delete the file `id` in this one's --data"
+        )))
+    } else if is_rival {
+        Err(ApiError::conflict(format!(
+            "another agent is running as {host}, at {at}. Give this one another --name, or stop the \
+             other and wait 5 seconds"
+        )))
+    } else if !cluster.is_known_down(host) {
+        Err(ApiError::unavailable(format!(
+            "the agent at {at} may still be {host}"
+        )))
+    } else {
+        Ok(())
+    }
 }
 
 /// About how much room the list takes.

@@ -56,7 +56,7 @@ impl MachineQuery {
         let registered = cluster.host_status(host).and_then(|status| status.agent);
         let is_replaced = self.boot.is_some_and(|boot| {
             boot != 0
-                && cluster.fleet.refused_boots.get(host) == Some(&boot)
+                && (cluster.fleet.refused.get(host)).is_some_and(|agent| agent.boot == boot)
                 && registered.is_some_and(|agent| agent.boot != boot)
         });
         match is_replaced {

@@ -284,9 +284,22 @@ pub(crate) struct HostEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub directory: Option<u64>,
+    /// The ids of the directories that had the name before it, the latest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub former_directories: Vec<u64>,
 }
 
 impl HostEntry {
+    /// What `former_directories` becomes when `directory` is registered.
+    pub(crate) fn directories_before(&self, directory: Option<u64>) -> Vec<u64> {
+        /// A host can make up any number of ids.
+        const KEPT_MAX: usize = 16;
+        let known = self.directory.iter().chain(&self.former_directories);
+        let others = known.copied().filter(|id| Some(*id) != directory);
+        others.take(KEPT_MAX).collect()
+    }
+
     /// Whether a call with this `key` is from the registered agent. An agent of version 8 sends none.
     pub(crate) fn admits(&self, key: Option<&AgentKey>) -> bool {
         key.is_none_or(|key| key.is_of(self.directory, &self.registration))

@@ -9,12 +9,16 @@ use crate::cluster::{Cluster, name, until};
 
 on_both_registries!(
     a_machine_that_was_replaced_at_its_own_address_cannot_claim_a_disk,
+    a_machine_that_was_replaced_does_not_get_the_name_back_while_its_successor_is_down,
+    a_machine_that_was_replaced_at_its_own_address_and_boots_again_is_turned_away,
+    a_directory_gets_the_name_back_on_the_registered_machine,
     the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard,
 );
 
-/// Starts the agent `elm` on the machine with this `number`, and returns once it has registered.
-async fn install(cluster: &mut Cluster, number: u64) -> Client {
+/// Starts an agent `elm` at `address`, with the directory and the boot of this `number`.
+fn start(cluster: &Cluster, number: u64, address: &str) -> Agent {
     let mut agent = Agent::new("elm", "e", cluster.new_client(&cluster.security));
+    agent.registration.peer_address = address.to_owned();
     let key = AgentKey::new(number, &agent.registration);
     agent.client = agent.client.clone().with_key(key);
     agent.script(move |report| {
@@ -24,6 +28,12 @@ async fn install(cluster: &mut Cluster, number: u64) -> Client {
         });
     });
     agent.start();
+    agent
+}
+
+/// Like [`start`] at the usual address, and returns once the agent has registered.
+async fn install(cluster: &mut Cluster, number: u64) -> Client {
+    let agent = start(cluster, number, "elm:7001");
     let client = agent.client.clone();
     cluster.agents.insert("elm", agent);
     until(async || client.orders(&name("elm"), None).await.ok()).await;
@@ -64,6 +74,53 @@ async fn a_machine_that_was_replaced_at_its_own_address_cannot_claim_a_disk(mut 
     );
     assert!(is_refused, "{answer:?}");
     assert_eq!(cluster.record("db").await.epoch, record.epoch);
+}
+
+/// Waits until `agent` is told that it has been superseded, and fails if it gets the name instead.
+async fn expect_superseded(agent: &Agent) {
+    let refusal = until(async || {
+        let state = agent.state.lock();
+        assert_eq!(state.orders.token, 0, "it has been given orders");
+        state.refusal.clone()
+    });
+    let refusal = refusal.await;
+    let ClientError::Refused { kind, .. } = refusal else {
+        panic!("{refusal}");
+    };
+    assert_eq!(kind, ProblemKind::Superseded);
+}
+
+async fn a_machine_that_was_replaced_does_not_get_the_name_back_while_its_successor_is_down(
+    mut cluster: Cluster,
+) {
+    let mut old = start(&cluster, 1, "elsewhere:7001");
+    until(async || old.client.orders(&name("elm"), None).await.ok()).await;
+    old.stop().await;
+    until(async || (!cluster.host("elm").await.up).then_some(())).await;
+    install(&mut cluster, 2).await;
+    cluster.stop_until_down("elm").await;
+
+    expect_superseded(&start(&cluster, 1, "elsewhere:7001")).await;
+}
+
+async fn a_machine_that_was_replaced_at_its_own_address_and_boots_again_is_turned_away(
+    mut cluster: Cluster,
+) {
+    install(&mut cluster, 1).await;
+    cluster.agent("elm").stop().await;
+    install(&mut cluster, 2).await;
+
+    expect_superseded(&start(&cluster, 1, "elm:7001")).await;
+}
+
+/// The machine has booted once without the drive that holds its data directory.
+async fn a_directory_gets_the_name_back_on_the_registered_machine(mut cluster: Cluster) {
+    install(&mut cluster, 1).await;
+    for number in [2, 1] {
+        cluster.agent("elm").stop().await;
+        install(&mut cluster, number).await;
+        assert!(cluster.agents["elm"].state.lock().refusal.is_none());
+    }
 }
 
 async fn the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard(mut cluster: Cluster) {
