@@ -23,3 +23,7 @@ that is active. The registry's revisions would not do, because an entry has only
 ## Cost
 
 After the clock has gone back, the times that are shown for evacuations stay ahead of it until it has caught up.
+
+## Attempts to break it
+
+The code was read and the story run again. No hole was found.

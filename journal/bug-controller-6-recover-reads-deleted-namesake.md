@@ -23,3 +23,7 @@ the defect. It now recovers the same bytes by the name in the alert, and checks 
 ## Cost
 
 None, apart from the longer name.
+
+## Attempts to break it
+
+Both stories of a namesake, live and deleted, were followed through the code, and no hole was found. The changed test recovers the same bytes as before, and also demands two refusals.

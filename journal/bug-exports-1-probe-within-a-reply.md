@@ -22,3 +22,7 @@ The session knows when it is within a reply, and `probe` then says that it has n
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Every path to `queue` and `probe` was read. A piece runs alone, a later piece of a read that fails closes the connection, and bytes that were sent early are always used by a first piece, which has a header. No hole was found.

@@ -27,3 +27,8 @@ Three older tests expected an exact bitmap since a backup that was still open. T
 
 A backup whose `--since` names one that is still open, or that was given up, now marks every block. A disk's record has the new state `GivenUp`, which `backup list` shows as `given_up`. Its field
 `reuses_name` is still read, but is no longer used.
+
+## Attempts to break it
+
+A repeated `backup end`, two at once, a lost answer, an abandoned backup and a restored record were followed through the code. Each ends with the right base or with every block marked. A failed backup that an earlier
+build has stored as ended cannot be told from a good one. The three older tests keep their exact bitmaps, and still have two exports open at once.

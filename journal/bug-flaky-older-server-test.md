@@ -22,3 +22,7 @@ The test itself.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The new test was read a second time. It leaves the same flags in the ring and expects the same error, and no server runs while it writes them.

@@ -22,3 +22,7 @@ label, so that a failover or a restart of the first VM leaves it alone too.
 ## Cost
 
 A disk that gets a new label leaves its former VM's common points, as it does after `disk set --vm`.
+
+## Attempts to break it
+
+By reading, a disk that is plugged into another VM with `--live` alone keeps its label, so a failover of the labelled VM would still fence it. That has not been reproduced.

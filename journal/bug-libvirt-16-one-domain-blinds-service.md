@@ -22,3 +22,7 @@ that was last read, or as unread. The controller concludes nothing about the dis
 ## Cost
 
 Listing the domains takes two calls of `virsh` in place of one.
+
+## Attempts to break it
+
+The code was read again, and no hole was found.

@@ -28,3 +28,7 @@ as that VM. XML that was copied for another VM may keep the UUID, with other dis
 
 Entries, reports, orders and the hook's request gain optional fields. An entry without them gets them from its host's next report, and until then any
 domain that has one of the VM's disks is the VM. Each task begins with up to two more calls of `virsh`.
+
+## Attempts to break it
+
+By reading, a domain still counts as the VM if it has the VM's name and UUID and none of Tidewater's disks. Nothing else was found.

@@ -22,3 +22,7 @@ runs already neither claims the entry nor labels its disks. The first label from
 ## Cost
 
 The second of two domains with one name does not start until it is renamed.
+
+## Attempts to break it
+
+The code was read again, and no hole was found.

@@ -23,3 +23,7 @@ and wherever a copy needs its disk's name it takes that from the record.
 ## Cost
 
 The look-up of a record gains the optional parameter `id`. A controller of version 8 ignores it, and the agent then takes another disk's record for "not found".
+
+## Attempts to break it
+
+The look-ups that remain by name were read, and take their names from a client or a peer. All four stories pass. No hole was found.

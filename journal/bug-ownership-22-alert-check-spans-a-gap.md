@@ -28,3 +28,8 @@ late alerts that both checks report.
 ## Cost
 
 None in the product.
+
+## Attempts to break it
+
+The new check and watcher were read a second time. Every history that the new check reports, the old one reported too. It excuses only views that do not prove a high lag, and the watcher's close views
+prove one whenever the lag stays above about 5.2 s. A lag that drops and becomes unknown again within one second could still be reported wrongly.

@@ -23,3 +23,8 @@ forwarded proof and a certificate that is to be revoked. A `--tls` directory wit
 ## Cost
 
 An operator's own authority may be at most four intermediates deep. Six were possible before.
+
+## Attempts to break it
+
+Every place that builds a TLS configuration was read. The join service asks for no client certificate, so a stranger can send it no chain. The command `join` does search its server's chain without
+this bound, which can only delay that one command.

@@ -24,3 +24,8 @@ that an operator's proof ended with its certificate, and has gone, because such 
 ## Cost
 
 An operator's certificate opens `follow/` only on a host that has a part in the disk. Elsewhere it is refused with a message that names the ways in.
+
+## Attempts to break it
+
+An agent of version 8 still forwards an operator's proof. The owner ignores that, and serves the host if it has a part in the disk. The changed tests were read a second time: each now demands a refusal where it
+demanded the hole, and the test that has gone checked the expiry of a proof that is now never accepted.

@@ -22,3 +22,7 @@ revocation back from a host, because any host could then revoke anyone. So the c
 ## Cost
 
 A report has the new field `lost_revocation`, and there is a new kind of alert. Restoring the registry no longer undoes a mistaken revocation, so its holder needs a new certificate.
+
+## Attempts to break it
+
+A revocation only ever grows in the registry, and orders carry all of them, so a registry that has lost nothing raises no alert. The controllers' own API remains open to the certificate until it is revoked again.

@@ -22,3 +22,7 @@ that no host can have another one's service take it for an id.
 ## Cost
 
 A command outside a task or a survey needs one more call of `virsh`.
+
+## Attempts to break it
+
+The code was read again, and no hole was found.
