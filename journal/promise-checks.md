@@ -80,3 +80,29 @@ Every report was a known defect whose fix had not landed yet: promises 11 (P35),
 A new story, played alone, found a **new bug of rank 3** here and at 7da652d4. After a reverted imported image has been noticed, `copy_quarantined` ends within a second, and `copy_missing`
 says that the copy's directory is gone (P87). Nothing wrong is served. Its script is `promises/reverted_import_is_called_missing.py`. The story had first accepted an alert that fired for only a moment,
 as it did in this run. It now looks again after 3 s.
+
+## db6ba00f, on 2027-01-05 at 17:53
+
+The parts were storm, trials, strict, drills, with the seed 9 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** P35 (in trial-operations), P60 (in trial-guests), P78 (in storm-9), P81 (in trial-copies), P87 (in trial-storage), P95 (in trial-security), P119 (in trial-upgrades), P120 (in trial-security).
+- **Not checked:** P31, P89, P90, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (183424), P2 (136359), P3 (183559), P4 (83176), P5 (136433), P6 (136359), P7 (6), P8 (1), P9 (3), P10 (2591), P11 (13324), P12 (53420), P13 (1847), P14 (15034), P15 (107), P16 (82945), P17 (82972), P18 (48), P19 (274), P20 (49), P21 (4), P22 (775), P23 (15), P24 (1), P25 (38), P26 (300745), P27 (299744), P28 (19), P29 (15), P30 (14), P32 (4), P33 (10980), P34 (3), P36 (734), P37 (138), P38 (11126), P39 (703), P40 (146), P41 (1), P42 (74), P43 (4), P44 (299744), P45 (27), P46 (5), P47 (9), P48 (11), P49 (5), P50 (1), P51 (1), P52 (1), P53 (2230), P54 (13), P55 (1), P56 (228), P57 (3), P58 (77), P59 (5), P61 (131), P62 (405), P63 (49), P64 (40), P65 (41), P66 (3), P67 (11090), P68 (52), P69 (2), P70 (121), P71 (73), P72 (34), P73 (2), P74 (45), P75 (15), P76 (1), P77 (1), P79 (14), P80 (1), P82 (124), P83 (13443), P84 (785), P85 (626), P86 (1163), P88 (2), P91 (18), P92 (14), P93 (297), P94 (4), P96 (4), P97 (7), P98 (41), P99 (5), P100 (1), P101 (2), P102 (7), P103 (3), P104 (50), P105 (1), P106 (1), P107 (1), P108 (1), P109 (5), P110 (1), P111 (1), P112 (1), P113 (1), P114 (8), P115 (3), P116 (2), P117 (3), P118 (2), P121 (1).
+
+| report | what it was |
+| --- | --- |
+| P35, P81, P95, P119, P120 | The known defects promises 11, controller 12, security 11, upgrades 3 and security 15. |
+| P87 | The new bug above. |
+| P60 | **What is left of promises 9,** of rank 3. Given just after the owner's power cut, `disk attach` believes the owner's last report, and prints an export that never works. Its script is `promises/attach_just_after_power_cut_prints_dead_export.py`. |
+| P78 | A flaw in the check. The storm tried only once to detach a host whose guest it had fenced. That is refused just after the host's agent has restarted, and a restore undoes it, so `attachment_left_behind` was right. The storm now keeps detaching such hosts while it is calm, and the alert still counts against it. |
+
+## b73e243d, on 2027-01-05 at 18:03
+
+The parts were storm, trials, strict, drills, with the seed 9 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** P19 (in storm-10), P35 (in trial-operations), P60 (in trial-guests), P81 (in trial-copies), P87 (in trial-storage), P119 (in trial-upgrades), P120 (in trial-security).
+- **Not checked:** P31, P89, P90, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (174838), P2 (132042), P3 (174860), P4 (79078), P5 (132107), P6 (132042), P7 (4), P8 (1), P9 (3), P10 (2336), P11 (10137), P12 (53081), P13 (1483), P14 (13209), P15 (86), P16 (78968), P17 (78989), P18 (40), P20 (41), P21 (4), P22 (653), P23 (14), P24 (1), P25 (44), P26 (278940), P27 (277521), P28 (14), P29 (14), P30 (14), P32 (4), P33 (9522), P34 (3), P36 (690), P37 (118), P38 (9858), P39 (662), P40 (325), P41 (1), P42 (70), P43 (4), P44 (277521), P45 (22), P46 (4), P47 (7), P48 (6), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1981), P54 (13), P55 (1), P56 (183), P57 (3), P58 (63), P59 (5), P61 (118), P62 (342), P63 (38), P64 (29), P65 (18), P66 (3), P67 (9626), P68 (38), P69 (2), P70 (145), P71 (91), P72 (43), P73 (2), P74 (20), P75 (15), P76 (1), P77 (1), P78 (182), P79 (14), P80 (1), P82 (118), P83 (11273), P84 (646), P85 (533), P86 (1057), P88 (2), P91 (18), P92 (14), P93 (297), P94 (4), P95 (4), P96 (4), P97 (7), P98 (41), P99 (5), P100 (1), P101 (2), P102 (7), P103 (3), P104 (53), P105 (1), P106 (1), P107 (1), P108 (1), P109 (5), P110 (1), P111 (1), P112 (1), P113 (1), P114 (6), P115 (3), P116 (2), P117 (3), P118 (2), P121 (1).
+
+The machine was heavily overloaded by other work. P60 and P87 are the two new reports above. The others are known defects that were still open: promises 13 (P19, after a restore),
+promises 11 (P35), controller 12 (P81), upgrades 3 (P119) and security 15 (P120). No report was put down to a fix.
