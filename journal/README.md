@@ -144,6 +144,7 @@ apart from those that were found and fixed in one go, which are named `bug-new-*
 | [hypervisors](hypervisors.md) | what to take from production systems |
 | [names](names.md) | the code uses the field's ordinary words; a table of the old ones |
 | [campaigns](campaigns.md) | every long torture run and what it reported; which checks catch which mutants; the handoff's pause |
+| [promise-checks](promise-checks.md) | each run of the check of every promise, with its commit and its results |
 | [outside-check](outside-check.md) | a check from the documents alone, in drills that aim their faults; what the mutants showed it to miss |
 | [first-outside-check](first-outside-check.md) | the earlier check from outside, and its twelve findings |
 | [earlier-performance](earlier-performance.md) | the benchmarks of earlier versions |
