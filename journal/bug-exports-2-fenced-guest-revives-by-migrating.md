@@ -33,3 +33,10 @@ the disk was detached and attached again now gets errors.
 
 The mark has only 8,191 codes of each kind. A wrong guest is always noticed if its attachment and its session's epoch are each less than 90 from the right ones, and otherwise passes with a chance of 1 in 8,191 for each
 attachment in the lineage. A registry that is restored has the lineage of its backup.
+
+## Attempts to break it
+
+A failover that fenced the writer could leave an abandoned migration's attachment alone. A new guest that booted on it without `--force` did not move the lineage, so the fenced guest could still migrate past it.
+Such a fence now moves the lineage as `--force` does. `a_guest_may_come_only_from_attachments_that_no_other_guest_has_followed` has that case, and fails without the change.
+
+A guest that was paused before its disk had a lineage has no mark, and is not told from the disk's present guest until it has run again.

@@ -407,7 +407,7 @@ fn a_guest_may_come_only_from_attachments_that_no_other_guest_has_followed() {
     assert_eq!(first(&[detach(), migrate("birch")]), 2);
     // A paused VM passes through birch without running there.
     assert!(first(&[migrate("birch"), detach(), migrate("cedar")]) <= 1);
-    for taken in [take_over(2), force("birch")] {
+    for taken in [take_over(2), force("birch"), Change::Fence(host("ash"))] {
         let history = [migrate("birch"), taken, migrate("cedar")];
         assert!(first(&history[..2]) <= 1);
         assert_eq!(first(&history), 2);

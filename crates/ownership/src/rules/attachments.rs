@@ -35,6 +35,19 @@ impl DiskRecord {
         self.attached.retain(|attached| attached != host);
     }
 
+    /// Fences the guest on `host`. If that was the writer, the next guest to boot may get an attachment that
+    /// a migration has left behind, and the fenced one must not follow it.
+    pub(super) fn fence(&mut self, host: &HostName) {
+        let writer = self.attachments.writer();
+        self.attachments.detach(host);
+        if let Some(lineage) = &mut self.lineage
+            && let Some(next) = self.attachments.writer()
+            && Some(next) != writer
+        {
+            lineage.heir = next;
+        }
+    }
+
     pub(super) fn advance_newcomer(
         &mut self,
         copy: CopyId,

@@ -166,7 +166,7 @@ impl DiskRecord {
             Change::KeepLineage => self.lineage = self.lineage.or(Some(Default::default())),
             Change::FenceAttachment(number) => self.attachments.fence(*number),
             Change::Detach(host) => self.detach(host),
-            Change::Fence(host) => self.attachments.detach(host),
+            Change::Fence(host) => self.fence(host),
             Change::Newcomer {
                 copy,
                 attachment,
