@@ -15,10 +15,10 @@ not enough. On NBD the owner does not know that the old guest runs, so it would 
 ## Fix
 
 An owner cannot tell the old guest's writes after the switch from those before it. Only the source's hypervisor knows whether it has resumed. So `decide/machines/arrival.rs` lets the new guest become
-the writer only while libvirt is still migrating and its service reports, or once the source is known to have ended its guest.
+the writer only if the source has just shown that it has not resumed, or once the source is known to have ended its guest.
 
 - The registry holds the owner's request for a takeover at any other time.
-- The verdict waits for a silent source, unless its agent reports that no hypervisor has the disks open. If the source of a failed migration is found shut off, the VM boots anew there.
+- The verdict waits for a silent source. If the source of a failed migration is found shut off, the VM boots anew there.
 - Any other change that ends the source's attachment, such as a failover's, fences the new guest too. `--force` and `vm restart` for the destination are refused until its domain has gone.
 
 ## Test
@@ -30,7 +30,23 @@ the writer only while libvirt is still migrating and its service reports, or onc
 
 A VM whose source dies in the last step, before the new guest has written, is rebooted, where it used to carry on. After a plain `virsh migrate`, a first write can wait for the verdict. No format changes.
 
-## What remains
+## Attempts to break it
 
-On NBD, the old guest can resume and write, and the new one take the disk, before the registry has heard that the migration failed. That takes about a second, or as long as no controller leads. A source
-whose domain is paused or has gone is believed not to have run since the switch.
+The first fix had three holes. Each was reproduced, and has a test in `machines/arrivals.rs` that fails without its mend.
+
+| hole | mend | test |
+| --- | --- | --- |
+| On NBD, the old guest resumed and wrote, and the new one took the disk, before the registry had heard that the migration failed. | Until libvirt has confirmed the migration, every disk's owner must first enforce that the new guest has read. The source then surveys its domains, and must not find the old guest running. | `a_guest_whose_source_has_resumed_unnoticed_never_writes` |
+| A source that had resumed and written, and was then paused, passed for one that was still at the switch. | The service says whether it was a migration that paused the domain. If not, the source is kept. | `a_source_that_was_paused_after_it_had_resumed_is_kept` |
+| The source's service was silent, and its guest had resumed, written and ended. The agent's report that no guest was left passed for a success. | The verdict waits for the service. | `a_silent_source_whose_guest_has_ended_is_not_taken_for_a_migration_that_succeeded` |
+
+The first mend also covers an owner that is cut off before it hears of the takeover, which was found by reading. Its old guest's next write now waits for the registry.
+
+Two tests let the new guest write while the stand-in for `virsh` showed the source as running, which is the first hole. They now stop the source for that write, as libvirt does, and check what they did before:
+`if_the_last_reply_is_lost_the_machine_that_has_the_disks_is_kept` and `a_migrated_guest_takes_all_its_disks_with_its_first_write`.
+
+A first write that comes before libvirt's confirmation now waits for the leader, a report of each owner, and a survey at the source. If the source's service has died, it waits until that is back, or until an
+operator detaches the source. No format changes.
+
+One case stays. The old guest resumes and writes, and its domain is then destroyed and undefined before its host has been asked. After a plain `virsh migrate`, whose result Tidewater never learns, destroying it is enough.
+That is exactly what a migration that succeeds leaves behind, and no owner knows the instant of the switch, so no survivor can tell the two apart.

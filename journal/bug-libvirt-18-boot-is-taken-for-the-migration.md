@@ -22,3 +22,7 @@ It counts only after the call `migrate` of that migration. Any other is refused.
 ## Cost
 
 A domain that has moved while it was shut off can be started only after the verdict, for which the hook waits.
+
+## Attempts to break it
+
+The hook's calls were read again for a boot before, during and after the announcement of a migration. Nothing was found. A boot that is let in as a newcomer now also needs the source's word that its guest has stopped.

@@ -26,3 +26,8 @@ This covers the migrations that libvirt's hook announces. A VM that is only a la
 
 The first write of a migrated VM waits for the controller's catalog to be current. If the VM's disks have several owners, and libvirt has yet to confirm the migration, it also waits for the leader and for
 a report of each. No format changes.
+
+## Attempts to break it
+
+By reading, an owner that heard of the takeover of one disk, and was cut off before it heard of the others, went on serving the old guest on those. Now
+[every owner must first enforce that the new guest has read](bug-libvirt-1-resumed-source-and-new-guest-both-write.md#attempts-to-break-it), and not only those on other hosts.

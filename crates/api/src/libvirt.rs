@@ -14,6 +14,10 @@ use crate::agent::RegistryMark;
 /// Identifies one task. It is random, so that a result is never taken for that of another task.
 pub type TaskId = u64;
 
+/// The output of [`Task::AwaitIdle`] for a domain that is not stopped where a migration has left it. Its
+/// guest may have run since.
+pub const PAST_THE_SWITCH: &str = "past the switch";
+
 /// What libvirt has on one host, and what the service has done.
 ///
 /// The service lists the domains after it has noted `surveyed_after` and `tasks`. So `domains` shows

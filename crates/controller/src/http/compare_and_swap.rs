@@ -12,6 +12,7 @@ use serde::Deserialize;
 use tidewater_api::agent::{
     AgentKey, CLAIMS_MAX, CasRequest, CasResponse, Grant, LocatedRecord, RegistryMark,
 };
+use tidewater_api::libvirt::Task;
 use tidewater_api::wire::AGENT_HEADER;
 use tidewater_ownership::{Change, DiskId, DiskName, DiskRecord, HostName, NewcomerStep, Refusal};
 use tidewater_registry::Revision;
@@ -29,6 +30,9 @@ use crate::store::{Generation, HostEntry, NameEntry, RegistryUpdate, Tombstone, 
 /// How long a claim waits for a permit. It is less than the second after which an agent asks
 /// another controller too, which would double the work.
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(600);
+
+/// How long a takeover waits for the source's survey. The agent then asks again, before its own wait ends.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -193,7 +197,16 @@ async fn decide(
         && record.vm.is_some()
     {
         controller.reach(head.max(record.version)).await?;
-        match controller.read_briefly(|cluster| take_over(cluster, &record, *attachment))? {
+        let judge = |is_surveyed| {
+            controller.read_briefly(|cluster| take_over(cluster, &record, *attachment, is_surveyed))
+        };
+        let mut takeover = judge(false)?;
+        if let Takeover::AfterSurvey(source) = &takeover {
+            let survey = timeout(SURVEY_TIMEOUT, controller.ask_libvirt(source, Task::Survey));
+            takeover = judge(matches!(survey.await, Ok(Ok(_))))?;
+        }
+        match takeover {
+            Takeover::AfterSurvey(_) => return Ok(Decision::Lost(record)),
             Takeover::Now(allowed, update) => (*step, companion) = (allowed, Some(update)),
             Takeover::Later(update) => {
                 updates.extend(update);

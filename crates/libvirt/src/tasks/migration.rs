@@ -8,7 +8,7 @@ use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
-use tidewater_api::libvirt::DomainState;
+use tidewater_api::libvirt::{DomainState, PAST_THE_SWITCH};
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -145,6 +145,14 @@ pub(super) async fn await_idle(virsh: &Virsh, vm: &str) -> Outcome<()> {
         sleep(POLL_INTERVAL).await;
     }
     Ok(())
+}
+
+/// Returns [`PAST_THE_SWITCH`], unless libvirt says that a migration has paused `vm`.
+pub(super) async fn judge_pause(virsh: &Virsh, vm: &str) -> String {
+    match virsh.on(vm, "domstate", &["--reason"]).await {
+        Ok(state) if state.contains("(migrating)") || state.contains("(post-copy") => String::new(),
+        _ => PAST_THE_SWITCH.to_owned(),
+    }
 }
 
 async fn is_busy(virsh: &Virsh, vm: &str) -> Outcome<bool> {

@@ -133,8 +133,8 @@ impl Run {
                 bytes_per_second,
             } => migration::migrate(self, vm, to, address, *bytes_per_second).await,
             Task::AwaitIdle { vm } => {
-                self.unless_cancelled(migration::await_idle(virsh, vm))
-                    .await
+                (self.unless_cancelled(migration::await_idle(virsh, vm))).await?;
+                Ok(migration::judge_pause(virsh, vm).await)
             }
             Task::Receive { vm, autostart } => {
                 (self.unless_cancelled(migration::receive(virsh, vm, *autostart))).await

@@ -10,6 +10,7 @@
 //! | `saved`, `snapshot` | the domain has saved its memory, or has a snapshot |
 //! | `connecting` | a migration has yet to reach its destination, and cannot be aborted |
 //! | `stopped` | a migration has left the guest paused |
+//! | `suspended` | an operator has paused the guest |
 //! | `incoming`, `outgoing` | a migration is under way |
 //!
 //! A test steers the migrations from a host with files in the host's directory. While `stall` exists they do
@@ -266,7 +267,7 @@ impl Domain {
 
     fn state(&self) -> &str {
         match (
-            self.has("incoming") || self.has("stopped"),
+            self.has("incoming") || self.has("stopped") || self.has("suspended"),
             self.has("live"),
         ) {
             (true, true) => "paused",

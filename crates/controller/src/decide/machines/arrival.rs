@@ -6,14 +6,15 @@
 //! the owners' own:
 //!
 //! 1. The destination's guest takes all the disks in one transaction, or none.
-//! 2. It takes them only while libvirt is still migrating, or once the source is known to have ended its
-//!    guest. No detach or fence of the source makes it the writer at any other time.
+//! 2. It takes them only once the source is known to have ended its guest, or has just shown that it has
+//!    not resumed it. No detach or fence of the source makes it the writer at any other time.
 
+use tidewater_api::libvirt::DomainState;
 use tidewater_ownership::{
     AttachMode, AttachmentNumber, Change, DiskRecord, HostName, NewcomerStage, NewcomerStep,
 };
 
-use super::migration::{fence, has_no_guest, verdict};
+use super::migration::{fence, has_no_guest, stage_result, verdict};
 use super::verdict::{Fence, Verdict};
 use crate::changes::apply_to_record;
 use crate::cluster::Cluster;
@@ -26,6 +27,8 @@ pub(crate) enum Takeover {
     Now(NewcomerStep, RegistryUpdate),
     /// The owner is to ask again. The update prepares the VM's other disks.
     Later(Option<RegistryUpdate>),
+    /// The libvirt service on this host must survey its domains, and the request be decided again.
+    AfterSurvey(HostName),
 }
 
 /// The migration whose destination's hook has attached the disk, with the entry of its VM.
@@ -45,11 +48,12 @@ fn newcomer_on(record: &DiskRecord, host: &HostName) -> Option<AttachmentNumber>
 }
 
 /// Decides the first write of the newcomer `number`, which the owner of `record` would allow. The catalog
-/// must be as new as the record.
+/// must be as new as the record. `is_surveyed` says that the survey has been made which the last call asked for.
 pub(crate) fn take_over(
     cluster: &Cluster,
-    record: &DiskRecord,
+    record: &Versioned<DiskRecord>,
     number: AttachmentNumber,
+    is_surveyed: bool,
 ) -> ApiResult<Takeover> {
     let arriving = migration_of(cluster, record)
         .filter(|(.., migration)| newcomer_on(record, &migration.to) == Some(number));
@@ -57,14 +61,9 @@ pub(crate) fn take_over(
         return Ok(Takeover::Now(NewcomerStep::TakeOver, cluster.new_update()));
     };
     let unchanged = cluster.new_update().expect(vm.as_str(), Some(entry));
-    let is_migrating = matches!(migration.stage, Stage::Sending | Stage::Watching)
-        && !(cluster.leading && cluster.is_libvirt_down(&entry.host));
-    match fence(cluster, &entry.host, migration) {
-        Fence::Lost => return Ok(Takeover::Now(NewcomerStep::MarkSecondBoot, unchanged)),
-        Fence::Open if !is_migrating && !migration.is_confirmed() => {
-            return Ok(Takeover::Later(None));
-        }
-        Fence::Open | Fence::Won => {}
+    let fence = fence(cluster, &entry.host, migration);
+    if fence == Fence::Lost {
+        return Ok(Takeover::Now(NewcomerStep::MarkSecondBoot, unchanged));
     }
 
     let others = (cluster.catalog.records(&migration.disks))
@@ -85,25 +84,37 @@ pub(crate) fn take_over(
             applied.map(|it| it.0).map_err(ApiError::unavailable)
         })
     };
-    // An owner on another host may be cut off, and would then go on serving the source's guest. So it must
-    // first enforce that the newcomer has read, after which that guest's next write needs the registry.
-    let mut remote = others.clone();
-    remote.retain(|(other, _)| other.owner.host != record.owner.host && !migration.is_confirmed());
-    let mut unread = remote.clone();
-    unread.retain(|(other, number)| {
-        (other.attachments.get(*number)).is_some_and(|it| it.stage == NewcomerStage::Unread)
-    });
-    if !unread.is_empty() {
-        let marked = step_each(&unread, NewcomerStep::MarkReading, unchanged)?;
-        Ok(Takeover::Later(Some(marked)))
-    } else if !remote.is_empty() && !cluster.leading {
-        Err(ApiError::unavailable("only the leader hears the owners"))
-    } else if !(remote.iter()).all(|(other, _)| cluster.are_fences_enforced(other)) {
-        Ok(Takeover::Later(None))
-    } else {
-        let taken = step_each(&others, NewcomerStep::TakeOver, unchanged)?;
-        Ok(Takeover::Now(NewcomerStep::TakeOver, taken))
+    if !migration.is_confirmed() {
+        // An owner may be cut off before it hears of the takeover, and would then serve a source that resumes.
+        // So each must first enforce that the newcomer has read. The old guest's next write then needs the
+        // registry, and only its earlier ones are left to be ruled out.
+        let all = Vec::from_iter(others.iter().copied().chain([(record, number)]));
+        let mut unread = all.clone();
+        unread.retain(|(disk, number)| {
+            (disk.attachments.get(*number)).is_some_and(|it| it.stage == NewcomerStage::Unread)
+        });
+        if !unread.is_empty() {
+            let marked = step_each(&unread, NewcomerStep::MarkReading, unchanged)?;
+            return Ok(Takeover::Later(Some(marked)));
+        } else if !cluster.leading {
+            return Err(ApiError::unavailable("only the leader hears the hosts"));
+        } else if !(all.iter()).all(|(disk, _)| cluster.are_fences_enforced(disk)) {
+            return Ok(Takeover::Later(None));
+        }
+        let source = &entry.host;
+        let is_migrating = matches!(migration.stage, Stage::Sending | Stage::Watching)
+            && stage_result(cluster, source, migration, migration.stage).is_none();
+        let has_resumed = cluster.domain_state(source, vm) == Some(DomainState::Running);
+        match fence {
+            Fence::Open if is_migrating && !is_surveyed => {
+                return Ok(Takeover::AfterSurvey(source.clone()));
+            }
+            Fence::Open if !is_migrating || has_resumed => return Ok(Takeover::Later(None)),
+            _ => {}
+        }
     }
+    let taken = step_each(&others, NewcomerStep::TakeOver, unchanged)?;
+    Ok(Takeover::Now(NewcomerStep::TakeOver, taken))
 }
 
 /// Checks a controller's `changes`, which turn `record` into `after`. If they would make a guest the writer

@@ -4,6 +4,7 @@
 //! falls silent. The stage is in the registry, so any leader can take the next step.
 
 use jiff::{SignedDuration, Timestamp};
+use tidewater_api::libvirt::PAST_THE_SWITCH;
 use tidewater_ownership::{HostName, NewcomerStage};
 
 use super::verdict::{Evidence, Fence, Seen, Verdict};
@@ -125,7 +126,7 @@ fn is_disconnected(cluster: &Cluster, vm: &str, entry: &VmEntry, migration: &Mig
 
 /// The result of the task that `host` has in `stage`, or `None` while it is awaited. A host that has fallen
 /// silent counts as having failed.
-fn stage_result(
+pub(super) fn stage_result(
     cluster: &Cluster,
     host: &HostName,
     migration: &Migration,
@@ -169,14 +170,19 @@ fn evidence(
         let status = cluster.libvirt(host).filter(|_| result.is_ok());
         Some(status.map_or(Seen::Unknown, |_| cluster.domain_state(host, vm).into()))
     };
+    let said = (cluster.libvirt(from)).and_then(|it| it.outcome(migration.task(Stage::Confirming)));
+    let source = match (seen(from, Stage::Confirming)?, said) {
+        // It may have been resumed, and have written, before something else paused it.
+        (Seen::Paused, Some(Ok(said))) if said == PAST_THE_SWITCH => Seen::Running,
+        (source, _) => source,
+    };
     Some(Evidence {
-        source: seen(from, Stage::Confirming)?,
+        source,
         destination: seen(to, Stage::Receiving)?,
         fence: fence(cluster, from, migration),
         is_confirmed: migration.is_confirmed(),
         is_overdue: clock::age(migration.started_at) > ARRIVAL_TIMEOUT,
         has_failed: matches!(migration.result, Some(Err(_))),
-        is_source_vacant: has_no_guest(cluster, from, migration),
     })
 }
 

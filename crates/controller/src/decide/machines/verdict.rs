@@ -42,8 +42,6 @@ pub(super) struct Evidence {
     /// Whether libvirt has reported a failure, or the source has fallen silent. The source may then have
     /// resumed its guest.
     pub has_failed: bool,
-    /// Whether the source's agent reports that no hypervisor there has the disks open.
-    pub is_source_vacant: bool,
 }
 
 /// Which host keeps the machine. The other is detached from the disks.
@@ -101,10 +99,7 @@ impl Evidence {
             // The destination's guest has not written. The source's may have, unless it is still paused.
             (Running, _, Fence::Open) | (Paused, Paused, Fence::Open) => Some(Stayed),
             (Paused, Running, Fence::Open) => Some(Arrived),
-            (Unknown, Running, Fence::Open) => {
-                arrived_if(self.is_confirmed || self.is_source_vacant)
-            }
-            (Unknown, Paused, Fence::Open) | (_, Unknown, Fence::Open) => {
+            (Unknown, Running | Paused, Fence::Open) | (_, Unknown, Fence::Open) => {
                 arrived_if(self.is_confirmed)
             }
         }
@@ -118,14 +113,13 @@ mod tests {
 
     fn every_case() -> impl Iterator<Item = Evidence> {
         const SEEN: [Seen; 5] = [Running, Paused, ShutOff, Absent, Unknown];
-        (0..5 * 5 * 3 * 16).map(|case| Evidence {
+        (0..5 * 5 * 3 * 8).map(|case| Evidence {
             source: SEEN[case % 5],
             destination: SEEN[case / 5 % 5],
             fence: [Fence::Won, Fence::Lost, Fence::Open][case / 25 % 3],
             is_confirmed: case / 75 % 2 == 1,
             is_overdue: case / 150 % 2 == 1,
-            has_failed: case / 300 % 2 == 1,
-            is_source_vacant: case / 600 == 1,
+            has_failed: case / 300 == 1,
         })
     }
 
@@ -133,8 +127,7 @@ mod tests {
     fn a_guest_is_not_given_disks_that_its_source_may_have_written_since_the_switch() {
         let cases = every_case().filter(|it| matches!(it.destination, Running | Paused));
         for case in cases.filter(|it| it.fence == Fence::Open && !it.is_confirmed) {
-            let may_have_resumed = case.source == Running
-                || (case.source == Unknown && !case.is_source_vacant)
+            let may_have_resumed = matches!(case.source, Running | Unknown)
                 || (case.source == ShutOff && case.has_failed);
             let has_arrived = case.verdict() == Some(Verdict::Arrived);
             assert!(!(may_have_resumed && has_arrived), "{case:?}");

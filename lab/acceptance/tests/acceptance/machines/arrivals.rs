@@ -1,5 +1,7 @@
 //! Migrations after which two guests of one VM exist, of which only one may write.
 
+use std::thread::JoinHandle;
+
 use anyhow::{Result, ensure};
 use tidewater_acceptance::Connection;
 use tidewater_rig::{Cluster, TIMEOUT, wait_until};
@@ -29,6 +31,14 @@ fn resume_a_silent_source(cluster: &Cluster, libvirt: &Libvirt) -> Result<Vec<Co
     Ok(old)
 }
 
+/// Waits until `write` has ended, or the owner on ash has asked for its takeover often enough to have got it.
+fn await_refusals(cluster: &Cluster, write: &JoinHandle<Result<()>>) -> Result<()> {
+    wait_until("the owner to have asked often", TIMEOUT, || {
+        let log = std::fs::read_to_string(cluster.sandbox().log_path("ash"))?;
+        Ok(write.is_finished() || log.matches("step: TakeOver").count() >= 9)
+    })
+}
+
 #[test]
 fn a_guest_whose_silent_source_has_resumed_never_writes() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
@@ -49,6 +59,60 @@ fn a_guest_whose_silent_source_has_resumed_never_writes() -> Result<()> {
         libvirt.await_only_on("web", "ash", "running")?;
         drop(old);
         libvirt.write("web", "ash", 3)
+    })
+}
+
+#[test]
+fn a_guest_whose_source_has_resumed_unnoticed_never_writes() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        // For as long as the migration stalls, the registry hears of no failure.
+        let old = begin_migration(cluster, libvirt)?;
+        old[0].write(8192, &[2; 512])?;
+        let new = libvirt.connect("web", "birch")?;
+        let outdated = std::thread::spawn(move || new[0].write(8192, &[9; 512]));
+        await_refusals(cluster, &outdated)?;
+        let moving = cluster.operate("vm show web")?["moving"].clone();
+        cluster.operate(&format!("evacuation cancel {}", text(&moving)))?;
+        ensure!(outdated.join().is_ok_and(|outcome| outcome.is_err()));
+        libvirt.await_only_on("web", "ash", "running")?;
+        drop(old);
+        libvirt.write("web", "ash", 3)
+    })
+}
+
+#[test]
+fn a_source_that_was_paused_after_it_had_resumed_is_kept() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.set("ash", "lose-reply", true)?;
+        libvirt.set("ash", "stall", true)?;
+        std::thread::scope(|scope| {
+            let migration = scope.spawn(|| libvirt.migrate("web", "ash", "birch"));
+            let paused = (libvirt.await_incoming("web"))
+                .and_then(|_| libvirt.write("web", "ash", 2))
+                .and_then(|()| libvirt.set("ash", "web/suspended", true));
+            libvirt.set("ash", "stall", false)?;
+            ensure!(migration.join().is_ok_and(|outcome| outcome.is_err()));
+            paused
+        })?;
+        libvirt.await_only_on("web", "ash", "paused")
+    })
+}
+
+#[test]
+fn a_silent_source_whose_guest_has_ended_is_not_taken_for_a_migration_that_succeeded() -> Result<()>
+{
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        drop(resume_a_silent_source(cluster, libvirt)?);
+        libvirt.virsh("ash", "destroy --domain web")?;
+        let new = libvirt.connect("web", "birch")?;
+        let outdated = std::thread::spawn(move || new[0].write(8192, &[9; 512]));
+        await_refusals(cluster, &outdated)?;
+        libvirt.start_service("ash", "--memory 4G")?;
+        ensure!(outdated.join().is_ok_and(|outcome| outcome.is_err()));
+        Ok(())
     })
 }
 
@@ -75,7 +139,7 @@ fn a_migrated_guest_takes_all_its_disks_with_its_first_write() -> Result<()> {
             }
             let old = begin_migration(cluster, libvirt)?;
             let new = libvirt.connect("web", "birch")?;
-            new[0].write(8192, &[2; 512])?;
+            libvirt.at_the_switch("web", "ash", || new[0].write(8192, &[2; 512]))?;
             let shown = cluster.operate("disk show web-logs")?;
             ensure!(shown["writer"] == "birch", "{shown}");
             new[1].write(8192, &[2; 512])?;

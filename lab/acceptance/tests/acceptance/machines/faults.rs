@@ -39,8 +39,8 @@ fn if_the_last_reply_is_lost_the_machine_that_has_the_disks_is_kept() -> Result<
             libvirt.set("ash", "stall", true)?;
             std::thread::scope(|scope| {
                 let migration = scope.spawn(|| libvirt.migrate(vm, "ash", "birch"));
-                let wrote = (libvirt.await_incoming(vm))
-                    .and_then(|_| writer.map_or(Ok(()), |host| libvirt.write(vm, host, 2)));
+                let write = |host| libvirt.at_the_switch(vm, "ash", || libvirt.write(vm, host, 2));
+                let wrote = (libvirt.await_incoming(vm)).and_then(|_| writer.map_or(Ok(()), write));
                 libvirt.set("ash", "stall", false)?;
                 ensure!(migration.join().is_ok_and(|outcome| outcome.is_err()));
                 wrote

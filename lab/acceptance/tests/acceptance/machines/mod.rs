@@ -186,6 +186,14 @@ impl Libvirt<'_> {
         self.path(host, vm).join(file).exists()
     }
 
+    /// Runs `work` while the migration of `vm` from `host` has stopped its guest, as it does for the switch.
+    fn at_the_switch(&self, vm: &str, host: &str, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        let stopped = format!("{vm}/stopped");
+        self.set(host, &stopped, true)?;
+        let outcome = work();
+        self.set(host, &stopped, false).and(outcome)
+    }
+
     /// Connects to each disk as the domain's hypervisor on `host` would.
     fn connect(&self, vm: &str, host: &str) -> Result<Vec<Connection>> {
         let xml = fs::read_to_string(self.path(host, vm).join("live"))?;
