@@ -21,3 +21,7 @@ Such a disk is listed, with the advice to run the command again, so the command 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The change was read again, and the stories were rerun. Nothing was found.

@@ -21,3 +21,7 @@ The ring's mark held the epoch itself in 15 bits, and called any higher one unus
 ## Cost
 
 That of the new mark.
+
+## Attempts to break it
+
+A mark that an earlier build wrote for a write session above 16,381 is now read as one of the new kinds. Such a guest gets errors, but for the chance that every wrong code has. Nothing else was found.

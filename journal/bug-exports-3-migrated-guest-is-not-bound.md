@@ -22,3 +22,7 @@ show whether it has been fenced or the disk has been started by force.
 ## Cost
 
 A migrated guest that is idle now gets errors after a power cut of the disk's owner, as any other guest does.
+
+## Attempts to break it
+
+The paths on which a ring starts were read again, for a boot, a migration, a restore of memory and a restart of the agent. Nothing was found.

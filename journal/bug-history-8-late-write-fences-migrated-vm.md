@@ -21,3 +21,7 @@ While a newcomer has read, each forwarded write first waits for the probe that s
 ## Cost
 
 Every forwarded write takes the gate's lock once more. A migrated guest's first forwarded write waits about 2 ms and a round trip longer.
+
+## Attempts to break it
+
+The change was read again, and the story was rerun. Nothing was found.

@@ -21,3 +21,7 @@ A group that is being prepared, and has no promotion under way, has failed. It f
 ## Cost
 
 If the host is still down after such a restore, the failover must be ordered again. Its result says so.
+
+## Attempts to break it
+
+The change was read again, and the stories were rerun. Nothing was found.

@@ -21,3 +21,7 @@ A host that has several attachments of a disk reports those with a connection. T
 ## Cost
 
 The command takes up to a second longer if the host has several attachments. Reports have a new field.
+
+## Attempts to break it
+
+The choice was read again for a host that is silent, and for one with a guest on each attachment. Both fall back on the old rule. Nothing else was found.

@@ -1,6 +1,6 @@
 # After a restore, a promotion fenced the running guest and let plain exports write
 
-Date: 2027-01-05. Findings: ownership 5 and suspicions 6. Status: fixed.
+Date: 2027-01-05. Findings: ownership 5 and suspicions 6. Status: fixed, but for a standby that misses the roll call.
 
 ## How it showed
 
@@ -31,3 +31,8 @@ A disk with a provisional record cannot get a new attachment without `--force`. 
 ## What remains
 
 A standby that misses the roll call keeps the fence that the registry has forgotten, and enforces it once it is promoted. It cannot know that the command which made that fence never exited 0.
+
+## Attempts to break it
+
+What remains was reproduced, and is open as review 50 (`unheard_standby_fences_guest_when_promoted.py`). The guest gets errors, no write is lost, and plain exports stay shut. Adopting the fence when the standby
+returns would only fence the same guest sooner. The cure is for a replica to store only the lists that its owner enforces, which needs those lists sent to async standbys too, and a change of the model of fences.

@@ -22,3 +22,7 @@ standby's own report would have been simpler, but a standby that is cut off from
 ## Cost
 
 A change of attachments takes one more connection and one more sync. No guest waits for those. The protocol has a new request, and reports have a new field. Both are used only at cluster version 9.
+
+## Attempts to break it
+
+An async standby is not waited for, but its promotion needs `--force`, which ends the write session and so stops the old guest too. This was only read. Nothing else was found.
