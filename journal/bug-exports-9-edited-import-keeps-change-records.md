@@ -22,3 +22,8 @@ An imported file that QEMU has open for writing, or that has been written since 
 ## Cost
 
 Guests that were connected are disconnected, replicas are compared by hash, and the next backup is a full one.
+
+## Attempts to break it
+
+A time that was only rounded down counted as an edit or a restore, and no longer does. An overwrite with older contents counts as an edit, which is an open story of
+[history 3](bug-history-3-overwritten-image-is-served.md).

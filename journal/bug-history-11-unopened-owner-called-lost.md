@@ -22,3 +22,7 @@ It now does so wherever it would have said that the owner is lost. The reason te
 ## Cost
 
 None.
+
+## Attempts to break it
+
+By reading: the change only renames the obstacle, and starts nothing that did not start before. No hole was found.

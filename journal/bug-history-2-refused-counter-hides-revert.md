@@ -25,3 +25,8 @@ Suspicions 8 stays open for a file system that does not keep that time either.
 ## Cost
 
 A raise that is refused now takes two syncs, where it took none.
+
+## Attempts to break it
+
+A time that a program had rounded down to a microsecond counted as a rollback. That is mended together with [history 3](bug-history-3-overwritten-image-is-served.md).
+A clock that is set back just before a crash can still quarantine the copy.

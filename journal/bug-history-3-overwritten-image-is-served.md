@@ -1,6 +1,6 @@
 # An image that was overwritten while its agent was stopped was served
 
-Date: 2027-01-05. Finding: history 3. Status: fixed for an orderly stop.
+Date: 2027-01-05. Finding: history 3. Status: partly fixed.
 
 ## How it showed
 
@@ -25,3 +25,11 @@ After a crash there is no such proof, because the agent's own writes change the 
 ## Cost
 
 Closing a copy takes three more syncs, and opening it two. `touch` on the image of a stopped agent quarantines the copy. `closed` is a new file.
+
+## Attempts to break it
+
+A program that reads a file and puts its times back may round them down. That quarantined a healthy copy, even an imported one. A time that is only rounded now
+counts as the same (`an_image_whose_time_was_rounded_down_keeps_its_backlog`).
+
+Two stories stay open. After a kill the overwrite is not noticed. An imported file that is overwritten with plain `cp` cannot be told from one that was edited, so it
+is served, and its standby is now given the old data too. Before this fix the standby kept the newer data, although nothing said so.

@@ -26,3 +26,8 @@ The script of suspicions 1 damaged the file's last sector, which now holds only 
 ## Cost
 
 Two writes to the page cache for each sync of the journal, and one more sync for each segment. This was not measured. Both proofs use fields that the format had.
+
+## Attempts to break it
+
+`power_cut_hides_damaged_journal_end.py` damages the last sector after a power cut, when the state file's note is not durable yet. Nothing is lost in silence. The
+standby is in doubt, so its promotion is refused until its owner has sent everything since the last checkpoint again.

@@ -22,3 +22,7 @@ part of the copy's fingerprint, and it is never replaced in place.
 ## Cost
 
 Up to four more syncs when a copy is opened.
+
+## Attempts to break it
+
+By reading: each of the four files is written again before its value is used, and the rewrite replaces both copies. No hole was found.

@@ -24,3 +24,8 @@ The tests of volume 4 also check that no backlog is left.
 ## Cost
 
 Replicas are compared by hash, and the next backup is a full one, in each of those cases.
+
+## Attempts to break it
+
+The case that is left was reproduced, and is open as review 40. The guest can read such a write and flush it, and a promotion then loses it. To close it, every power cut
+would have to cost an imported image its backlogs, or every batch would have to raise the counter.

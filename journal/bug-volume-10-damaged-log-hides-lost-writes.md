@@ -26,3 +26,8 @@ requires that nothing is lost.
 ## Cost
 
 A commit writes twice as many bytes, so the log is closed and opened twice as often. This was not measured. Logs that an earlier version wrote are read as before.
+
+## Attempts to break it
+
+A whole last sector of a staging file that reads as zeroes takes the proof with it, and the loss of those unflushed writes is then hidden. That is open as review 41.
+A version that writes each commit once refuses the copy's files, so it never meets the new records.

@@ -43,3 +43,17 @@ one error.
 
 Each sync takes one more system call, and may wait for the other syncs of its file system that are under way. This was not measured. One failed flush now
 disconnects the guests of every disk on that drive that had unflushed writes. No format changes.
+
+## Attempts to break it
+
+More seeds of the random simulation found two holes, which are closed. Their tests are the three `a_failed_flush_*` in `failed_storage.rs`.
+
+- On a full file system `lost-writes` could not be created, so a kill straight after the failed flush hid the loss. It now takes its space from the reserve. A kill
+  can still hide the loss if the reserve is empty, or if another thread is using it at that instant.
+- An idle log always ends in an unsynced empty record. So a disk that had lost nothing gave its guest an error at its next flush, however much later that came. The
+  record is now written again first. For the same reason, a new value in a small file makes good the loss of an unsynced one.
+
+The wait for other flushes was read for deadlocks, and none was found: a flush ends in the kernel, in a helper or in its own thread's ring, and a thread that has
+transfers in its ring waits for no lock that is held across I/O. A thread that is stopped in the middle of a flush does delay every sync of its file system.
+
+A flush that fails for another program is open, as review 42.

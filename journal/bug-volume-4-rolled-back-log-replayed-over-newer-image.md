@@ -28,3 +28,8 @@ checks for false alarms. Both are in `lab/simulation/tests/reverted_images.rs`. 
 
 Each raise of the counter takes one more sync. A tracked imported image on the file system of `--data` waits for the intent log and the image at each flush, instead
 of one durable write. Neither was measured. `counter` is a new file, and a copy without it allows its image to be one ahead.
+
+## Attempts to break it
+
+By reading: no power cut or kill makes an image look newer than its logs, and files without `counter` or `closed` are opened as before. A change of the owner or the
+mode of `identity`, or a new hard link to it, looks like a restore. That costs the backlogs, and no flushed write.

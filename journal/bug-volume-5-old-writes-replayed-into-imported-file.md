@@ -23,3 +23,7 @@ imported gives its logs up unread when it is next opened.
 ## Cost
 
 An imported file that is killed in the instant at which it becomes stale may lack its last unflushed writes, which only `disk recover` could have read.
+
+## Attempts to break it
+
+By reading: a batch is skipped only after a `Synced` entry, which follows a sync of the image, and a stale copy's image is synced before it is passed on. No hole was found.

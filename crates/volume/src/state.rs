@@ -321,7 +321,7 @@ impl StateFile {
         }
     }
 
-    /// Records a loss without the state file's lock or the reserve's, which may both be held.
+    /// Records a loss without waiting for the state file's lock or the reserve's, which may both be held.
     pub(crate) fn mark_loss_without_waiting(&self) {
         mark_loss(&*self.directory);
     }
@@ -338,8 +338,9 @@ impl StateFile {
 /// Leaves [`LOSS_MARKER_FILE`] in `directory`, unless it is there already or there is no room for it.
 pub(crate) fn mark_loss(directory: &dyn Directory) {
     let marker = Path::new(LOSS_MARKER_FILE);
+    let create = || directory.create(marker);
     if !matches!(directory.open(marker), Ok(Some(_)))
-        && let Err(error) = directory.create(marker)
+        && let Err(error) = directory.reserve().spend_without_waiting(0, create)
     {
         tracing::error!(%error, "cannot record that unflushed writes may have been lost");
     }

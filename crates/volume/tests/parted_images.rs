@@ -157,6 +157,29 @@ fn an_image_that_nothing_has_written_keeps_its_backlog() {
     }
 }
 
+/// A backup program that puts a file's time of access back may set both times, with less precision.
+#[test]
+fn an_image_whose_time_was_rounded_down_keeps_its_backlog() {
+    for is_imported in [false, true] {
+        for nanos in [123_456_700, 123_456_000, 123_000_000, 0] {
+            let (files, volume) = Files::create(is_imported);
+            let set_time = |nanos| {
+                let time = SystemTime::UNIX_EPOCH + Duration::new(1 << 30, nanos);
+                (fs::File::open(&files.image).unwrap().set_modified(time)).unwrap();
+            };
+            write_and_flush(&volume, 1);
+            set_time(123_456_789);
+            volume.close().unwrap();
+            drop(volume);
+            set_time(nanos);
+
+            let volume = files.open();
+            assert_eq!(volume.epochs().validity, Validity::Live);
+            assert!(has_backlog(&volume));
+        }
+    }
+}
+
 #[test]
 fn an_imported_file_that_was_edited_serves_without_its_backlog() {
     let (files, volume) = Files::create(true);

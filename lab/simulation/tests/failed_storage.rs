@@ -65,6 +65,56 @@ fn a_failed_sync_of_the_intent_log_counts_for_an_image_with_unsynced_writes() {
     });
 }
 
+/// Fails the sync of a file that belongs to no copy. The caller heals the disk.
+fn fail_a_flush(disk: &Disk, before: impl FnOnce()) {
+    let neighbour = disk.create(Path::new("neighbour")).unwrap();
+    before();
+    disk.fail_syncs();
+    neighbour.sync().unwrap_err();
+}
+
+#[test]
+fn a_failed_flush_of_a_full_drive_is_admitted_after_a_kill() {
+    seeds(0..20, || {
+        let mut world = moving();
+        world.write(0..8);
+        world.volume(None).apply_staged().unwrap();
+        let disk = world.disk(None).clone();
+        fail_a_flush(&disk, || disk.fill());
+        disk.crash(Fault::Kill);
+        drop(world);
+        disk.make_room();
+        disk.restart();
+        assert!(Volume::open(Arc::new(disk)).unwrap().unwrap().lost_writes());
+    });
+}
+
+/// The intent log of an idle disk ends in an empty record that has not been synced.
+#[test]
+fn a_failed_flush_costs_a_disk_without_unflushed_writes_no_later_flush() {
+    seeds(0..20, || {
+        let mut world = moving();
+        world.write(0..8);
+        assert!(world.flush());
+        fail_a_flush(world.disk(None), || {});
+        world.disk(None).heal();
+
+        world.write(8..16);
+        assert!(world.flush());
+        world.crash(None, Fault::PowerCut);
+    });
+}
+
+#[test]
+fn a_failed_flush_does_not_fail_the_store_that_replaces_an_unsynced_value() {
+    let disk = Disk::default();
+    let mut slot = Slot::create(&disk, Path::new("value"), &1_u8).unwrap();
+    slot.store_without_sync(&2).unwrap();
+    fail_a_flush(&disk, || {});
+    disk.heal();
+    slot.store(&3).unwrap();
+}
+
 /// The destination's sender would otherwise forget blocks that the drive has dropped.
 #[test]
 fn a_failed_sync_of_another_file_keeps_a_destination_from_storing_a_checkpoint() {

@@ -199,6 +199,16 @@ impl UnsyncedWrites {
         }
     }
 
+    /// Runs `write`, which replaces every unsynced write that matters. Earlier failures of the drive then
+    /// no longer count for this file.
+    pub(crate) fn replace(&self, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let failures = self.cache.failures();
+        write()?;
+        let _counts = self.counts.lock();
+        self.known_failures.fetch_max(failures, SeqCst);
+        Ok(())
+    }
+
     /// Syncs the file: `write_out` hands its data to the drive, and `flush` makes that durable. Only the
     /// second concerns other files. Like the kernel, this reports each failure once. It blocks.
     pub fn sync(

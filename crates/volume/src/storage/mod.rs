@@ -199,10 +199,16 @@ pub trait File: Debug + Send + Sync {
 /// between two such times is ever relied on, so a wrong clock can at worst raise a false alarm.
 pub type FileTime = (i64, u32);
 
-/// Whether `time` is before `other`, even allowing for a file system that has rounded it down to a whole
-/// second when the file was copied there.
+/// Whether `time` is `other`, perhaps rounded down. A file system that a file is copied to may round its
+/// times, and so may a program that puts them back after it has read the file.
+pub(crate) fn is_same_time(time: FileTime, other: FileTime) -> bool {
+    const STEPS_NANOS: [u32; 5] = [1, 100, 1_000, 1_000_000, 1_000_000_000];
+    (STEPS_NANOS.iter()).any(|step| time == (other.0, other.1 - other.1 % step))
+}
+
+/// Whether `time` is before `other`, and not merely because it has been rounded down.
 pub(crate) fn is_earlier(time: FileTime, other: FileTime) -> bool {
-    time < other && time != (other.0, 0)
+    time < other && !is_same_time(time, other)
 }
 
 /// Facts about a file. Apart from `modified` no program can set them, so a copy does not share them.
@@ -285,6 +291,18 @@ pub(crate) fn sync_and_evict(file: &dyn File) -> io::Result<()> {
 /// Whether the drive may have dropped unsynced writes of `file`, and no sync has reported that yet.
 pub(crate) fn may_have_lost_writes(file: &dyn File) -> bool {
     (file.unsynced_writes()).is_some_and(|unsynced| unsynced.may_be_lost())
+}
+
+/// Runs `write`, which replaces every unsynced write of `file` that matters, so that the next sync does not
+/// fail for those.
+pub(crate) fn replace_unsynced(
+    file: &dyn File,
+    write: impl FnOnce() -> io::Result<()>,
+) -> io::Result<()> {
+    match file.unsynced_writes() {
+        Some(unsynced) => unsynced.replace(write),
+        None => write(),
+    }
 }
 
 /// Whether `error` reports a damaged file, as every [`Corruption`](crate::Corruption) does.

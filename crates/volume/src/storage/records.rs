@@ -18,7 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_device::Buffer;
 
-use super::{File, Reserve, is_out_of_space};
+use super::{File, Reserve, is_out_of_space, may_have_lost_writes, replace_unsynced};
 use crate::error::{Corruption, VolumeError};
 use crate::units::{BLOCK_BYTES, in_memory, pieces};
 
@@ -38,6 +38,8 @@ pub struct Writer {
     salt: u64,
     end: u64,
     durable: u64,
+    /// Whether the only record that is not durable is the empty one that followed the last sync.
+    ends_with_proof: bool,
     /// How far the file has been filled with zeroes.
     prepared: u64,
     /// Where the file may take space from when the file system is full.
@@ -76,6 +78,7 @@ impl Writer {
             salt,
             end: 0,
             durable: 0,
+            ends_with_proof: false,
             prepared: 0,
             reserve: None,
         }
@@ -118,10 +121,22 @@ impl Writer {
 
     fn append_encoded(&mut self, value: &[u8], payload: &[u8]) -> io::Result<()> {
         let end = self.end_after(value, payload)?;
+        self.restore_proof()?;
+        self.ends_with_proof = false;
         let header = self.header(self.end, self.durable, value, payload);
         self.write_at(&[&header, value, payload], self.end)?;
         self.end = end;
         Ok(())
+    }
+
+    /// Writes the empty record of the last sync again, if the drive may have dropped it. A file that is
+    /// idle always has that one unsynced, and its next sync must not fail for that, perhaps hours later.
+    fn restore_proof(&self) -> io::Result<()> {
+        if !self.ends_with_proof || !may_have_lost_writes(&*self.file) {
+            return Ok(());
+        }
+        let proof = self.header(self.durable, self.durable, &[], &[]);
+        replace_unsynced(&*self.file, || self.write_at(&[&proof], self.durable))
     }
 
     /// Returns where the next record would end.
@@ -155,16 +170,21 @@ impl Writer {
     /// Makes all records durable. After an error nothing unsynced can be relied on, and the file
     /// must be started over.
     pub fn sync(&mut self) -> io::Result<()> {
+        self.restore_proof()?;
+        self.ends_with_proof = false;
         self.file.sync()?;
         self.durable = self.end;
         // The empty record says that the last real record is durable, so that damage to that one is
         // detected too.
-        self.append_encoded(&[], &[])
+        self.append_encoded(&[], &[])?;
+        self.ends_with_proof = true;
+        Ok(())
     }
 
     /// Durably says in a block of its own that the records end no sooner than here, so that damage to their
     /// last block cannot erase the proof too. They must be durable, and none may follow.
     pub(crate) fn finish(&mut self) -> io::Result<()> {
+        self.restore_proof()?;
         let offset = self.end.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES;
         let header = self.header(offset, self.durable, &[], &[]);
         self.write_at(&[&header], offset)?;

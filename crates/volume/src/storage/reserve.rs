@@ -137,6 +137,21 @@ impl Reserve {
         result
     }
 
+    /// Like [`Reserve::spend`], but it frees nothing while another thread is using the reserve.
+    pub(crate) fn spend_without_waiting<T>(
+        &self,
+        bytes: u64,
+        mut operation: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        match operation() {
+            Err(error) if is_out_of_space(&error) => match self.resizing.try_lock() {
+                Some(_resizing) => self.spend(bytes, operation),
+                None => Err(error),
+            },
+            result => result,
+        }
+    }
+
     /// Reserves `bytes` for a write that is about to be acknowledged, if the reserve is whole.
     /// Reservations may add up to half of the reserve, which leaves the other half for the logs.
     pub(crate) fn try_reserve(self: &Arc<Self>, bytes: u64) -> Option<Reservation> {

@@ -19,7 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN};
 
-use super::{Directory, File};
+use super::{Directory, File, replace_unsynced};
 use crate::error::{Corruption, VolumeError};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
@@ -148,11 +148,14 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         // Whole sectors, so that replacing a value never has to grow the file.
         let mut copy = [&crc(&checked).to_le_bytes(), &checked[..]].concat();
         copy.resize(copy.len().next_multiple_of(512), 0);
-        self.file.write_at(&[&copy], 0)?;
-        if copy.len() > 512 {
-            self.file.sync()?;
-        }
-        self.file.write_at(&[&copy], COPY_BYTES as u64)
+        // The loss of an earlier value that was never synced no longer matters.
+        replace_unsynced(&*self.file, || {
+            self.file.write_at(&[&copy], 0)?;
+            if copy.len() > 512 {
+                self.file.sync()?;
+            }
+            self.file.write_at(&[&copy], COPY_BYTES as u64)
+        })
     }
 }
 

@@ -11,7 +11,7 @@ use tidewater_ownership::Position;
 
 use crate::image::Image;
 use crate::state::{IDENTITY_FILE, Identity, State};
-use crate::storage::{Directory, FileTime, Slot, is_corrupt, is_earlier};
+use crate::storage::{Directory, FileTime, Slot, is_corrupt, is_earlier, is_same_time};
 
 const CLOSED_FILE: &str = "closed";
 
@@ -71,7 +71,7 @@ pub(super) fn find_edit(
         return Ok(None);
     };
     let is_alone = then.identity == now.identity && then.position == now.position;
-    let is_edited = is_alone && then.modified != now.modified;
+    let is_edited = is_alone && !is_same_time(now.modified, then.modified);
     Ok(
         is_edited.then_some(match is_earlier(now.modified, then.modified) {
             true => Edit::Older,
