@@ -32,4 +32,5 @@ of one durable write. Neither was measured. `counter` is a new file, and a copy 
 ## Attempts to break it
 
 By reading: no power cut or kill makes an image look newer than its logs, and files without `counter` or `closed` are opened as before. A change of the owner or the
-mode of `identity`, or a new hard link to it, looks like a restore. That costs the backlogs, and no flushed write.
+mode of `identity`, or a new hard link to it, looks like a restore. That costs the backlogs, and no flushed write. The exception is an imported image whose
+commit log an earlier version left open at a power cut: if its files also look restored, that log is given up unread.
