@@ -24,3 +24,8 @@ as soon as there is a lag alert to show.
 
 An owner that needs more than 1.5 s to reach a new leader, and whose last figure is over 5 s old, now causes a short alert although its standby is well. In a leader's first 5 s, `alerts` may show a lag
 alert without the `host_down` that explains it.
+
+## Attempts to break it
+
+Each of three controllers was paused, killed and stopped in turn beside a sound async standby, and none of the nine faults raised a lag alert. The two API tests that depend on the grace passed 96 of 96 runs on a machine with five times
+as many runnable threads as cores. A large fleet, which may need longer to reach a new leader, was not tried.

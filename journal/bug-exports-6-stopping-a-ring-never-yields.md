@@ -21,3 +21,7 @@ The loop yields after each request, so a neighbour waits for one copy at most, a
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The code was read again, and no hole was found. The test fails without the fix.

@@ -22,3 +22,8 @@ A VM whose hypervisor hides a pause from both of its clocks cannot know of it.
 ## Cost
 
 For one report after a suspension, the lag of a standby that has just caught up may be too high.
+
+## Attempts to break it
+
+The unit test would have passed even if nothing had used the new module. `clocks::lag_is_an_upper_bound_after_the_owners_machine_has_been_suspended` in `lab/acceptance` now suspends a real owner, and fails on 7da652d4.
+The suspension of a standby's host or of a leader still has no test.

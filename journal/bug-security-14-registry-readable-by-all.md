@@ -21,3 +21,7 @@ One function makes the directory with mode 0700 and the file with 0600, for a ne
 ## Cost
 
 A store that one user has restored must be given to the controller's user before that can read it, as it already had to be before that could write it.
+
+## Attempts to break it
+
+The code was read again, and no hole was found. The test fails without the fix.

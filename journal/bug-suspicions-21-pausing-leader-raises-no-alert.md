@@ -22,3 +22,7 @@ heard before it is called down. The count for an automatic failover still begins
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The code was read again, and no hole was found. The test fails without the fix.

@@ -21,3 +21,7 @@ A `Connection` checks before each read and write whether its peer has been revok
 ## Cost
 
 One atomic load for each read and write under TLS.
+
+## Attempts to break it
+
+The code was read again, and no hole was found. The test fails without the fix.

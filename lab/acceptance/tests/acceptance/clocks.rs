@@ -1,10 +1,13 @@
 //! Wall clocks that are wrong, or that jump. Nothing that is promised may depend on them.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::process::Command;
-use std::time::Instant;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use tidewater_acceptance::Connection;
 use tidewater_rig::{Cluster, MoveState, Run, Standby, StandbyState, TIMEOUT, wait_until};
 
 use crate::harness::{ClusterExt, active_move, run_scenario, three_hosts};
@@ -177,6 +180,52 @@ fn a_disk_has_a_higher_id_than_its_deleted_namesake_although_the_clock_was_set_b
         let live = create()?["id"].to_string();
 
         ensure!(live > deleted, "{live} follows {deleted}");
+        Ok(())
+    })
+}
+
+/// A library holds the owner's monotonic clock back, as the suspension of its machine would.
+#[test]
+fn lag_is_an_upper_bound_after_the_owners_machine_has_been_suspended() -> Result<()> {
+    const SUSPENSION: Duration = Duration::from_secs(5);
+    let directory = tempfile::tempdir()?;
+    let [library, held_back] = ["suspend.so", "nanos"].map(|name| directory.path().join(name));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../defects/history/suspend.c");
+    Command::new("cc")
+        .args(["-shared", "-fPIC", source, "-ldl", "-o"])
+        .arg(&library)
+        .run()?;
+    let nanos = fs::File::create(&held_back)?;
+    nanos.set_len(8)?;
+    let builder = three_hosts()?
+        .env("ash", "LD_PRELOAD", &library.to_string_lossy())
+        .env("ash", "SUSPENDED_FOR", &held_back.to_string_lossy());
+    run_scenario(builder, |cluster| {
+        let (ash, cli) = (cluster.node("ash"), cluster.cli());
+        cluster.small_disk("db", "ash")?;
+        cluster.operate("standby add db --to cedar")?;
+        cli.wait_for_standby("db", StandbyState::Current)?;
+        cluster.node("cedar").kill();
+        Connection::open(&ash.copy_uri("db"))?.write(0, &[1; 512])?;
+        let written_at = Instant::now();
+
+        ash.pause()?;
+        wait_until("ash to be down", TIMEOUT, || Ok(!cli.hosts()?[0].up))?;
+        // The clock must not go back, so it is held back by less than the pause.
+        sleep(SUSPENSION);
+        nanos.write_all_at(&i64::try_from(SUSPENSION.as_nanos())?.to_ne_bytes(), 0)?;
+        ash.resume()?;
+        wait_until("ash to be up", TIMEOUT, || Ok(cli.hosts()?[0].up))?;
+
+        for _ in 0..10 {
+            let age_seconds = written_at.elapsed().as_secs_f64();
+            let shown = standby(cluster)?;
+            ensure!(
+                shown.lag_seconds >= age_seconds - 0.1,
+                "{shown:?} after {age_seconds} s"
+            );
+            sleep(Duration::from_millis(200));
+        }
         Ok(())
     })
 }
