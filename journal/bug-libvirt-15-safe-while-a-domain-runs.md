@@ -25,3 +25,7 @@ The host's entry in the registry notes that a libvirt service has reported from 
 A host whose service has been switched off for good is never called safe until it has been removed and has joined again. The host's entry gains `has_libvirt`, and the
 service's orders gain the task `Survey`. Both need version 9, as the service itself does. A registry that was lost or restored from before the service's first report
 learns of the service only from its next report.
+
+## Attempts to break it
+
+Its scenarios passed again with the other fixes to libvirt in place. No way was found to have a host called safe, other than the loss of the registry above. The reason that `host wait` gives now says what to do if libvirt has been taken off the host for good.

@@ -22,3 +22,7 @@ restarting a VM, which it used to pass over in silence.
 ## Cost
 
 An old guest that has been fenced goes on running, with errors from Tidewater's disks, for as long as the restart fails.
+
+## Attempts to break it
+
+Its scenarios passed again with the other fixes to libvirt in place. Reading the code for a way to remove an old domain while the registry has no usable definition found none.

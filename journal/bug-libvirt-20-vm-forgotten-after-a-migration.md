@@ -23,3 +23,8 @@ its disks keeps its machines for its failover. A migration's destination and a r
 ## Cost
 
 The failover of a VM that was migrating to the failed host may take ten seconds longer. The API's `MachineState` gains `undefined`.
+
+## Attempts to break it
+
+Its scenarios passed again with the other fixes to libvirt in place. The verdict on a migration that ends only after its destination's failover had no test. It holds, and a second failover restarts the VM
+(`machines::restarts::a_vm_whose_migration_ends_after_its_destinations_failover_is_restarted_by_the_next`). The first one exits 0 and lists no VM, because the guest still runs on its source then.

@@ -26,3 +26,7 @@ the connections on which no ring has been started.
 ## Cost
 
 Adoption needs libvirt 9.2. A migration is repeated even if its QEMU would have reconnected. The service's report gains `on_vhost_user`, and a migration's entry `agent`.
+
+## Attempts to break it
+
+The code was only read. The list of defects calls the fixed part libvirt 21a, and keeps the paused guest open.

@@ -21,3 +21,7 @@ A verdict that keeps a paused or silent source also gives it the task `Settle`, 
 ## Cost
 
 The orders gain the task `Settle`, and the machine's entry `settling`.
+
+## Attempts to break it
+
+Its scenario passed again with the other fixes to libvirt in place, and reading the code found no way round the fix.

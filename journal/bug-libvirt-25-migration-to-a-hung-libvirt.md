@@ -1,6 +1,6 @@
 # A migration to a libvirtd that hung could not be called off
 
-Date: 2027-01-05. Finding: libvirt 25. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 25. Status: partly fixed.
 
 ## How it showed
 
@@ -22,3 +22,7 @@ follows at once, still holds the domain until either libvirtd is restarted. The 
 ## Cost
 
 Each migration makes one more connection to its destination.
+
+## Attempts to break it
+
+Its scenario passed again. `migrations::a_migration_to_a_libvirt_that_hangs_after_its_answer_can_be_called_off` shows what remains, and is an expected failure. The list of defects calls the fixed part libvirt 25a.

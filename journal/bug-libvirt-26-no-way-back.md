@@ -21,3 +21,7 @@ A restart that kept failing counted as transit, which nothing could redirect.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Its scenario passed again with the other fixes to libvirt in place, and reading the code found no way round the fix.

@@ -21,3 +21,7 @@ The removal discards that metadata. A leftover whose removal has failed holds up
 ## Cost
 
 None. The snapshots' data stays in the old images.
+
+## Attempts to break it
+
+Its scenario passed again with the other fixes to libvirt in place, and reading the code found no way round the fix.

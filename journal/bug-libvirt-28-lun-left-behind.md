@@ -21,3 +21,7 @@ All foreign storage does, unless it is on the network. That includes LUNs, flopp
 ## Cost
 
 Such a domain must be started before it can be moved.
+
+## Attempts to break it
+
+Its scenario passed again with the other fixes to libvirt in place, and reading the code found no way round the fix.

@@ -21,3 +21,7 @@ The mark stays owed in the machine's entry, as the task `Settle`, until the dest
 ## Cost
 
 None beyond that of [finding 23](bug-libvirt-23-guest-left-paused.md).
+
+## Attempts to break it
+
+Its scenario passed again with the other fixes to libvirt in place, and reading the code found no way round the fix.

@@ -21,3 +21,7 @@ A VM counts as given back only if every one of its disks is attached to the host
 ## Cost
 
 To give a VM back by hand, an operator must attach even the disks that its domain does not use. `vm move` needs nothing new.
+
+## Attempts to break it
+
+Its scenarios passed again with the other fixes to libvirt in place. Giving back only some of the disks leaves the old domain barred. Giving back all of them let its saved memory through, which [finding 8](bug-libvirt-8-saved-memory-over-an-older-disk.md) now covers.

@@ -22,3 +22,7 @@ as [the next finding](bug-libvirt-8-saved-memory-over-an-older-disk.md) describe
 ## Cost
 
 The machine's entry gains `is_absent`.
+
+## Attempts to break it
+
+Its scenarios passed again with the other fixes to libvirt in place. The bar ends when an operator attaches the disks to the old host again, and the hook then resumed the old memory. [Finding 8](bug-libvirt-8-saved-memory-over-an-older-disk.md) has the mend.

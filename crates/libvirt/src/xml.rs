@@ -24,6 +24,8 @@ pub(crate) struct DomainXml {
     /// Whether the guest can write to storage that is not reached through an attachment, so that
     /// Tidewater can neither fence a guest there nor tell that another host sees the same data.
     pub has_foreign_storage: bool,
+    /// Whether the guest has a TPM, whose keys only a live migration takes to another host.
+    pub has_tpm: bool,
 }
 
 /// How a domain reaches a disk. Each range is the place of an attribute's value in the XML.
@@ -57,6 +59,7 @@ impl DomainXml {
             memory_bytes: kib.unwrap_or(0).saturating_mul(1024),
             disks: disks().filter_map(|disk| source(disk, vhost_dir)).collect(),
             has_foreign_storage: foreign().next().is_some(),
+            has_tpm,
             local_state: (foreign()
                 .any(|storage| storage.attribute("type") != Some("network"))
                 .then_some("a disk that is not Tidewater's"))

@@ -88,7 +88,9 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
             Obstacle::Guest => format!("guests there are connected to {disks}"),
             Obstacle::Domain => format!("libvirt runs {disks} there"),
             Obstacle::UnknownDomains => format!(
-                "{}, so domains may be running there",
+                "{}, so domains may be running there (if libvirt has been taken off {host} for good, \
+                 evacuate the host, stop its agent, run `tidewater host remove {host}`, and start the \
+                 agent again)",
                 assess::libvirt_problem(cluster, host)
             ),
             Obstacle::UnknownGuest => {

@@ -23,13 +23,14 @@ pub(super) async fn restart(
         // Memory that was saved during an earlier stay on this host does not match the disks any more.
         virsh.on(vm, "managedsave-remove", &[]).await?;
         let is_return = (run.service.orders.borrow().returning.iter()).any(|it| it == vm);
-        if xml.has_foreign_storage && !is_return {
+        let hazards = hazards(&xml);
+        if !hazards.is_empty() && !is_return {
             // The domain may be marked from an earlier stay.
             virsh.on(vm, "autostart", &["--disable"]).await?;
             return Err(format!(
-                "it has writable storage that is not Tidewater's, which its old guest may still write, \
-                 and which may have other contents here. Once you have ruled both out, run `virsh start \
-                 {vm}` on {}. If its old host is back, run `tidewater vm move {vm} --to` that host",
+                "it has {}. To start it regardless, run `virsh start {vm}` on {}. If its old host is \
+                 back, run `tidewater vm move {vm} --to` that host",
+                hazards.join(". It also has "),
                 run.service.config.host.name
             ));
         } else if start {
@@ -37,6 +38,20 @@ pub(super) async fn restart(
         }
     }
     keep(virsh, vm, autostart).await
+}
+
+/// What a domain has that makes it unsafe to start on another host than the one where it last ran.
+fn hazards(xml: &DomainXml) -> Vec<&'static str> {
+    let storage = "writable storage that is not Tidewater's, which its old guest may still write, and \
+                   which may have other contents here";
+    let tpm = "a TPM, whose keys are on the host where it last ran. It may be empty or out of date here, \
+               and a later migration to that host would overwrite those keys";
+    let found = [(xml.has_foreign_storage, storage), (xml.has_tpm, tpm)];
+    Vec::from_iter(
+        found
+            .into_iter()
+            .filter_map(|(has, what)| has.then_some(what)),
+    )
 }
 
 /// Gives libvirt the registry's definition of `vm`, with `exports` in it. A later try of the same task keeps

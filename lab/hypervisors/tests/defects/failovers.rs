@@ -1,6 +1,7 @@
 //! Failovers, and the return of the failed host.
 
 use anyhow::{Result, ensure};
+use tidewater_guests::make_boot_files;
 use tidewater_hypervisors::{Site, Storage};
 use tidewater_rig::{StandbyState, TIMEOUT, wait_until};
 
@@ -347,5 +348,93 @@ fn the_old_domain_does_not_boot_after_a_disk_was_recovered_by_hand() -> Result<(
             web.boots().map(drop),
             "ash has booted the old domain, on the current root disk and the outdated data disk",
         )
+    })
+}
+
+/// The firmware's variables, such as its boot entries and the keys of Secure Boot, are in a file on the
+/// VM's host. The hosts have no UEFI firmware, so a BIOS in flash memory stands in for it.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn uefi_variables_outlive_a_failover() -> Result<()> {
+    const VARIABLES: &str = "/var/lib/libvirt/qemu/nvram/web.fd";
+    Site::run(|site| {
+        let (ash, birch, cedar) = (site.host("ash"), site.host("birch"), site.host("cedar"));
+        site.on_every_host("truncate --size 128K /srv/template.fd")?;
+        site.start_vm("web", "ash", &["web"])?;
+        ash.shell(&format!(
+            r#"virsh destroy web
+            flash="<loader readonly='yes' type='pflash'>/usr/share/seabios/bios-256k.bin</loader>"
+            flash="$flash<nvram template='/srv/template.fd'>{VARIABLES}</nvram>"
+            virsh dumpxml web | sed "s|</os>|$flash</os>|" | virsh define /dev/stdin
+            virsh start web; virsh destroy web
+            echo boot-entry | dd of={VARIABLES} conv=notrunc,fsync status=none
+            virsh start web"#
+        ))?;
+        // The registry gets the new definition.
+        pause(4);
+        protect(site, "web", &["web"])?;
+        site.containers().cut_power(ash)?;
+        pause(8);
+        let others = [birch, cedar].map(|it| format!("{}:7400", it.place().address()));
+        let cli = site.cli().through(others.join(","));
+        cli.run(&["failover", "--host", "ash", "--wait"])?;
+        ensure!(state(cedar, "web").starts_with("running"));
+        let found = cedar.shell(&format!("head -c 10 {VARIABLES}"))?;
+        ensure!(
+            found == "boot-entry",
+            "DEFECT: the failover exited 0, and has started the VM with the template's variables"
+        );
+        Ok(())
+    })
+}
+
+/// The owner of the VM's disk loses power and returns, and the guest, which gets errors from then on, is
+/// saved and restored. If it carried on, it would take its next flush to cover the writes that were lost.
+fn restore_after_a_power_cut(prepare: impl FnOnce(&Site) -> Result<()>) -> Result<()> {
+    Site::run(|site| {
+        let (ash, birch) = (site.host("ash"), site.host("birch"));
+        let boot = site.containers().shared_directory().join("boot");
+        std::fs::remove_dir_all(&boot)?;
+        make_boot_files(&boot, include_str!("persistent.sh"))?;
+        site.start_vm("web", "ash", &["web"])?;
+        prepare(site)?;
+        operate(site, "move start web --to birch --wait")?;
+        ensure!(writes_within(site, "web", "vda", 60));
+        site.containers().cut_power(birch)?;
+        site.containers().restore_power(birch)?;
+        site.await_hosts()?;
+        ensure!(within(60, || console(site, "web").contains("gives errors")));
+
+        let resumed = ash.shell("virsh managedsave web && virsh start web");
+        eprintln!("the save and the start: {resumed:?}");
+        ensure!(
+            !writes_within(site, "web", "vda", 20),
+            "DEFECT: the guest has carried on from its saved memory, without its unflushed writes"
+        );
+        Ok(())
+    })
+}
+
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_guest_on_vhost_user_keeps_its_errors_when_it_is_saved_and_restored() -> Result<()> {
+    restore_after_a_power_cut(|_| Ok(()))
+}
+
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_guest_on_nbd_keeps_its_errors_when_it_is_saved_and_restored() -> Result<()> {
+    restore_after_a_power_cut(|site| {
+        let export = operate(site, "disk attach web --host ash")?["nbd_export"].clone();
+        let export = export.as_str().unwrap_or_default();
+        site.host("ash").shell(&format!(
+            "virsh destroy web; virsh detach-disk web vda --config
+             echo \"<disk type='network'><driver type='raw'/><source protocol='nbd' name='{export}'>\
+               <host transport='unix' socket='/var/lib/tidewater/vhost/web.nbd'/><reconnect delay='5'/>\
+               </source><target dev='vda' bus='virtio'/></disk>\" |
+             virsh attach-device web /dev/stdin --config
+             : >/var/log/sandbox/vm-web.log; virsh start web"
+        ))?;
+        Ok(())
     })
 }

@@ -66,6 +66,33 @@ fn a_migration_to_a_libvirt_that_hangs_can_be_called_off() -> Result<()> {
     })
 }
 
+/// The destination's libvirtd hangs just after it has answered the source's probe.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_migration_to_a_libvirt_that_hangs_after_its_answer_can_be_called_off() -> Result<()> {
+    Site::run(|site| {
+        let (ash, birch) = (site.host("ash"), site.host("birch"));
+        let web = site.start_vm("web", "ash", &["web"])?;
+        hold_before(ash, "migrate", 1)?;
+        let id = operate(site, "vm move web --to birch")?["id"].clone();
+        let id = id.as_str().unwrap_or_default().to_owned();
+        await_held(ash)?;
+        birch.shell("systemctl kill --kill-whom=main --signal=STOP libvirtd")?;
+        release(ash)?;
+        pause(5);
+        attempt(site, &format!("evacuation cancel {id}"), 15);
+        pause(5);
+        let code = attempt(site, "vm move web --to cedar --wait", 75);
+        ensure!(
+            code == 0,
+            "DEFECT: the cancelled migration to birch has not ended, and a move to cedar exited \
+             {code} (124 means that it did not end). `vm show` says {}",
+            operate(site, "vm show web")?["machine"]
+        );
+        web.wait_for_boot(1)
+    })
+}
+
 /// The destination dies in the last step of a migration, and the source's libvirtd restarts while it
 /// waits for the reply. libvirt then leaves the guest paused, for whoever knows that it runs nowhere else.
 #[test]

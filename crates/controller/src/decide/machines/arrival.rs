@@ -14,7 +14,7 @@ use tidewater_ownership::{
     AttachMode, AttachmentNumber, Change, DiskRecord, HostName, NewcomerStage, NewcomerStep,
 };
 
-use super::migration::{fence, has_no_guest, stage_result, verdict};
+use super::migration::{fence, has_no_guest, has_source_let_go, stage_result, verdict};
 use super::verdict::{Fence, Verdict};
 use crate::changes::apply_to_record;
 use crate::cluster::Cluster;
@@ -106,6 +106,7 @@ pub(crate) fn take_over(
             && stage_result(cluster, source, migration, migration.stage).is_none();
         let has_resumed = cluster.domain_state(source, vm) == Some(DomainState::Running);
         match fence {
+            Fence::Open if has_source_let_go(cluster, vm, entry, migration) => {}
             Fence::Open if is_migrating && !is_surveyed => {
                 return Ok(Takeover::AfterSurvey(source.clone()));
             }

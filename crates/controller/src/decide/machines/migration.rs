@@ -8,7 +8,7 @@ use tidewater_api::libvirt::PAST_THE_SWITCH;
 use tidewater_ownership::{HostName, NewcomerStage};
 
 use super::verdict::{Evidence, Fence, Seen, Verdict};
-use super::{detach, store};
+use super::{detach, saved_memory, store};
 use crate::changes::random_id;
 use crate::cluster::Cluster;
 use crate::planner::Transit;
@@ -156,6 +156,23 @@ pub(super) fn verdict(
     evidence(cluster, vm, entry, migration)?.verdict()
 }
 
+/// Whether the source has said that it has ended its guest for the migration. A guest that writes at the
+/// destination then has the machine, even if the libvirt service there does not report.
+pub(super) fn has_source_let_go(
+    cluster: &Cluster,
+    vm: &str,
+    entry: &VmEntry,
+    migration: &Migration,
+) -> bool {
+    evidence(cluster, vm, entry, migration).is_some_and(|known| {
+        let writing = Evidence {
+            destination: Seen::Running,
+            ..known
+        };
+        !known.source.may_be_active() && writing.verdict() == Some(Verdict::Arrived)
+    })
+}
+
 /// What is known of the migration's end, once both hosts have answered or fallen silent.
 fn evidence(
     cluster: &Cluster,
@@ -210,6 +227,11 @@ fn conclude(
             ended.host = to.clone();
             ended.wants_disks = true;
             ended.failure = None;
+            // The guest may save its memory before its new host next reports it as running.
+            if entry.is_running && !migration.disks.is_empty() {
+                let records = cluster.catalog.records(&migration.disks);
+                saved_memory::note_disks(cluster, &mut ended, records);
+            }
             let is_owed = entry.autostart
                 && migration.evacuation.is_some()
                 && stage_result(cluster, to, migration, Stage::Receiving) != Some(Ok(()));

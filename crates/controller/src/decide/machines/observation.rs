@@ -217,7 +217,11 @@ fn discover(
         && (entry.is_none() || domain.state.is_active())
         && assess::are_disks_settled(cluster, vm);
     is_here.then(|| {
-        let former = entry.map_or(VmEntry::on(host), |entry| entry.value.clone());
+        let mut former = entry.map_or(VmEntry::on(host), |entry| entry.value.clone());
+        // The domain may have saved its memory before the machine that is absent now last ran.
+        if let Some(absent) = stored.filter(|_| domain.is_saved) {
+            former.found.clone_from(&absent.found);
+        }
         let found = VmEntry {
             host: host.clone(),
             ..described(cluster, &former, domain)

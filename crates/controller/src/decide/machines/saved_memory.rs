@@ -51,9 +51,15 @@ pub(super) fn expect_unchanged(
     let disk = &record.name;
     expect_settled(cluster, record).map_err(ApiError::unavailable)?;
     let entry = cluster.catalog.machines.stored(vm);
+    // Only the verdict on a migration moves the notes to the guest's new host.
+    if entry.is_some_and(|entry| entry.migration.is_some()) {
+        return Err(ApiError::unavailable(format!(
+            "the migration of {vm} has not ended"
+        )));
+    }
     let found = entry.and_then(|entry| entry.found.get(disk));
     let is_kept = record.attachments.live().first().is_some_and(|writer| {
-        let is_same = |it: &FoundDisk| it.host != *host || it.attachment == writer.number;
+        let is_same = |it: &FoundDisk| it.host == *host && it.attachment == writer.number;
         writer.host == *host && found.is_none_or(is_same)
     });
     let problem = if found.is_some_and(|it| it.id != record.id) {

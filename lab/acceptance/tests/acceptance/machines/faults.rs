@@ -224,6 +224,23 @@ fn the_mark_for_autostart_is_owed_until_the_destinations_service_is_back() -> Re
 }
 
 #[test]
+fn a_guest_that_was_migrated_by_hand_writes_although_its_new_hosts_service_is_down() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        libvirt.boot("web", "ash", &["web-root", "web-data"], "ash")?;
+        libvirt.kill_service("birch");
+        libvirt.migrate("web", "ash", "birch")?;
+        // The migration has been seen to end once the source has been asked for the last time.
+        let log = libvirt.cluster.sandbox().log_path("libvirt-ash");
+        wait_until("the source's last answer", TIMEOUT, || {
+            let log = std::fs::read_to_string(&log)?;
+            Ok(log.matches("a task is done task=AwaitIdle").count() >= 2)
+        })?;
+        libvirt.write("web", "birch", 2)?;
+        libvirt.await_vm("web", "birch", "unknown").map(drop)
+    })
+}
+
+#[test]
 fn a_migration_to_a_libvirt_that_hangs_can_be_called_off() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;

@@ -18,8 +18,9 @@ fn refused_failover(cluster: &Cluster) -> Result<String> {
     Ok(text(&result["vms"][0]["error"]).to_owned())
 }
 
-/// Boots `web` on ash with a `foreign` disk beside its own, and fails ash over to cedar.
-fn fail_over_with(cluster: &Cluster, libvirt: &Libvirt, foreign: &str) -> Result<()> {
+/// Boots `web` on ash with a `foreign` device beside its own disk, and fails ash over to cedar, where the
+/// VM is not started because of `reason`.
+fn fail_over_with(cluster: &Cluster, libvirt: &Libvirt, foreign: &str, reason: &str) -> Result<()> {
     let disks = libvirt.create_disks("web", "ash", &["web"], "ash")?;
     libvirt.put_definition("web", "ash", &(disks + foreign))?;
     libvirt.virsh("ash", "autostart --domain web")?;
@@ -29,7 +30,7 @@ fn fail_over_with(cluster: &Cluster, libvirt: &Libvirt, foreign: &str) -> Result
     protect(cluster, "web", "--to cedar --sync")?;
     fail_ash(cluster, libvirt);
     let refusal = refused_failover(cluster)?;
-    ensure!(refusal.contains("is not Tidewater's"), refusal);
+    ensure!(refusal.contains(reason), refusal);
     ensure!(!libvirt.has("web", "cedar", "live") && !libvirt.has("web", "cedar", "autostart"));
     Ok(())
 }
@@ -42,7 +43,7 @@ fn bring_ash_back(cluster: &Cluster, libvirt: &Libvirt) -> Result<()> {
 #[test]
 fn only_an_operator_starts_a_vm_with_a_disk_that_cannot_be_fenced() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
-        fail_over_with(cluster, libvirt, NETWORK_DISK)?;
+        fail_over_with(cluster, libvirt, NETWORK_DISK, "is not Tidewater's")?;
         libvirt.virsh("cedar", "start --domain web")?;
         libvirt.await_vm("web", "cedar", "running")?;
         ensure!(libvirt.has("web", "cedar", "autostart"));
@@ -53,13 +54,28 @@ fn only_an_operator_starts_a_vm_with_a_disk_that_cannot_be_fenced() -> Result<()
 #[test]
 fn a_vm_that_was_not_started_elsewhere_goes_back_once_its_old_guest_has_ended() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
-        fail_over_with(cluster, libvirt, LOCAL_DISK)?;
+        fail_over_with(cluster, libvirt, LOCAL_DISK, "is not Tidewater's")?;
         bring_ash_back(cluster, libvirt)?;
         wait_until("the refusal", TIMEOUT, || {
             let refusal = cluster.refusal("vm restart web --host ash")?;
             Ok(refusal.contains("an old guest of it still runs on ash"))
         })?;
         libvirt.virsh("ash", "destroy --domain web")?;
+        wait_for("the move", TIMEOUT, || {
+            cluster.operate("vm move web --to ash")
+        })?;
+        libvirt.await_only_on("web", "ash", "running")?;
+        libvirt.write("web", "ash", 2)
+    })
+}
+
+#[test]
+fn a_vm_with_a_tpm_is_started_only_on_the_host_that_has_its_keys() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        let tpm = "<tpm><backend type='emulator'/></tpm>";
+        fail_over_with(cluster, libvirt, tpm, "a TPM")?;
+        libvirt.virsh("ash", "destroy --domain web")?;
+        bring_ash_back(cluster, libvirt)?;
         wait_for("the move", TIMEOUT, || {
             cluster.operate("vm move web --to ash")
         })?;
@@ -159,6 +175,34 @@ fn a_vm_that_has_just_migrated_to_the_failed_host_is_restarted() -> Result<()> {
         let result = cluster.operate("failover --host birch --wait")?;
         ensure!(result["vms"][0]["host"] == "ash", "{result}");
         libvirt.write("web", "ash", 2)
+    })
+}
+
+#[test]
+fn a_vm_whose_migration_ends_after_its_destinations_failover_is_restarted_by_the_next() -> Result<()>
+{
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.set("ash", "stall", true)?;
+        std::thread::scope(|scope| {
+            let migration = scope.spawn(|| libvirt.migrate("web", "ash", "birch"));
+            let failed_over = libvirt.await_incoming("web").and_then(|_| {
+                libvirt.kill_service("birch");
+                cluster.node("birch").kill();
+                cluster.operate("failover --host birch --wait")
+            });
+            libvirt.set("ash", "stall", false)?;
+            ensure!(migration.join().is_ok_and(|outcome| outcome.is_ok()));
+            failed_over
+        })?;
+        libvirt.await_vm("web", "birch", "unknown")?;
+
+        let result = cluster.operate("failover --host birch --wait")?;
+        ensure!(result["vms"][0]["host"] == "ash", "{result}");
+        libvirt.write("web", "ash", 2)?;
+        cluster.node("birch").start()?;
+        libvirt.start_service("birch", "--memory 4G")?;
+        libvirt.await_only_on("web", "ash", "running")
     })
 }
 

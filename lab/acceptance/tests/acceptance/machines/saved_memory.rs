@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use tidewater_rig::{Cluster, TIMEOUT, wait_for};
 
-use super::failovers::protect;
+use super::failovers::{fail_ash, protect};
 use super::{Libvirt, with_libvirt};
 use crate::harness::ClusterExt;
 
@@ -64,6 +64,64 @@ fn it_is_not_resumed_over_a_disk_that_was_attached_elsewhere_meanwhile() -> Resu
             cluster.operate(&format!("disk attach web --host {host} --force"))?;
         }
         ensure_outdated(libvirt, "has not stayed attached")
+    })
+}
+
+/// Has `web` save its memory on ash, and then boot and write on birch after a failover.
+fn run_elsewhere(cluster: &Cluster, libvirt: &Libvirt) -> Result<()> {
+    boot(cluster, libvirt)?;
+    save(libvirt)?;
+    fail_ash(cluster, libvirt);
+    cluster.operate("failover --host ash --wait")?;
+    libvirt.virsh("birch", "start --domain web")?;
+    libvirt.write("web", "birch", 2)?;
+    libvirt.virsh("birch", "destroy --domain web")?;
+    libvirt.await_vm("web", "birch", "shut_off").map(drop)
+}
+
+fn give_back_to_ash(cluster: &Cluster, libvirt: &Libvirt) -> Result<()> {
+    cluster.node("ash").start()?;
+    wait_for("the attachment", TIMEOUT, || {
+        cluster.operate("disk attach web --host ash --force")
+    })?;
+    libvirt.start_service("ash", "--no-follow")
+}
+
+#[test]
+fn it_is_not_resumed_on_a_host_that_is_given_its_vm_back_by_hand() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        run_elsewhere(cluster, libvirt)?;
+        give_back_to_ash(cluster, libvirt)?;
+        let refusal = libvirt.refused_start("web", "ash")?;
+        ensure!(refusal.contains("has not stayed attached"), refusal);
+        Ok(())
+    })
+}
+
+#[test]
+fn it_is_not_resumed_once_the_domain_that_ran_after_it_has_been_undefined() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        run_elsewhere(cluster, libvirt)?;
+        libvirt.virsh("birch", "undefine --domain web")?;
+        libvirt.await_vm("web", "birch", "undefined")?;
+        give_back_to_ash(cluster, libvirt)?;
+        libvirt.await_vm("web", "ash", "shut_off")?;
+        ensure_outdated(libvirt, "has not stayed attached")
+    })
+}
+
+#[test]
+fn it_is_resumed_if_it_was_saved_just_after_a_migration() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        libvirt.boot("web", "birch", &["web"], "birch")?;
+        libvirt.kill_service("ash");
+        libvirt.migrate("web", "birch", "ash")?;
+        libvirt.set("ash", "web/saved", true)?;
+        libvirt.virsh("ash", "destroy --domain web")?;
+        libvirt.start_service("ash", "--no-follow")?;
+        libvirt.await_vm("web", "ash", "shut_off")?;
+        libvirt.virsh("ash", "start --domain web")?;
+        libvirt.write("web", "ash", 2)
     })
 }
 
