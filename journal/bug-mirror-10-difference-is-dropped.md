@@ -25,3 +25,8 @@ and before the leader has stored the difference again, or was down during that r
 ## Cost
 
 The report gains a list, which is empty on a healthy host.
+
+## Attempts to break it
+
+If the owner stays dead, the roll call after the restore refuses the promotion. If its agent is only down during the restore, the difference is still forgotten and the standby is promoted. `restore_forgets_difference.py down` shows that, and it stays open as `review 21`. A note on the replica would also need
+an order between its reports and the verification that clears it, or a late report would store a difference that has ended.

@@ -1,6 +1,6 @@
 # The stream overwrote the good blocks of a standby that was known to differ
 
-Date: 2027-01-05. Finding: mirror 3. Status: fixed, but for one case.
+Date: 2027-01-05. Finding: mirror 3. Status: fixed.
 
 ## How it showed
 
@@ -14,13 +14,17 @@ The stream knew nothing of the difference. It sent whatever a comparison found, 
 
 While a replica is known to differ, a comparison by hash is sent as a repair, so the replica first keeps its own version of each block. Later passes zero only blocks that are dirty.
 
-One case remains. A block that the guest has written in part while the replica was away is dirty, and is sent whole, without being kept.
+A dirty block is sent whole, although the guest may have written only a part of it. So every other copy batch follows a repair's comparison that its blocks cannot pass, and the replica keeps those too.
 
 ## Test
 
 `a_standby_that_is_known_to_differ_keeps_the_blocks_that_a_new_comparison_replaces` in the simulation, and `verifying::a_trim_does_not_spread_to_other_blocks_of_a_standby_that_differs`.
-`comparison_overwrites_the_only_good_copy.py` exits 0, also with `trim`.
+`comparison_overwrites_the_only_good_copy.py` exits 0, also with `trim` and `part`. `a_standby_that_is_known_to_differ_keeps_its_first_version_of_a_dirty_block` covers dirty blocks.
 
 ## Cost
 
-Such a comparison needs room for every block that differs, and waits if there is none. No format changes.
+While a replica differs, each catch-up needs room for every block that it replaces, waits if there is none, and syncs the kept blocks once for each batch. No format changes.
+
+## Attempts to break it
+
+The first fix left out dirty blocks. A write of 512 bytes during the standby's restart destroyed the only good version of the rest of that block, which the story `part` shows. That is now fixed as described above.

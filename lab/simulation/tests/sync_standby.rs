@@ -174,6 +174,24 @@ fn a_block_is_replaced_only_once_the_standbys_version_would_survive_a_power_cut(
 }
 
 #[test]
+fn a_standby_that_is_known_to_differ_keeps_its_first_version_of_a_dirty_block() {
+    let mut pair = Pair::with_damaged_standby();
+    let damaged = pair.standby.image().read(0..BLOCK_BYTES).unwrap().to_vec();
+    pair.outbound.spare_peers_blocks(0);
+    for _ in 0..2 {
+        (pair.outbound.peer_tracker().backlog()).mark(tidewater_volume::BlockRange::new(0, 1));
+        while !pair.outbound.is_caught_up() {
+            pair.exchange();
+        }
+        let kept = replaced_blocks(&pair.standby_disk);
+        assert!(
+            kept == [(0, damaged.clone())],
+            "the standby's version is kept"
+        );
+    }
+}
+
+#[test]
 fn a_standby_that_is_known_to_differ_keeps_the_blocks_that_a_new_comparison_replaces() {
     let pair = Pair::with_damaged_standby();
     let damaged = pair.standby.image().read(0..BLOCK_BYTES).unwrap().to_vec();

@@ -81,6 +81,11 @@ enum Next {
 }
 
 impl CopyBatch {
+    /// Returns those of the batch's runs that were holes.
+    pub fn holes(&self) -> &[BlockRange] {
+        &self.holes
+    }
+
     /// Returns all the blocks that the batch's frame will carry, as data or as holes.
     pub fn runs(&self) -> impl Iterator<Item = BlockRange> {
         self.holes.iter().chain(&self.data).copied()

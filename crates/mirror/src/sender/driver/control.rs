@@ -165,6 +165,8 @@ impl<'a> ControlLoop<'a> {
         outbound.share_memory_with(budget.other_busy_standbys(outbound.is_busy_standby()));
         if self.stream.mirror.findings() > 0 && self.stream.version >= Version::SCRUBBING {
             outbound.spare_peers_blocks(unix_millis);
+        } else {
+            outbound.stop_sparing();
         }
         match command {
             None => {}

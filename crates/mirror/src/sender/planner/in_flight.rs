@@ -35,6 +35,8 @@ pub(crate) enum AckAction {
     CopyBatch,
     /// Nothing is done on acknowledgement. The pre-sync notes when such a frame is sent.
     Checkpoint,
+    /// Ignore the blocks that differ. The peer was only meant to keep them.
+    Kept,
     /// Count the result of a verification step.
     Comparison,
     /// Release the guests that wait for `progress`. `as_of` is set if the recovery point is

@@ -19,6 +19,7 @@ mod in_flight;
 mod memory_share;
 pub(crate) mod pre_sync;
 mod round;
+mod sparing;
 mod sync_wait;
 mod verify;
 
@@ -39,6 +40,7 @@ use self::first_pass::{FirstPass, Measurement};
 pub use self::idle::IdleState;
 use self::in_flight::{AckAction, InFlight};
 use self::pre_sync::PreSync;
+use self::sparing::Sparing;
 use self::sync_wait::SyncWait;
 pub use self::verify::Settlement;
 use crate::pacing::bytes_in;
@@ -132,6 +134,8 @@ pub struct Outbound {
     is_stalled: bool,
     preparation: Preparation,
     verification: Option<Verification>,
+    /// Set while the peer is known to differ.
+    sparing: Option<Sparing>,
     /// When the next heartbeat is due, unless the stream is idle.
     heartbeat_at: Instant,
 }
@@ -270,6 +274,7 @@ impl Outbound {
             is_stalled: false,
             preparation: Preparation::Done,
             verification: None,
+            sparing: None,
             heartbeat_at: now,
         };
         let resumes = shared.is_some();
@@ -471,9 +476,12 @@ impl Outbound {
             (
                 AckAction::Comparison,
                 Some(VerifyMode::Count | VerifyMode::Scrub { .. })
-            )
+            ) | (AckAction::Kept, _)
         ) {
             differing.iter().for_each(|run| backlog.mark(*run));
+            if let Some(sparing) = &mut self.sparing {
+                sparing.note_kept(differing);
+            }
         }
         match (action, &mut self.standby, &mut self.verification) {
             (AckAction::Writes { cost_bytes }, ..) => {
@@ -493,6 +501,7 @@ impl Outbound {
             (AckAction::Prepared, ..) => self.preparation = Preparation::Acknowledged,
             (
                 AckAction::Nothing
+                | AckAction::Kept
                 | AckAction::Checkpoint
                 | AckAction::Comparison
                 | AckAction::Point { .. },

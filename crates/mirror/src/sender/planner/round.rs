@@ -15,6 +15,7 @@ use tidewater_volume::{Backlog, EarlyWrites, Front, RecoveryPoint, StandbyProgre
 use super::convergence::{Mode, Observation};
 use super::early::early_writes;
 use super::in_flight::AckAction;
+use super::sparing::Sparing;
 use crate::pacing::token_bucket::BULK_GUARANTEE;
 use crate::protocol::message::{Blocks, Message};
 
@@ -218,7 +219,14 @@ impl Outbound {
             }
         }
         while wanted > 0 && backlog.has_blocks_to_copy() {
+            let is_first_pass = !backlog.unscanned().is_empty();
             let copy_batch = peer_tracker.take_copy_batch(backlog, allowance.frame_bytes)?;
+            let sparing = self.sparing.as_mut().filter(|_| !copy_batch.compare);
+            let keep =
+                |it: &mut Sparing| it.keep(&copy_batch, is_first_pass, self.volume.size_bytes());
+            if let Some(frame) = sparing.and_then(keep) {
+                self.plan(frame, AckAction::Kept);
+            }
             let bytes = copy_batch.data_bytes();
             wanted = wanted.saturating_sub(allowance.frame_bytes);
             self.copy_share_bytes = self.copy_share_bytes.saturating_sub(allowance.frame_bytes);

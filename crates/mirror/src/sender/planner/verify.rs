@@ -6,6 +6,7 @@ use std::time::Instant;
 use tidewater_volume::Backlog;
 
 use super::in_flight::AckAction;
+use super::sparing::Sparing;
 use super::{Outbound, SendAllowance};
 use crate::sender::verification::{HashedStep, Verification, VerifyAction, VerifyMode};
 
@@ -90,12 +91,18 @@ impl Outbound {
     }
 
     /// Tells the stream that the peer is known to differ, and so may have the only good version of some
-    /// blocks. From now on the peer keeps each block that a comparison by hash is to replace, as it does
+    /// blocks. From now on the peer keeps each block that a copy batch is to replace, as it does
     /// in a repair, and a trim is not widened to blocks that the guest has left alone.
     pub fn spare_peers_blocks(&mut self, unix_millis: u64) {
         if self.reader.repair_id.set(unix_millis).is_ok() {
             self.peer_tracker.backlog().stop_widening_holes();
         }
+        (self.sparing).get_or_insert_with(|| Sparing::new(unix_millis));
+    }
+
+    /// Tells the stream that the peer is not known to differ, so that dirty blocks may simply replace its own.
+    pub fn stop_sparing(&mut self) {
+        self.sparing = None;
     }
 
     /// Has the peer make all that it has been sent durable, if it then lacks nothing. Returns `None`
