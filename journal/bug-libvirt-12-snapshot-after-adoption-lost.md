@@ -18,7 +18,8 @@ reported and stored in the machine's entry, so that neither a migration nor a fa
 
 We did not keep the stored definition on NBD until the domain stops. No hook may edit a domain that boots, so a prompt restart would have stayed on NBD.
 
-One gap remains. A host that loses power before its service has seen the snapshot has no mark. That takes the service about a tenth of a second, or as long as it is down.
+A host may lose power before its service has seen the snapshot. libvirt writes the stored definition's file again after each snapshot and block job, so the service durably records that file's modification time
+at each look, and the hook removes the record as the domain stops. A record that is left over and no longer matches marks the domain's adopted disks.
 
 ## Test
 
@@ -28,4 +29,11 @@ and `a_guest_that_was_put_on_other_storage_after_its_adoption_does_not_boot_with
 ## Cost
 
 Such a VM does not boot until an operator has merged the overlay or edited the definition. The service looks at one file for each running domain 20 times a second, and the hook also
-runs when a domain stops. The report and the machine's entry each gain a field.
+runs when a domain stops. A power cut just after an edit of an adopted domain or its migration, or after an edit while the service is down, also keeps it from booting until an operator removes the mark. The report and the machine's entry each gain a field.
+
+## Attempts to break it
+
+The first fix lost the writes if the host lost power while the service was down. `a_snapshot_that_nothing_has_seen_before_a_power_cut_keeps_an_adopted_guest_from_booting` shows that, and the record of the modification time mends it.
+It relies on libvirt's rewrite of the file having reached the drive, as a snapshot of any other domain does.
+
+A failover after such a power cut still starts the VM without the overlay, because only the dead host knows of it. That is the open defect `review 20`. Domains that an earlier version adopted have no note, and are not watched.

@@ -47,7 +47,7 @@ pub async fn run_hook<E: ToString>(
     let (vm, operation) = (&config.domain, config.operation.as_str());
     let refused = |why: String| HookError::Refused(vm.clone(), why);
     if operation == "stopped" {
-        let noted = bypass::note_bypasses(&config.host, xml);
+        let noted = bypass::note_stop(&config.host, vm, xml);
         return noted.map(|()| None).map_err(refused);
     } else if !matches!(operation, "prepare" | "migrate" | "restore") {
         return Ok(None);
@@ -55,6 +55,9 @@ pub async fn run_hook<E: ToString>(
     let xml = DomainXml::parse(xml, &config.host.vhost_dir).map_err(refused)?;
     if xml.disks.is_empty() {
         return Ok(None);
+    }
+    if operation == "prepare" {
+        bypass::note_start(&config.host, vm, &xml.text).map_err(refused)?;
     }
     for (disk, _) in &xml.disks {
         bypass::expect_not_bypassed(&config.host, disk).map_err(refused)?;

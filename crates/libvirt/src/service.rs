@@ -53,6 +53,7 @@ pub(crate) struct Service {
 pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = ()>) {
     tracing::info!(host = %config.host.name, uri = config.connect, "the libvirt service is starting");
     let service = Arc::new(Service::new(config, client));
+    adoption::bypass::note_unseen_changes(&service.config.host);
     tokio::spawn(adoption::finish_interrupted_switches(Arc::clone(&service)));
     tokio::select! {
         () = service.keep_surveying() => {}

@@ -8,5 +8,6 @@ list*--uuid*) echo '00000000-0000-0000-0000-000000000001 1 web' ;;
 list*) echo ' 1 web running' ;;
 dumpxml*--inactive*) cat stored ;;
 dumpxml*) cat running ;;
+blockcopy*) cat >destination ;;
 define*) cat >stored ;;
 esac

@@ -66,6 +66,13 @@ impl Site {
             containers,
         };
         let result = site.await_hosts().and_then(|()| scenario(&site));
+        if result.is_err() {
+            // Only these logs say why a QEMU has crashed. A host may have none, or no power.
+            for host in &site.hosts {
+                let kept = format!("/var/log/sandbox/{}-qemu.log", host.name());
+                let _none = host.shell(&format!("cat /var/log/libvirt/qemu/*.log >{kept}"));
+            }
+        }
         site.containers.sandbox().explain(result)
     }
 

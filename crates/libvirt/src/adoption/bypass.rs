@@ -9,6 +9,7 @@
 //! service compares the note with the domain's disks whenever libvirt has changed the domain, and the hook
 //! does so as the domain stops. Both set a mark for a bypassed disk, and clear it once the guest is back on
 //! that disk, as it is after `blockcommit --pivot`. The hook refuses a domain that names a marked disk.
+//! A power cut may come before either has looked, and `watermark` covers that.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -20,17 +21,20 @@ use tokio::time::{Instant, sleep};
 
 use super::definition::Definition;
 use super::running_xml;
+use super::watermark::{self, Watermark};
 use crate::config::Host;
 use crate::marks::Mark;
 use crate::service::Service;
-use crate::virsh::Outcome;
+use crate::virsh::{Outcome, Virsh};
 
 /// libvirt rewrites a running domain's file in this directory whenever the domain changes.
 const STATUS_DIRECTORY: &str = "/run/libvirt/qemu";
-/// How often those files are looked at. A power cut within this time of a snapshot would hide it.
+/// How often those files are looked at. Until then the controllers know nothing of a snapshot.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// How often a domain is read if it has no such file, or if it could not be read. It is a judgement.
 const FALLBACK_INTERVAL: Duration = Duration::from_secs(2);
+/// The text of a mark that was set in doubt.
+const UNSEEN_CHANGE: &str = "The domain changed, and its host stopped before that was looked at.";
 
 fn mark(host: &Host, disk: &DiskName) -> Mark {
     Mark(host.state_dir.join("bypassed").join(disk.as_str()))
@@ -46,6 +50,13 @@ pub(crate) fn expect_not_bypassed(host: &Host, disk: &DiskName) -> Outcome<()> {
     let mark = mark(host, disk);
     if !mark.is_set()? {
         return Ok(());
+    } else if fs::read_to_string(&mark.0).is_ok_and(|text| text.trim() == UNSEEN_CHANGE) {
+        return Err(format!(
+            "{disk} may lack the guest's latest writes, because the domain was changed shortly before \
+             this host stopped, or while tidewater-libvirt was down. If that was a snapshot or a block \
+             copy, the writes are in its file: copy them to {disk}. Then remove {}",
+            mark.0.display()
+        ));
     }
     Err(format!(
         "{disk} lacks the guest's latest writes, because a snapshot or a block copy has put the guest \
@@ -55,46 +66,122 @@ pub(crate) fn expect_not_bypassed(host: &Host, disk: &DiskName) -> Outcome<()> {
     ))
 }
 
-/// Brings the marks up to date with the `xml` of a domain that is running, or has just stopped.
-pub(crate) fn note_bypasses(host: &Host, xml: &str) -> Outcome<()> {
-    for (disk, bypass) in Definition::parse(xml)?.bypasses() {
+/// Brings the marks up to date with a `domain` that is running, or has just stopped. Returns its adopted disks.
+fn note_bypasses(host: &Host, domain: &Definition) -> Outcome<Vec<DiskName>> {
+    let note = |(disk, bypass)| {
         let mark = mark(host, &disk);
         match bypass {
             None => mark.clear()?,
             Some(storage) => mark.set(&format!("The guest's latest writes are in {storage}."))?,
         }
+        Ok(disk)
+    };
+    domain.bypasses().into_iter().map(note).collect()
+}
+
+/// Marks the adopted disks of `vm`, which is not running, if it had changed unseen before it stopped.
+fn note_unseen_change(host: &Host, vm: &str) -> Outcome<()> {
+    let Some(Watermark { stored_at, disks }) = Watermark::read(host, vm)? else {
+        return Ok(());
+    };
+    if stored_at != watermark::stored_at(vm) {
+        for disk in disks.iter().filter(|disk| !is_bypassed(host, disk)) {
+            mark(host, disk).set(UNSEEN_CHANGE)?;
+        }
     }
-    Ok(())
+    Watermark::remove(host, vm)
+}
+
+/// Judges the domains that were running when the host stopped, before an edit can be taken for a snapshot.
+pub(crate) fn note_unseen_changes(host: &Host) {
+    for vm in watermark::domains(host) {
+        if last_change(&vm).is_none()
+            && let Err(error) = note_unseen_change(host, &vm)
+        {
+            tracing::warn!(vm, error, "cannot note a bypassed disk");
+        }
+    }
+}
+
+/// Handles a domain that is about to start. It has adopted disks if it migrates here, or is restored.
+pub(crate) fn note_start(host: &Host, vm: &str, xml: &str) -> Outcome<()> {
+    note_unseen_change(host, vm)?;
+    let adopted = Definition::parse(xml)?.bypasses().into_iter();
+    let disks = adopted.map(|(disk, _)| disk).collect();
+    let stored_at = watermark::stored_at(vm);
+    Watermark { stored_at, disks }.write(host, vm)
+}
+
+/// Handles a domain that has just stopped, or whose start has failed.
+pub(crate) fn note_stop(host: &Host, vm: &str, xml: &str) -> Outcome<()> {
+    match note_bypasses(host, &Definition::parse(xml)?)?.is_empty() {
+        true => note_unseen_change(host, vm),
+        false => Watermark::remove(host, vm),
+    }
+}
+
+/// Looks at a domain that a switch is about to resume. The caller holds the service's `editing`.
+pub(super) async fn note_switch(host: &Host, virsh: &Virsh, vm: &str) -> Outcome<()> {
+    let stored_at = watermark::stored_at(vm);
+    let disks = note_bypasses(host, &Definition::parse(&running_xml(virsh, vm).await?)?)?;
+    Watermark { stored_at, disks }.write(host, vm)
 }
 
 /// Reads each running domain again whenever it has changed, for as long as the service runs.
 pub(crate) async fn keep_watching(service: &Service) {
-    let mut seen = BTreeMap::<String, (Option<SystemTime>, Instant)>::new();
+    // For each domain: the times of its files, and when to look again even if those stay the same.
+    let mut seen = BTreeMap::<String, (_, Option<Instant>)>::new();
     loop {
         let active = service.active_domains();
         seen.retain(|vm, _| active.contains_key(vm));
         for (vm, uuid) in active {
-            let changed_at = last_change(&vm);
-            let is_current = seen.get(&vm).is_some_and(|(known, read_at)| match known {
-                Some(_) => *known == changed_at,
-                None => read_at.elapsed() < FALLBACK_INTERVAL,
+            let times = (last_change(&vm), watermark::stored_at(&vm));
+            let is_current = (seen.get(&vm)).is_some_and(|(known, due)| {
+                *known == times && due.is_none_or(|due| Instant::now() < due)
             });
-            if is_current {
-                continue;
+            if !is_current {
+                let virsh = service.virsh.about(&vm, uuid.as_deref());
+                let is_done = look(service, &virsh, &vm, times).await && times.0.is_some();
+                let due = (!is_done).then(|| Instant::now() + FALLBACK_INTERVAL);
+                seen.insert(vm, (times, due));
             }
-            let virsh = service.virsh.about(&vm, uuid.as_deref());
-            let noted = match running_xml(&virsh, &vm).await {
-                // An answer that is already out of date must not clear a mark that the hook has just set.
-                Ok(_) if last_change(&vm) != changed_at => continue,
-                Ok(xml) => note_bypasses(&service.config.host, &xml)
-                    .inspect_err(|error| tracing::warn!(vm, error, "cannot note a bypassed disk")),
-                // The survey warns of a libvirt that does not answer.
-                Err(error) => Err(error),
-            };
-            seen.insert(vm, (changed_at.filter(|_| noted.is_ok()), Instant::now()));
         }
         sleep(WATCH_INTERVAL).await;
     }
+}
+
+/// Brings the marks and the watermark of `vm` up to date. Returns false if that has to be tried again.
+async fn look(
+    service: &Service,
+    virsh: &Virsh,
+    vm: &str,
+    (changed_at, stored_at): (Option<SystemTime>, Option<SystemTime>),
+) -> bool {
+    let host = &service.config.host;
+    // The survey warns of a libvirt that does not answer.
+    let Ok(xml) = running_xml(virsh, vm).await else {
+        return false;
+    };
+    let note = || {
+        let running = Definition::parse(&xml)?;
+        // An answer that is already out of date must not clear a mark that the hook has just set.
+        if last_change(vm) != changed_at {
+            return Ok(false);
+        }
+        let disks = note_bypasses(host, &running)?;
+        // A switch has the definition stored more than once, and keeps the watermark itself.
+        let (Ok(_editing), None) = (service.editing.try_lock(), running.pause_note()) else {
+            return Ok(false);
+        };
+        if last_change(vm) != changed_at {
+            return Ok(false);
+        }
+        Watermark { stored_at, disks }.write(host, vm)?;
+        Outcome::Ok(true)
+    };
+    let noted = note();
+    (noted.inspect_err(|error| tracing::warn!(vm, error, "cannot note a bypassed disk")))
+        == Ok(true)
 }
 
 fn last_change(vm: &str) -> Option<SystemTime> {

@@ -39,7 +39,7 @@ pub(super) enum Stage {
     Original,
     /// QEMU is copying the original to the Tidewater disk.
     Copying,
-    /// The copy is complete, and each write now goes to both the original and the Tidewater disk.
+    /// The copy has caught up, and QEMU goes on copying what the guest writes.
     Mirroring,
     /// The guest uses the Tidewater disk.
     Switched,

@@ -1,7 +1,7 @@
 //! Takes over a running domain's disks, one at a time.
 //!
-//! QEMU copies a disk to Tidewater over NBD, and mirrors the guest's writes meanwhile. Once the two are
-//! equal, `switch` makes the running domain and its stored definition use the copy. `definition` reads and
+//! QEMU copies a disk to Tidewater over NBD, and then the blocks that the guest has written meanwhile. Once it has
+//! caught up, `switch` makes the running domain and its stored definition use the copy. `definition` reads and
 //! edits the XML. `bypass` watches over the domain from then until its next boot.
 //!
 //! Each step is chosen from what libvirt says of the domain, so a service that restarts carries on where the
@@ -13,6 +13,7 @@ mod definition;
 mod switch;
 #[cfg(test)]
 mod tests;
+mod watermark;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -260,7 +261,6 @@ async fn start_copy(
     socket: &Path,
     export: &str,
 ) -> Outcome<()> {
-    // With synchronous writes the copy keeps up with any guest, and stays equal once it is complete.
     let copy = [
         "blockcopy",
         "--domain",
@@ -270,11 +270,9 @@ async fn start_copy(
         "--xml",
         "/dev/stdin",
     ];
-    let options = [
-        "--reuse-external",
-        "--transient-job",
-        "--synchronous-writes",
-    ];
+    // Synchronous writes would keep up with any guest. But QEMU corrupts its memory if such a copy fails or
+    // is abandoned while the guest writes (`journal/bug-new-abandoned-copy-crashes-qemu.md`).
+    let options = ["--reuse-external", "--transient-job"];
     let destination = definition::copy_destination(socket, export);
     let arguments = [&copy[..], &options].concat();
     virsh.run_for_long(&arguments, &destination).await.map(drop)

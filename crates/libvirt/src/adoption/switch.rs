@@ -2,7 +2,7 @@
 //!
 //! Two things must change: the running QEMU, and the stored definition that the next boot uses. If the host
 //! lost power after only one of them had, the guest could boot from a disk that lacks its latest writes. So
-//! the guest is paused for that moment. Both disks are then equal, and it does not matter which one it boots
+//! the guest is paused for that moment. QEMU switches only once both disks are equal, and it does not matter which one it boots
 //! from. It runs again only once the stored definition durably agrees with QEMU.
 //!
 //! A note in the running domain's metadata says that it was paused for this reason. A service that restarts
@@ -27,7 +27,8 @@ use tokio::time::{sleep, timeout};
 use super::definition::{
     ADOPTED_NAMESPACE, Definition, NAMESPACE, NBD_EXTENSION, PauseNote, Stage,
 };
-use super::{ordered_disk, running_xml};
+use super::watermark::Watermark;
+use super::{bypass, ordered_disk, running_xml};
 use crate::marks::Mark;
 use crate::service::Service;
 use crate::tasks::Run;
@@ -35,7 +36,7 @@ use crate::virsh::{Outcome, Virsh};
 
 /// libvirt syncs a definition's new file, but not the directory in which it has renamed that file.
 /// The tests have no such directory, and must not sync the whole machine instead.
-const DEFINITIONS_DIRECTORY: &str = match cfg!(test) {
+pub(super) const DEFINITIONS_DIRECTORY: &str = match cfg!(test) {
     true => "/tmp",
     false => "/etc/libvirt/qemu",
 };
@@ -91,6 +92,8 @@ pub(super) async fn switch(run: &Run, vm: &str, target: &str, socket: &Path) -> 
         if note.was_running {
             virsh.run_for_long(&["suspend", "--domain", vm], "").await?;
         }
+        // The definition is about to be stored twice, and a paused guest writes nothing that could be lost.
+        Watermark::remove(&service.config.host, vm)?;
         let pivot = ["blockjob", "--domain", vm, "--path", target, "--pivot"];
         virsh.run_for_long(&pivot, "").await
     };
@@ -205,6 +208,10 @@ async fn try_to_store_and_resume(
         synced.map_err(|why| format!("cannot sync {DEFINITIONS_DIRECTORY}: {why}"))?;
     }
     if let Some(note) = running.pause_note().filter(|note| note.target == target) {
+        // The watch tries this again, so a full file system need not keep the guest paused.
+        if let Err(error) = bypass::note_switch(&service.config.host, virsh, vm).await {
+            tracing::warn!(vm, error, "cannot note a switch");
+        }
         if note.was_running && virsh.state(vm).await? == Some(DomainState::Paused) {
             virsh.on(vm, "resume", &[]).await?;
         }

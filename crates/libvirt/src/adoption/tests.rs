@@ -136,6 +136,17 @@ async fn a_cancellation_completes_and_names_a_switch_that_qemu_has_made() {
     assert!(stored.contains("/vhost/web-vda.sock"), "{stored}");
 }
 
+#[tokio::test]
+async fn a_copy_is_not_made_in_the_mode_in_which_its_failure_crashes_qemu() {
+    let host = TempDir::new().unwrap();
+    let virsh = Virsh::new(VIRSH.into(), host.path().to_str().unwrap().to_owned());
+    let socket = Path::new("/vhost/web-vda.sock");
+    let started = start_copy(&virsh, "web", "vda", socket, "follow/web-vda@1-aa/1").await;
+    started.unwrap();
+    let commands = fs::read_to_string(host.path().join("commands")).unwrap();
+    assert!(commands.contains("blockcopy") && !commands.contains("--synchronous-writes"));
+}
+
 #[test]
 fn a_libvirt_that_cannot_reconnect_to_nbd_is_refused() {
     let check = |version| {

@@ -308,3 +308,31 @@ fn a_guest_that_migrates_during_its_switch_runs_again() -> Result<()> {
         web.wait_for_boot(1)
     })
 }
+
+/// An adopted guest is put on an overlay while its host's libvirt service is down, and that host then fails.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_failover_does_not_leave_an_unreported_overlay_behind() -> Result<()> {
+    Site::run(|site| {
+        let ash = site.host("ash");
+        let web = start_on_qcow2(site, 1)?;
+        operate(site, ADOPT)?;
+        protect(site, "web", &["web-vda"])?;
+        pause(5);
+        ash.shell(
+            "systemctl stop tidewater-libvirt
+             virsh snapshot-create-as web --disk-only --no-metadata \
+               --diskspec vda,snapshot=external,file=/srv/images/overlay.qcow2",
+        )?;
+        web.wait_for_more()?;
+        web.wait_for_more()?;
+        site.containers().cut_power(ash)?;
+        if attempt(site, "failover --host ash --wait", 90) != 0 {
+            return Ok(());
+        }
+        or_defect(
+            web.wait_for_boot(2),
+            "the failover exited 0, and the guest has lost all that it synced since the snapshot",
+        )
+    })
+}

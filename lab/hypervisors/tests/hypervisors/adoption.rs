@@ -261,6 +261,38 @@ fn a_guest_that_was_put_on_other_storage_after_its_adoption_does_not_boot_withou
     })
 }
 
+#[test]
+fn a_snapshot_that_nothing_has_seen_before_a_power_cut_keeps_an_adopted_guest_from_booting()
+-> Result<()> {
+    Site::run(|site| {
+        let ash = site.host("ash");
+        let web = start_on_qcow2(site, 1)?;
+        operate(site, &format!("{ADOPT} --wait"))?;
+        ash.shell(
+            "systemctl stop tidewater-libvirt
+             virsh snapshot-create-as web --disk-only --no-metadata \
+               --diskspec vda,snapshot=external,file=/srv/images/overlay.qcow2
+             sync /srv/images",
+        )?;
+        web.wait_for_more()?;
+        site.containers().cut_power(ash)?;
+        site.containers().restore_power(ash)?;
+        site.await_hosts()?;
+        let refusal = ash.shell("virsh start web 2>&1 || true")?;
+        ensure!(refusal.contains("web-vda may lack"), refusal);
+
+        // This is the remedy that docs/adoption.md describes. The export has a new name by now.
+        let uri = nbd_uri(site, "web-vda")?;
+        ash.shell(&format!(
+            "qemu-img rebase -u -F raw -b '{uri}' /srv/images/overlay.qcow2
+             qemu-img commit /srv/images/overlay.qcow2
+             rm /var/lib/tidewater-libvirt/bypassed/web-vda
+             virsh start web"
+        ))?;
+        web.wait_for_boot(2)
+    })
+}
+
 fn start_on_qcow2(site: &Site, disk_count: usize) -> Result<Vm> {
     let image = |index| site.make_image("ash", &format!("web{index}"), "qcow2");
     let disks = (0..disk_count).map(|index| image(index).map(Storage::Qcow2));
