@@ -21,3 +21,7 @@ Unless every replica is already known to differ, `--repair` first runs a plain v
 ## Cost
 
 A repair that no verification has preceded reads the disk twice. A move that is not held fails at the first of those, as it does after any verification that finds a difference.
+
+## Attempts to break it
+
+The code was read for a repair of two replicas of which only one is known to differ. It then compares both first, so every difference that exists at that time is stored before a block is replaced.

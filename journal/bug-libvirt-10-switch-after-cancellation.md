@@ -26,3 +26,7 @@ the cancellation, and then wait for the copy to end. The service now kills that 
 ## Cost
 
 `--cancel` waits while the host's service is down. A client of the API must poll until the adoption's state is no longer `running`. The machine's entry gains a field, and there is a new task.
+
+## Attempts to break it
+
+The code was read for a cancellation at each step of a switch. None lets the task end before the switch has. But ending a copy early could crash QEMU, which [has its own entry](bug-new-abandoned-copy-crashes-qemu.md).

@@ -28,3 +28,7 @@ another try after every power cut that came before the switch.
 
 The pause gains four syncs. One small file for each adopted disk stays in `/var/lib/tidewater-libvirt/switched`. After a power cut between that file and the new definition, the
 new disk must be deleted before the adoption can be repeated. The task gains two fields.
+
+## Attempts to break it
+
+The code was read for a restart of the service between the pivot and the mark. The guest stays paused until the mark is durable, so no write can be only on an unmarked disk.

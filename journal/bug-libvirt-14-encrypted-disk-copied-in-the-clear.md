@@ -21,3 +21,7 @@ The running disk is checked as well, and first.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The check was read against a disk that is encrypted or shareable in only one of the two definitions. It runs again just before each switch, and nothing got round it.

@@ -21,3 +21,7 @@ The task stays in the orders until the service has confirmed its end, as [findin
 ## Cost
 
 That of finding 10.
+
+## Attempts to break it
+
+The code was read for a service that restarts while it is stopping an adoption. The order stays until it is confirmed. But ending a copy early could crash QEMU, which [has its own entry](bug-new-abandoned-copy-crashes-qemu.md).

@@ -21,3 +21,7 @@ The planner waits until the adoption has ended, and says so. The hook refuses a 
 ## Cost
 
 An evacuation waits for an adoption on its host, unless that is cancelled.
+
+## Attempts to break it
+
+The planner and the hook were read for a migration during a cancellation. The adoption counts as under way until the service has confirmed its end, so both still refuse.

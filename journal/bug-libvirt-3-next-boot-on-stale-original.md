@@ -24,3 +24,7 @@ The scenarios `adoption::a_renamed_target_is_not_left_stale` and `adoption::a_bu
 ## Cost
 
 A disk that was hot-plugged must be added to the stored definition, or detached, before its VM can be adopted.
+
+## Attempts to break it
+
+The checks were read against a renamed target, a disk that the stored definition has twice, and a definition that changes during the copy. They run again just before each switch, and nothing got round them.

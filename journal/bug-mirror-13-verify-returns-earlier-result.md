@@ -21,3 +21,7 @@ A verification answers only the requests that were waiting when it began.
 ## Cost
 
 A verification that is asked for during another waits for that one, and then reads the disk again.
+
+## Attempts to break it
+
+The queue of requests was read against a repair and a count that wait together. Each is answered only by a verification that began after it.

@@ -30,3 +30,7 @@ verification began. A repair's marks stay in memory: if they are lost, so is the
 ## Cost
 
 The verification after a repair lasts until the repair has arrived. A replica that cannot catch up keeps its alert. An open step holds up to 5 MiB. No format changes.
+
+## Attempts to break it
+
+The settlement was read against a stream that breaks while it is awaited, and a difference that is found meanwhile. The first fails the verification, and the second keeps the owner's note.

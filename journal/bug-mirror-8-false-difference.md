@@ -22,3 +22,7 @@ The race had no storage operation inside it at which the simulation could interl
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The closing of a step was read against writes that join the queue meanwhile. It holds the backlog's lock, so none can. The race was not tried on a release build.

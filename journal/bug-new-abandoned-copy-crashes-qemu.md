@@ -8,7 +8,7 @@ Date: 2027-01-05. Finding: new. Status: fixed.
 
 ## Cause
 
-The copy used `virsh blockcopy --synchronous-writes`, which is QEMU's write-blocking mode. QEMU 10.0.2 corrupts its heap if such a copy ends early while one of the guest's writes is in flight.
+The copy used `virsh blockcopy --synchronous-writes`, which is QEMU's write-blocking mode. QEMU 10.0.2 corrupts its heap if such a copy ends early while one of the guest's writes is in flight. Valgrind shows a use of memory that has been freed.
 An adoption ends a copy early when it is cancelled, and when the disk's export has changed, as it does just after a power cut.
 
 | copies that were abandoned before they had caught up | write-blocking | background |
