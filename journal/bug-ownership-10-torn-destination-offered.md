@@ -25,3 +25,7 @@ candidate, and is kept if it may be the newest.
 
 The state file has one new variant, and a copy's report one new field. A handoff needs no further sync. A destination whose cutover an earlier build has stored lacks the
 mark, so it is kept and not offered. An agent of version 8 is judged as before.
+
+## Attempts to break it
+
+The script was run again, and every use of the stored mark was read. A destination that an earlier build had cut over has no mark, so it is not offered after an upgrade. That errs on the safe side.

@@ -22,3 +22,8 @@ A full list joins its oldest two overruled gaps into one that covers both.
 ## Cost
 
 A copy whose position lies between the two is kept without need.
+
+## Attempts to break it
+
+The script was run again. A gap that no operator caused can still be dropped, but every replica has answered the roll call that made it. No story was found that needs a second rule, against
+resuming from a checkpoint that the owner never cut.

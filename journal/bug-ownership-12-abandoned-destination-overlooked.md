@@ -22,3 +22,7 @@ ordinary reboot does not wait for the dead destination of a failed move. An owne
 ## Cost
 
 If the record changes while the owner's host is down, and an abandoned replica's host is down too, the disk waits for `host waive`.
+
+## Attempts to break it
+
+An owner was cut off from power three times while the destination of its aborted move was dead. It waited for nobody, as it should.

@@ -24,3 +24,7 @@ disk. A record that gets a new owner takes that owner's imported path.
 ## Cost
 
 Such a standby has no recovery point until it has been seeded.
+
+## Attempts to break it
+
+The scripts were run again, and the change was read. Nothing was found.

@@ -24,3 +24,7 @@ The model of roll calls now also begins before the first epoch (`a_disk_is_creat
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The script and the model were run again, and every way out of a roll call was read for one that leaves a provisional record without an epoch. None was found.

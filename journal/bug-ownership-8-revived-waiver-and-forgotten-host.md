@@ -1,6 +1,6 @@
 # A revived waiver, or a host that the registry had forgotten, gave two writers
 
-Date: 2027-01-05. Finding: ownership 8. Status: fixed.
+Date: 2027-01-05. Finding: ownership 8. Status: partly fixed.
 
 ## How it showed
 
@@ -29,3 +29,13 @@ than 32 arrivals were lost, only the latest 32 are waited for by name.
 
 The registry has one more entry for each host, and each host has the file `arrivals.json`. Reports and receipts have a new field, which takes about 70 bytes in most reports
 and 2 kB in a full one. None of this is used before version 9.
+
+## Attempts to break it
+
+A cluster was run with the builds of 7da652d4, at version 9 and at version 8, and was then restored, upgraded and cut off from power in one step. That was followed by a power cut of every
+machine, and by the loss of the registry. No disk needed an operator.
+
+Both of the cases that remain were reproduced, and stay open as review 62: `lab/defects/ownership/nobody_remembers_the_owners_host.py`, also with `crowd`. No survivor can tell the first from an
+ordinary reboot. The second could be fixed, because the hosts that are up had been told of the forgotten one.
+
+A host that joined after the backup and has since been removed is waited for too, until it is waived.

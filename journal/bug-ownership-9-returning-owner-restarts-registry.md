@@ -24,3 +24,9 @@ the record knows of a loss that the new owner does not, a new write session begi
 ## Cost
 
 The guests of both copies are disconnected.
+
+## Attempts to break it
+
+If the displaced owner was silent by the time that the forgotten one returned, the write session went on, and a guest on a third host read older data than it had flushed
+(`lab/defects/ownership/silent_owner_is_displaced.py`). The record now shows the fork without that owner's help: it was confirmed in a later generation than the claimant has seen. For that, a copy
+no longer reports having seen a record that lacks its own epoch. The test is `displacing_a_silent_owner_that_was_confirmed_without_the_claimant_ends_the_write_session`.

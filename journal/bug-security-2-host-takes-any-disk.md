@@ -22,3 +22,7 @@ request for a full one. Such a report is not refused, because an honest host wit
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The script was run again, and the paths by which a report reaches a roll call were read for another that mixes up two disks. None was found.

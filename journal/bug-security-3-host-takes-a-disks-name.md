@@ -24,3 +24,9 @@ has renamed, because its copies go on reporting the first name.
 ## Cost
 
 A cluster at version 8 goes on issuing and accepting proofs without names. A forgotten disk of which only a standby is left no longer takes its name from an older one.
+
+## Attempts to break it
+
+A backup from before `upgrade finish` takes the cluster back to version 8, where a proof with a name did not count as proof of that name. So a disk that had been deleted and made
+again since the upgrade lost its name to the deleted one. Such a proof now counts at any version. The test is `a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk`
+in `crates/controller/tests/api/upgrades.rs`.

@@ -24,3 +24,15 @@ has no such disk left (`needs_proofs`). While the first copy is being filled, ot
 
 A copy stores its proof just after it has won its epoch. If it crashes between the two, and the registry is then restored to before that epoch, an operator must start it.
 A host's entry has one new field, which is stored only from version 9 on.
+
+## Attempts to break it
+
+A cluster was run with the builds of 7da652d4, at version 9 and at version 8, and was then restored, upgraded and cut off from power in one step. That was followed by a power cut of every
+machine, and by the loss of the registry. No disk needed an operator.
+
+Two things were found, and are open.
+
+- A new owner stores its proof just after its epoch. If it crashes in between, and the registry is restored before it has claimed another epoch, the disk needs `disk force-start`.
+  It did not before this fix (review 61). Storing the proof first would add a sync to every handoff's pause, and would also need the report to take the epoch from the proof.
+- A replica has no proof. So a stranger can pose as a standby that the registry has forgotten, and the alert for a disk whose owner is lost then suggests its copy (review 60).
+  Passing over such copies would suggest older data whenever the standby is real.

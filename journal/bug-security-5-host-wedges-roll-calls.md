@@ -22,3 +22,7 @@ that are large already.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The script was run again, and the bounds were read. Nothing was found.

@@ -22,3 +22,7 @@ that a restore has forgotten. No record is made without a proof for a host that 
 ## Cost
 
 After the loss of the registry, a host gets back the records of at most 4,000 disks. The leader logs a warning if it has more.
+
+## Attempts to break it
+
+The script was run again, and the bounds were read. Nothing was found.

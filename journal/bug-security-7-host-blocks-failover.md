@@ -22,3 +22,9 @@ high-water mark that the leader keeps under that id for another disk.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+A stranger could still use the id of an owner that the registry had forgotten, while that owner's host was waived. The stranger's copy was listed, and the true owner was disregarded when it
+returned, so it neither got the disk nor was kept. A copy that was only found now gives up its id to one that has a proof. The test is
+`a_stranger_cannot_hide_a_silent_owner_by_using_the_id_of_its_copy` in `crates/ownership/tests/roll_call.rs`.

@@ -22,3 +22,7 @@ other. If the owner is in doubt, every copy still counts, because an unlisted re
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The script was run again, and the rule was read. Nothing was found.

@@ -21,3 +21,7 @@ The command stores no waiver until it removes the host. While one of the host's 
 ## Cost
 
 Removing such a host after a cold start takes `host waive` first.
+
+## Attempts to break it
+
+The scripts were run again, and the change was read. Nothing was found.

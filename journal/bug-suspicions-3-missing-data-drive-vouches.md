@@ -22,3 +22,7 @@ A host that has a missing drive and an unlabelled `--data` is silent for any rol
 ## Cost
 
 After a cold start, rebooted owners wait until that drive is back or retired, or until the host is stopped and waived.
+
+## Attempts to break it
+
+The scripts were run again, and the change was read. Nothing was found.

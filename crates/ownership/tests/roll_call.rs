@@ -614,3 +614,46 @@ fn a_destination_that_was_only_prepared_for_a_handoff_is_no_candidate() {
     });
     assert_eq!(candidates, [CEDAR]);
 }
+
+#[test]
+fn displacing_a_silent_owner_that_was_confirmed_without_the_claimant_ends_the_write_session() {
+    let restored = record_after(&[]);
+    let mut claimant = owner(BIRCH, at(3, 9));
+    claimant.no_loss_since = Some(restored.no_loss_since);
+    let ends_session = |record: &DiskRecord| {
+        let settled = settle(record, COLD + 1, std::slice::from_ref(&claimant), Silent);
+        let settled = settled.record.unwrap();
+        assert_eq!(settled.owner, location(BIRCH));
+        settled.has_session_ended(record.write_session())
+    };
+    assert!(!ends_session(&restored));
+    let confirmed = settle(&restored, COLD, &[owner(ASH, at(1, 5))], Answered);
+    assert!(ends_session(&confirmed.record.unwrap()));
+}
+
+#[test]
+fn a_stranger_cannot_hide_a_silent_owner_by_using_the_id_of_its_copy() {
+    let true_owner = owner(BIRCH, at(2, 9));
+    let mut stranger = stale(replica(CEDAR, at(0, 0)));
+    stranger.location.copy = BIRCH;
+    let returns_after = |old: Answer| {
+        let mut answers = vec![old, stranger.clone()];
+        let record = settle(&record_after(&[]), COLD, &answers, Waived).record;
+        let mut record = record.unwrap();
+        assert_eq!(record.role(BIRCH), Some(Role::Retired));
+        answers.push(true_owner.clone());
+        while let Some(next) = settle(&record, COLD, &answers, Answered).record {
+            assert!(next.version < 100, "{next:?}");
+            record = next;
+        }
+        record
+    };
+    let record = returns_after(stale(owner(ASH, at(1, 5))));
+    assert_eq!(record.owner, location(BIRCH));
+
+    // If the disk has gone on without the true owner, that copy is kept.
+    let record = returns_after(rebooted(owner(ASH, at(1, 5))));
+    let retired = record.retired_copy(BIRCH).unwrap();
+    assert_eq!(retired.location, location(BIRCH));
+    assert!(retired.kept.is_some());
+}

@@ -40,8 +40,11 @@ impl LocalCopy {
         epochs.won = status.grant.map_or(epochs.won, |grant| grant.epoch);
         let mut notes = volume.notes().get();
         // An owner in doubt says only what it had stored, which shows how far back it may have gone.
-        let is_fit =
-            |record: &Arc<DiskRecord>| record.owner.copy != self.id() || self.doubt().is_none();
+        // And a record that has yet to hear of this copy's epoch is no part of this copy's history.
+        let is_fit = |record: &Arc<DiskRecord>| match record.owner.copy == self.id() {
+            true => self.doubt().is_none(),
+            false => record.epoch >= epochs.won,
+        };
         let cached = (self.record_cache.record().filter(is_fit)).map(|record| record.mark());
         notes.replicas.seen = notes.replicas.seen.max(cached.unwrap_or_default());
         let state = match epochs.validity {

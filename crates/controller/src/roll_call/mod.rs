@@ -226,8 +226,10 @@ fn has_proof(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> b
 
 /// Returns whether `copy` can prove that the registry knew its disk by the name that it reports.
 fn has_proof_of_name(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> bool {
-    let name = (cluster.catalog.cluster_version() >= Version::NAMED_PROOFS).then_some(&copy.name);
-    is_proof_for(cluster, location, copy, name)
+    // A restore can take the cluster back to a version whose proofs have no name.
+    let may_lack_name = cluster.catalog.cluster_version() < Version::NAMED_PROOFS;
+    is_proof_for(cluster, location, copy, Some(&copy.name))
+        || (may_lack_name && is_proof_for(cluster, location, copy, None))
 }
 
 fn is_proof_for(

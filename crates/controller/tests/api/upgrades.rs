@@ -3,13 +3,13 @@
 
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
-use tidewater_api::FinishUpgrade;
 use tidewater_api::wire::VERSION_HEADER;
+use tidewater_api::{Disk, DiskFilter, FinishUpgrade};
 use tidewater_registry::Transaction;
 use tidewater_version::Version;
 use tokio::net::TcpListener;
 
-use crate::cluster::{Cluster, assert_refused, config, until};
+use crate::cluster::{Cluster, assert_refused, config, name, until};
 
 const PREVIOUS: Version = Version(Version::CURRENT.0 - 1);
 const GENERATION: &str = "generation/current";
@@ -18,6 +18,7 @@ on_both_registries!(
     the_version_rises_only_once_no_host_is_older_and_then_keeps_older_ones_out,
     an_upgrade_cannot_finish_while_a_controller_is_older_than_a_host,
     a_restart_and_a_restore_keep_the_clusters_version,
+    a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk,
     a_running_controller_stops_when_the_version_rises_past_it,
     a_controller_stops_rather_than_drop_or_misread_what_a_newer_one_stored,
     a_caller_two_versions_away_and_an_unknown_option_are_refused,
@@ -91,6 +92,29 @@ async fn the_version_rises_only_once_no_host_is_older_and_then_keeps_older_ones_
     let orders = cluster.request(Method::GET, "/v1/agents/ash/orders");
     let orders = orders.header(VERSION_HEADER, PREVIOUS.0).send().await;
     assert_eq!(orders.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
+}
+
+async fn a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    set_cluster_version(&cluster, PREVIOUS).await;
+    let is_at = async |version| {
+        (cluster.client.upgrade().await.ok()?.cluster_version == version).then_some(())
+    };
+    until(async || is_at(PREVIOUS).await).await;
+    let backup = cluster.backup().await;
+    set_cluster_version(&cluster, Version::CURRENT).await;
+    until(async || is_at(Version::CURRENT).await).await;
+    cluster.client.delete_disk(&name("db")).await.unwrap();
+    until(async || cluster.agents["ash"].copies().is_empty().then_some(())).await;
+    let newer = cluster.create("db", "birch").await;
+
+    cluster.restore(Some(&backup)).await;
+    let is_listed = |disks: &Vec<Disk>| disks.iter().any(|disk| disk.id == newer.id);
+    let all = DiskFilter::default();
+    until(async || cluster.client.disks(&all).await.ok().filter(is_listed)).await;
+    assert_eq!(cluster.client.disk(&name("db")).await.unwrap().id, newer.id);
 }
 
 async fn an_upgrade_cannot_finish_while_a_controller_is_older_than_a_host(cluster: Cluster) {

@@ -206,6 +206,12 @@ impl RollCall<'_> {
         answers.find(|answer| answer.location == *location)
     }
 
+    /// Returns whether a copy on another host can prove that the id in `location` is its own.
+    fn is_impostor(&self, location: &CopyLocation) -> bool {
+        let mut proven = self.answers.iter().filter(|answer| answer.has_proof);
+        proven.any(|it| it.location.copy == location.copy && it.location.host != location.host)
+    }
+
     fn has_answered(&self, host: &HostName) -> bool {
         (self.attendance)(host) == Attendance::Answered
     }

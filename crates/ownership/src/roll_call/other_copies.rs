@@ -23,7 +23,7 @@ impl DiskRecord {
                 None if self.provisional.is_some() && candidates.contains(&answer) => true,
                 None => self.retired.len() >= RETIRED_MAX,
             };
-            if !is_left_alone && !self.disregards(answer) {
+            if !is_left_alone && !self.disregards(answer) && !call.is_impostor(&answer.location) {
                 self.list_copy(answer, call, left, is_served);
             }
         }

@@ -14,6 +14,17 @@ impl DiskRecord {
     /// nothing is in doubt.
     pub fn settle(&self, call: &RollCall) -> Settlement {
         let mut next = self.clone();
+        // Any host can have a copy listed under any id. That must not hide the copy whose id it is.
+        next.retired
+            .retain(|old| !(old.was_found && call.is_impostor(&old.location)));
+        if next.retired.len() < self.retired.len() {
+            let mut settlement = next.settle(call);
+            // A record that is not settled must not change.
+            if settlement.record.is_none() && self.generation == call.generation {
+                settlement.record = Some(self.succeeded_by(next, call));
+            }
+            return settlement;
+        }
         let wait = if self.deleted {
             next.confirm(call);
             next.list_other_copies(call, None);
@@ -188,8 +199,12 @@ impl DiskRecord {
     fn has_served_beside(&self, claimant: &Answer, call: &RollCall) -> bool {
         let has_missed_loss =
             (claimant.no_loss_since).is_some_and(|since| since < self.no_loss_since);
+        // The claimant saw the record when it won its epoch. If the record was confirmed in a later
+        // generation, that roll call did not know of the claimant, and let the recorded owner serve.
+        let was_passed_over =
+            self.provisional.is_none() && self.generation > claimant.notes.seen.generation;
         let serves_alone = |old: &Answer| old.is_serving && !self.may_have_successor(old, call);
-        has_missed_loss || call.answer(&self.owner).is_some_and(serves_alone)
+        has_missed_loss || was_passed_over || call.answer(&self.owner).is_some_and(serves_alone)
     }
 
     /// Returns an epoch above `epoch` that no silent host has seen.
