@@ -30,3 +30,8 @@ A cluster at version 8 goes on issuing and accepting proofs without names. A for
 A backup from before `upgrade finish` takes the cluster back to version 8, where a proof with a name did not count as proof of that name. So a disk that had been deleted and made
 again since the upgrade lost its name to the deleted one. Such a proof now counts at any version. The test is `a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk`
 in `crates/controller/tests/api/upgrades.rs`.
+
+After a restore that had forgotten a disk, a host could still take its name with an invented disk whose id sorts later. Any host could do so by reporting first. One that had never been
+found to need proofs could also do so while the true disk's roll call was open. A proven name now beats a disk whose owners have no proof, whichever is the newer. The tests are the two
+named `an_invented_disk_..._that_a_restore_has_forgotten` in `crates/controller/tests/api/hostile.rs`. A host that reports first, and poses as a standby, still gets the name, because a
+replica has no proof (review 60). Its disk serves nothing.

@@ -5,11 +5,13 @@ use std::collections::HashMap;
 
 use tidewater_api::agent::{CopyReport, CopyState};
 use tidewater_ownership::{
-    CopyLocation, DiskId, DiskName, DiskRecord, HostName, KeepReason, Origin, Outcome, Position,
-    Retired, RollCall,
+    CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, KeepReason, Origin, Outcome,
+    Position, Retired, RollCall,
 };
 
-use super::{has_proof, has_proof_of_name, may_predate_registry, reported_copies};
+use super::{
+    has_been_granted, has_proof, has_proof_of_name, may_predate_registry, reported_copies,
+};
 use crate::changes::{new_copy_on, reported_figures};
 use crate::clock;
 use crate::cluster::Cluster;
@@ -154,15 +156,9 @@ pub(crate) fn record_unknown_disk(
         return Some(update.replace(&disk, None, &record));
     }
     record.mark_owner_unknown();
-    let is_proven = has_proof_of_name(cluster, location, copy);
-    let is_believed = may_predate_registry(cluster, &location.host);
     match cluster.catalog.named(&copy.name) {
         None => {}
-        // The older disk of this name must have been deleted, if the registry really made the newer
-        // one, or if both are from before the registry and the older has no owner. Disk ids sort by their time of creation.
-        Some(namesake)
-            if namesake.id < disk && (is_proven || (is_believed && namesake.is_hearsay())) =>
-        {
+        Some(namesake) if takes_name(cluster, location, copy, namesake) => {
             let mut renamed = namesake.value.clone();
             renamed.name = spare_name(namesake);
             // An unsettled record keeps the version with which a roll call compares the copies' notes.
@@ -177,6 +173,29 @@ pub(crate) fn record_unknown_disk(
         Some(_) => record.name = spare_name(&record),
     }
     Some(update.create(&record))
+}
+
+/// Returns whether the unknown disk of `copy` has a better right to its name than `namesake` has.
+fn takes_name(
+    cluster: &Cluster,
+    location: &CopyLocation,
+    copy: &CopyReport,
+    namesake: &DiskRecord,
+) -> bool {
+    let rivals = || reported_copies(cluster, namesake.id);
+    // Disk ids sort by their time of creation. The older of two real disks must have been deleted.
+    let is_newer = namesake.id < copy.disk;
+    if has_proof_of_name(cluster, location, copy) {
+        let is_invented = namesake.is_hearsay()
+            && rivals().any(|(_, rival)| rival.epochs.won > Epoch::UNINITIALIZED)
+            && !has_been_granted(cluster, namesake.id);
+        return is_newer || is_invented;
+    }
+    // Without a proof, both must be from before the registry, and the older must have no owner.
+    is_newer
+        && may_predate_registry(cluster, &location.host)
+        && namesake.is_hearsay()
+        && !rivals().any(|(at, rival)| has_proof_of_name(cluster, at, rival))
 }
 
 /// Returns the name under which a disk is listed when another disk has its own.

@@ -9,7 +9,7 @@ use tidewater_api::*;
 use tidewater_ownership::{AttachMode, Change, CopyId, DiskId, DiskRecord, Origin};
 use tidewater_registry::Transaction;
 
-use crate::agent::claim;
+use crate::agent::{Agent, claim};
 use crate::cluster::{Cluster, Kind, name, patiently, until};
 
 /// Gives every gauge a value from one end of its range or the other.
@@ -274,4 +274,63 @@ async fn records_that_are_too_large_for_one_transaction_are_settled_apart() {
         cluster.until_settled().await;
     })
     .await;
+}
+
+/// Restores a backup that lacks the disk `own`. Another host invents a later disk of that name, and
+/// is heard before or after the true owner.
+async fn assert_forgotten_disk_keeps_its_name(is_liar_first: bool) {
+    let (mut cluster, own, backup) = start_with_two_disks().await;
+    let lie = CopyReport {
+        disk: DiskId::max(),
+        name: own.name.clone(),
+        ..invented(&own, 1)
+    };
+    cluster.kill_controllers().await;
+    let copies = cluster.agents["birch"].copies();
+    cluster.agent("birch").revert(copies).await;
+    cluster.agent("birch").stop().await;
+    // The owner has rebooted, so its roll call stays open while this host is silent.
+    cluster.agent("beech").stop().await;
+    cluster.restore(Some(&backup)).await;
+    // A host that has always reported an unknown disk may be from before the registry.
+    let mut liar = Agent::new("oak", "o", cluster.new_client(&cluster.security));
+    liar.script(move |report| report.copies = vec![lie.clone()]);
+    for is_liar in [is_liar_first, !is_liar_first] {
+        let id = match is_liar {
+            true => DiskId::max(),
+            false => own.disk,
+        };
+        match is_liar {
+            true => liar.start(),
+            false => cluster.agent("birch").start(),
+        }
+        if is_liar && !is_liar_first {
+            // Its record is made only once the other disk of that name has been settled.
+            until(async || {
+                cluster
+                    .client
+                    .host(&name("oak"))
+                    .await
+                    .ok()
+                    .filter(|it| it.up)
+            })
+            .await;
+            cluster.agent("beech").start();
+        }
+        let is_listed = |disks: &Vec<Disk>| disks.iter().any(|disk| disk.id == id);
+        let all = DiskFilter::default();
+        until(async || cluster.client.disks(&all).await.ok().filter(is_listed)).await;
+    }
+    let named = cluster.client.disk(&own.name).await.unwrap();
+    assert_eq!(named.id, own.disk);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_invented_disk_gives_up_the_name_of_a_disk_that_a_restore_has_forgotten() {
+    patiently(assert_forgotten_disk_keeps_its_name(true)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_invented_disk_does_not_win_the_name_of_a_disk_that_a_restore_has_forgotten() {
+    patiently(assert_forgotten_disk_keeps_its_name(false)).await;
 }
