@@ -657,3 +657,21 @@ fn a_stranger_cannot_hide_a_silent_owner_by_using_the_id_of_its_copy() {
     assert_eq!(retired.location, location(BIRCH));
     assert!(retired.kept.is_some());
 }
+
+#[test]
+fn a_promotion_does_not_name_a_copy_that_a_roll_call_has_retired_as_its_new_standby() {
+    let record = record_after(&[add_standby(BIRCH, Mode::Async), start_move(FIRST, BIRCH)]);
+    let successor = record.moving.as_ref().unwrap().successor;
+    let mut found = replica(ASH, at(0, 0));
+    found.location.copy = successor;
+    let answers = [owner(ASH, at(1, 5)), replica(BIRCH, at(1, 5)), found];
+    let settled = settle(&record, COLD, &answers, Answered).record.unwrap();
+    assert_eq!(settled.role(successor), Some(Role::Retired));
+    let commit = Change::Commit {
+        copy: BIRCH,
+        from: Epoch(1),
+        id: FIRST,
+        move_stats: Default::default(),
+    };
+    settled.apply(&commit, 0).unwrap();
+}

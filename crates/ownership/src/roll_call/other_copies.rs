@@ -49,6 +49,10 @@ impl DiskRecord {
             // The record has forgotten that this move was admitted. Its old destination is about to be retired.
             job.to.copy = (call.new_copy_id)();
         }
+        if let Some(job) = (self.moving.as_mut()).filter(|job| job.successor == location.copy) {
+            // The record has forgotten that this promotion made its new standby. That id is now taken.
+            job.successor = (call.new_copy_id)();
+        }
         if let Some(reason) = self.why_keep(answer, left) {
             self.keep_copy(location, won.max(answer.furthest.epoch), reason, call);
         } else if role.is_none() {
