@@ -34,5 +34,9 @@ A standby that misses the roll call keeps the fence that the registry has forgot
 
 ## Attempts to break it
 
-What remains was reproduced, and is open as review 50 (`unheard_standby_fences_guest_when_promoted.py`). The guest gets errors, no write is lost, and plain exports stay shut. Adopting the fence when the standby
+The finding's own story still failed on a busy machine, because the roll call ended as soon as the owner had answered, a moment before the async standby did. The roll call of a disk that has been attached now gives
+its replicas the first 5 s after a restart of the registry. If a replica is down, such a disk's record therefore cannot change for that long. The test is
+`a_restored_registry_gives_an_async_standby_time_to_report_its_fences` in the controller's tests.
+
+What remains is a standby that is silent for longer. That was reproduced, and is open as review 50 (`unheard_standby_fences_guest_when_promoted.py`). The guest gets errors, no write is lost, and plain exports stay shut. Adopting the fence when the standby
 returns would only fence the same guest sooner. The cure is for a replica to store only the lists that its owner enforces, which needs those lists sent to async standbys too, and a change of the model of fences.

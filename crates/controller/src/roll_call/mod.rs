@@ -105,6 +105,21 @@ pub(crate) fn attendance(
     }
 }
 
+/// Returns whether the roll call of an attached disk is put off, because the registry has just restarted and a
+/// replica has yet to answer. That replica may have stored a fence which the owner never heard of. It decides
+/// nothing else, so it gets only the time that a host which is up needs.
+pub(crate) fn awaits_replicas_fences(cluster: &Cluster, disk: DiskId) -> bool {
+    let since = cluster.fleet.generation_since;
+    let is_silent =
+        |at: &CopyLocation| attendance(cluster, disk, since, &at.host) == Attendance::Silent;
+    cluster.seconds_in_generation() < UP_SECONDS
+        && cluster.catalog.disks.get(&disk).is_some_and(|record| {
+            !cluster.catalog.is_settled(record)
+                && !record.attachments.is_unused()
+                && record.replicas().any(is_silent)
+        })
+}
+
 /// Returns whether `host` is still opening a copy of `disk`, and so cannot answer for it yet.
 fn is_opening(cluster: &Cluster, disk: DiskId, host: &HostName) -> bool {
     reported_copies(cluster, disk).any(|(location, copy)| {

@@ -126,6 +126,9 @@ fn record_unknown_disks(state: &mut State) -> Vec<RegistryUpdate> {
 fn settle_disks(state: &mut State, absentees: &Absentees, disks: &[DiskId]) -> Vec<RegistryUpdate> {
     let mut settled = Vec::<RegistryUpdate>::new();
     for &disk in disks {
+        if roll_call::awaits_replicas_fences(&state.current(), disk) {
+            continue;
+        }
         let earlier = state.fleet.roll_calls.open.remove(&disk);
         state.fleet.roll_calls.unaccounted.remove(&disk);
         let cluster = &state.current();

@@ -1,5 +1,7 @@
 //! Tests of an `attach` that another operator overtakes after it has changed the record.
 
+use std::time::{Duration, Instant};
+
 use reqwest::{Method, StatusCode};
 use tidewater_api::agent::CopyState;
 use tidewater_ownership::AttachmentNumber;
@@ -12,6 +14,7 @@ on_both_registries! {
     an_attach_whose_disk_is_deleted_before_its_response_is_not_refused,
     an_attach_does_not_respond_with_a_later_attachment_of_its_host,
     an_attach_waits_for_an_owner_that_serves_and_for_its_standby,
+    a_restored_registry_gives_an_async_standby_time_to_report_its_fences,
 }
 
 /// Starts an `attach`, and returns once it has made the attachment `number`. A scripted agent makes
@@ -93,4 +96,22 @@ async fn an_attach_waits_for_an_owner_that_serves_and_for_its_standby(cluster: C
         let response = attach(&cluster, "birch", 1).await;
         assert_eq!(response.await.unwrap(), expected, "{state:?}");
     }
+}
+
+async fn a_restored_registry_gives_an_async_standby_time_to_report_its_fences(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    attach(&cluster, "ash", 1).await.abort();
+    let generation = cluster.record("db").await.generation;
+    let backup = cluster.backup().await;
+    cluster.agent("birch").stop().await;
+
+    let started = Instant::now();
+    cluster.restore(Some(&backup)).await;
+    let is_settled =
+        async || (cluster.stored_record("db").await.generation > generation).then_some(());
+    crate::cluster::until(is_settled).await;
+    assert!(started.elapsed() >= Duration::from_secs(5));
 }
