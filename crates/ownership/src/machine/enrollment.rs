@@ -6,7 +6,8 @@
 //!
 //! A standby is replaced without a moment in which no copy is in sync. Guests wait for both the standby
 //! and its replacement, and the owner has both marked. They stop waiting for one of the two as soon as
-//! any record has retired it, because a retired copy never takes the disk.
+//! any record has retired it, because a retired copy never takes the disk. If a restored record has lost
+//! that change, its roll call clears the marks.
 
 use std::time::Duration;
 
@@ -136,11 +137,11 @@ impl Enrollment {
         let Some(((old, since), new)) = self.awaited.zip(self.replacement) else {
             return;
         };
-        let (remaining, retired) = match record.standby.as_ref().map(|it| it.location.copy) {
-            Some(standby) if standby == new => (new, old),
-            Some(standby) if standby == old && record.retired_copy(new).is_some() => (old, new),
-            _ => return,
+        let is_asking = context.ownership.is_asking();
+        let Some(remaining) = record.remaining_standby(old, new, is_asking) else {
+            return;
         };
+        let retired = if remaining == new { old } else { new };
         if record.owner.copy != context.ownership.copy() || record.epoch != since {
             return;
         }

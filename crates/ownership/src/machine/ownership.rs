@@ -516,6 +516,11 @@ impl OwnershipMachine {
         vec![Action::Persist(self.epochs)]
     }
 
+    /// Returns whether the copy is waiting for the result of any compare-and-swap.
+    pub(crate) fn is_asking(&self) -> bool {
+        self.pending_cas.is_some()
+    }
+
     /// Returns whether the copy is waiting for the result of a compare-and-swap that would win it
     /// an epoch.
     pub fn is_asking_for_epoch(&self) -> bool {

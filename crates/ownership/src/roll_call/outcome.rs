@@ -139,6 +139,7 @@ impl DiskRecord {
             next.gaps
                 .adopt(&owner.notes.gaps, epoch.max(owner.position.epoch));
             next.learn_from(owner);
+            self.clear_doubtful_marks(next, Some(owner), call);
             if owner.doubt.is_some() || is_new_owner {
                 next.learn_from_replicas(call);
             }
@@ -152,10 +153,6 @@ impl DiskRecord {
         // forgotten. It enforces that fence once it owns the disk, so the record must show it.
         next.adopt_attachments(&owner.attachments);
         let is_outdated = self.is_outdated(call);
-        if is_outdated && self.has_other_standby_noted(owner) {
-            // A standby is replaced within an epoch, and guests then stop waiting for it.
-            next.clear_in_sync();
-        }
         // A destination that was not heard may have seen its move complete.
         let is_unheard = |job: &Move| !call.has_answered(&job.to.host);
         let may_have_completed =
@@ -304,15 +301,8 @@ impl DiskRecord {
         let positions = self.copies_in_use(call).map(|answer| answer.furthest);
         let later = positions.filter(|position| position.epoch > self.epoch);
         next.reached = later.fold(self.reached, Position::max);
-        // A standby that the record does not know may have replaced the one that it lists as in sync.
-        let is_unknown_standby = |answer: &Answer| {
-            let is_unknown = answer.has_point && self.role(answer.location.copy).is_none();
-            is_unknown && answer.furthest.epoch == self.epoch
-        };
-        if self.is_outdated(call)
-            || call.unreadable.contains(&self.owner)
-            || self.copies_in_use(call).any(is_unknown_standby)
-        {
+        self.clear_doubtful_marks(next, None, call);
+        if self.is_outdated(call) || call.unreadable.contains(&self.owner) {
             next.clear_in_sync();
         }
         let is_first = self.generation != call.generation;
@@ -320,6 +310,30 @@ impl DiskRecord {
             // No owner can say how the move ended. Its destination is not retired, because an
             // operator may want to start the disk from it.
             next.moving = None;
+        }
+    }
+
+    /// Clears the in-sync marks of copies that guests may have stopped waiting for within this epoch, by
+    /// a change that this record has lost. An owner that serves has them marked again.
+    ///
+    /// A replacement may have been called off, and a standby may have been exchanged for its replacement.
+    /// The `owner` has noted that replacement. Without an owner, the replacement itself shows that guests
+    /// may have gone on with it: it has more than the standby, or the record does not know it.
+    fn clear_doubtful_marks(&self, next: &mut Self, owner: Option<&Answer>, call: &RollCall) {
+        let Some(standby) = &mut next.standby else {
+            return;
+        };
+        standby.replacement_in_sync_from = None;
+        let held = call.answer(&standby.location).map(|answer| answer.furthest);
+        let may_have_replaced = |other: &Answer| match self.role(other.location.copy) {
+            Some(role) => role == Role::Standby && held.is_some_and(|held| other.furthest > held),
+            None => other.has_point && other.furthest.epoch == self.epoch,
+        };
+        let is_noted = |owner: &Answer| self.has_other_standby_noted(owner);
+        if owner.or(call.answer(&self.owner)).is_some_and(is_noted)
+            || (owner.is_none() && self.copies_in_use(call).any(may_have_replaced))
+        {
+            standby.in_sync_from = None;
         }
     }
 

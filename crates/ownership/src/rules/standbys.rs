@@ -43,6 +43,8 @@ impl DiskRecord {
             .enrolled_replacement()
             .is_some_and(|at| at.copy == standby)
         {
+            // The owner notes only the last copy that it has had marked, and that must be the replacement.
+            require(listed.in_sync_from.is_some(), Refusal::OutOfSync)?;
             listed.replacement_in_sync_from = listed.replacement_in_sync_from.max(Some(from));
             return Ok(());
         }
@@ -126,6 +128,18 @@ impl DiskRecord {
         // Only an evacuation or its return replaces a standby, so this one may be wanted again.
         self.retire(old, None, now).is_tracked = true;
         Ok(())
+    }
+
+    /// Returns the one copy that guests must go on waiting for, if they have waited for the standby `old`
+    /// and its replacement `new`, and this record has retired the other. `is_asking` says that a request
+    /// of the owner's is still open.
+    pub fn remaining_standby(&self, old: CopyId, new: CopyId, is_asking: bool) -> Option<CopyId> {
+        let standby = self.standby.as_ref()?.location.copy;
+        // Only a marked replacement is in the owner's notes, from which a roll call learns of the exchange.
+        let is_exchanged = standby == new && self.in_sync().is_some();
+        // An open request could still get the replacement marked, in a record that has been restored.
+        let is_called_off = standby == old && self.retired_copy(new).is_some() && !is_asking;
+        (is_exchanged || is_called_off).then_some(standby)
     }
 
     /// Ends the stream to each retired standby that must not have one any more. That is so once the

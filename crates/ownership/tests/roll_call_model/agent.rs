@@ -23,6 +23,7 @@ impl LocalCopy {
                     self.has_proof = true;
                     self.memory.has_opened = true;
                     self.memory.awaited = None;
+                    self.memory.awaited_replacement = None;
                 }
                 Action::Refuse => self.memory = Default::default(),
                 Action::EndInbound | Action::Persist(_) | Action::Drain | Action::Resume => {}
@@ -38,6 +39,7 @@ impl LocalCopy {
             return;
         }
         self.raise(Event::RecordReceived(record.clone()));
+        self.stop_waiting_for_retired(record);
         self.kept = self.kept.or(record.keep_reason(self.id));
         let is_owner =
             is_named_owner && self.memory.has_opened && record.epoch == self.machine.epochs().won;
@@ -53,6 +55,22 @@ impl LocalCopy {
             notes.replicas.retain(is_listed);
             notes.seen = record.mark();
         }
+    }
+
+    /// `machine/enrollment.rs` in this crate.
+    fn stop_waiting_for_retired(&mut self, record: &DiskRecord) {
+        let memory = &mut self.memory;
+        if let Some((old, new)) = memory.awaited.zip(memory.awaited_replacement)
+            && record.owner.copy == self.id
+            && record.epoch == self.machine.epochs().won
+            && let Some(remaining) = record.remaining_standby(old, new, memory.request.is_some())
+        {
+            (memory.awaited, memory.awaited_replacement) = (Some(remaining), None);
+        }
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = CopyId> {
+        (self.memory.awaited.into_iter()).chain(self.memory.awaited_replacement)
     }
 }
 
@@ -156,7 +174,7 @@ impl World {
         let (writes, position) = (from.writes, from.position);
         self.check_overwrite(replica, writes);
         let record = self.record_at(replica)?;
-        let is_standby = record.role(replica) == Some(Role::Standby);
+        let is_standby = record.role(replica) == Some(Role::Standby) || record.is_awaited(replica);
         let proven = position.epoch.min(record.epoch);
         let to = self.copy_mut(replica);
         to.raise(Event::Connected(proven));
@@ -176,6 +194,36 @@ impl World {
         let copy = self.copy_mut(owner);
         let at = copy.position;
         copy.memory.awaited = Some(standby);
+        copy.notes.in_sync = Some((standby, at.epoch));
+        copy.raise(Event::StandbyCaughtUp { standby, at });
+        Some(())
+    }
+
+    /// An owner whose guests wait for its standby asks for a mark that the record lacks. That is the
+    /// standby's own, or else its replacement's. `machine/enrollment.rs` in this crate.
+    pub(crate) fn enroll_again(&mut self, owner: CopyId, scenario: &Scenario) -> Option<()> {
+        let listed = self.record_at(owner)?.standby.as_ref()?;
+        let enrolled = listed.enrolled_replacement().map(|at| at.copy);
+        let copy = self.copy(owner);
+        let (memory, epoch) = (&copy.memory, copy.machine.epochs().won);
+        let is_due = memory.awaited == Some(listed.location.copy)
+            && (memory.awaited_replacement).is_none_or(|awaited| Some(awaited) == enrolled)
+            && memory.request.is_none();
+        is_due.then_some(())?;
+        let is_listed = |mark: Option<Position>| mark.is_some_and(|mark| mark.epoch == epoch);
+        let standby = match is_listed(listed.in_sync_from) {
+            false => listed.location.copy,
+            true => enrolled.filter(|_| !is_listed(listed.replacement_in_sync_from))?,
+        };
+        // The confirmation needs every standby that guests wait for.
+        for awaited in Vec::from_iter(copy.awaited().chain([standby])) {
+            self.mirror(owner, awaited, scenario)?;
+        }
+        let copy = self.copy_mut(owner);
+        let at = copy.position;
+        if Some(standby) == enrolled {
+            copy.memory.awaited_replacement = enrolled;
+        }
         copy.notes.in_sync = Some((standby, at.epoch));
         copy.raise(Event::StandbyCaughtUp { standby, at });
         Some(())
@@ -259,15 +307,17 @@ impl World {
 
     /// Returns whether `copy` can reply to a guest's next request.
     pub(crate) fn can_answer(&self, copy: &LocalCopy) -> bool {
-        let awaited = copy.memory.awaited;
         copy.machine.serving().is_some()
-            && awaited.is_none_or(|standby| self.can_stream(copy.id, standby))
+            && copy
+                .awaited()
+                .all(|standby| self.can_stream(copy.id, standby))
     }
 
     /// Returns whether `copy` serves, and has replied to every write that it holds.
     pub(crate) fn has_drained(&self, copy: &LocalCopy) -> bool {
-        let awaited = copy.memory.awaited;
         self.can_answer(copy)
-            && awaited.is_none_or(|standby| self.copy(standby).position == copy.position)
+            && copy
+                .awaited()
+                .all(|standby| self.copy(standby).position == copy.position)
     }
 }

@@ -233,6 +233,17 @@ impl World {
                 (is_caught_up && self.can_answer(owner))
                     .then_some(Change::AbandonStandby { with })?
             }
+            Order::EnrollReplacement => Change::EnrollReplacement {
+                copy: record.standby.as_ref()?.replacement.as_ref()?.copy,
+            },
+            Order::Exchange => {
+                let with = record.standby.as_ref()?.enrolled_replacement()?.copy;
+                record.in_sync().map(|_| Change::ReplaceStandby { with })?
+            }
+            Order::CallOffReplacement => Change::RehomeStandby(None),
+            Order::Dismiss => Change::Dismiss {
+                copy: record.awaited_copies().next()?.copy,
+            },
             Order::Promote => {
                 let standby = &record.standby.as_ref()?.location;
                 self.start_move(host_id(&standby.host), standby.copy)

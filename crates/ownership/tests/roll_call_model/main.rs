@@ -21,7 +21,8 @@ mod world;
 
 use promises::{NOTHING_DESTROYED, NOTHING_LOST, ONE_WRITER, Promise};
 use scenario::Order::{
-    Abort, AddStandby, Attach, Move, Promote, Rehome, RemoveStandby, ReplaceStandby,
+    Abort, AddStandby, Attach, CallOffReplacement, EnrollReplacement, Exchange, Move, Promote,
+    Rehome, RemoveStandby, ReplaceStandby,
 };
 use scenario::{ASH, BIRCH, CEDAR, Flaw, Machine, Order, Scenario};
 use search::{Random, in_parallel, search, walk};
@@ -161,6 +162,46 @@ fn a_standby_is_replaced_after_an_operator_has_overruled_the_roll_call() {
     )
     .with_rash_operator()
     .keeps_every_promise();
+}
+
+/// Searches a story that begins with a sync standby and its replacement both marked as in sync. There are
+/// too many states to let every machine go back, so the walks below do that.
+fn search_exchange(orders: &[Order], machine: Machine) {
+    let setup = [AddStandby(BIRCH, Sync), Rehome(CEDAR), EnrollReplacement];
+    let scenario = Scenario {
+        exchanges_standbys: true,
+        machine: Some(machine),
+        ..story(&setup, orders, depth().into())
+    };
+    let states = search(&scenario).unwrap_or_else(|path| panic!("{path}"));
+    println!("{states} states");
+}
+
+/// The standby changes within an epoch, so a restored record may list the old one as in sync.
+#[test]
+fn an_exchange_is_forgotten_and_the_old_standby_is_promoted() {
+    search_exchange(&[Exchange, Promote], Machine::Registry);
+}
+
+#[test]
+fn an_exchange_is_forgotten_and_the_owner_is_lost() {
+    search_exchange(&[Exchange], Machine::HostAndRegistry(ASH));
+}
+
+/// A restored record may have the mark of a replacement that guests no longer wait for.
+#[test]
+fn an_exchange_is_called_off_and_then_ordered_from_a_restored_record() {
+    search_exchange(&[CallOffReplacement, Exchange, Promote], Machine::Registry);
+}
+
+#[test]
+fn random_walks_through_an_exchange() {
+    let seeds = Vec::from_iter(0..20_000 * 10_u64.pow(depth().into()));
+    assert_walks_keep_every_promise(&seeds, |random| Scenario {
+        setup: vec![AddStandby(BIRCH, Sync), Rehome(CEDAR), EnrollReplacement],
+        exchanges_standbys: true,
+        ..random_scenario(random)
+    });
 }
 
 /// The registry may go back to a record that has no epoch.

@@ -19,6 +19,9 @@ pub(crate) struct Scenario {
     pub orders: Vec<Order>,
     /// Whether any other order may be given too, at any moment.
     pub takes_any_order: bool,
+    /// Whether the orders of [`Order::EXCHANGE`] may be given at any moment too, and whether an owner
+    /// has a standby marked again in the same epoch.
+    pub exchanges_standbys: bool,
     /// Whether a host may be unable to open a copy for a while after a reboot.
     pub has_unreadable_copies: bool,
     /// The machine whose storage may go back, once.
@@ -37,7 +40,14 @@ pub(crate) enum Order {
     RemoveStandby,
     /// Seeds a replacement for the standby on this host.
     Rehome(HostId),
+    /// Replaces the standby without its owner, as after the removal of its host.
     ReplaceStandby,
+    EnrollReplacement,
+    /// Replaces the standby within the owner's epoch, if the record allows it.
+    Exchange,
+    CallOffReplacement,
+    /// Ends the stream to a retired standby, at worst while guests still wait for it.
+    Dismiss,
     Promote,
     Move(HostId),
     Abort,
@@ -46,6 +56,13 @@ pub(crate) enum Order {
 }
 
 impl Order {
+    pub(crate) const EXCHANGE: [Self; 4] = [
+        Self::EnrollReplacement,
+        Self::Exchange,
+        Self::CallOffReplacement,
+        Self::Dismiss,
+    ];
+
     pub(crate) fn all() -> impl Iterator<Item = Self> {
         let for_host = |host| {
             [

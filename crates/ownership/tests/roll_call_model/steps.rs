@@ -12,6 +12,7 @@ pub(crate) enum Step {
     Write(CopyId),
     Mirror { source: CopyId, replica: CopyId },
     Enroll(CopyId),
+    EnrollAgain(CopyId),
     DropStandby(CopyId),
     HandOver { source: CopyId, arrives: bool },
     AbandonHandoff(CopyId),
@@ -76,6 +77,9 @@ impl World {
         if scenario.takes_any_order {
             steps.extend(Order::all().map(|order| (Step::Give(order), Kind::Fault)));
         }
+        if scenario.takes_any_order && scenario.exchanges_standbys {
+            steps.extend(Order::EXCHANGE.map(|order| (Step::Give(order), Kind::Fault)));
+        }
         if scenario.machine.is_some() && self.rollback != Rollback::Done {
             steps.push((Step::RollBack, Kind::Optional));
             if self.rollback == Rollback::Possible {
@@ -126,6 +130,9 @@ impl World {
             Some(_) => steps.push((Step::DropStandby(id), due_if(must_drop))),
             None => steps.push((Step::Enroll(id), Kind::Due)),
         }
+        if scenario.exchanges_standbys {
+            steps.push((Step::EnrollAgain(id), Kind::Due));
+        }
         steps.extend([true, false].map(|arrives| {
             let source = id;
             (Step::HandOver { source, arrives }, due_if(arrives))
@@ -172,6 +179,7 @@ impl World {
             }
             Step::Mirror { source, replica } => self.mirror(source, replica, scenario)?,
             Step::Enroll(id) => self.enroll(id, scenario)?,
+            Step::EnrollAgain(id) => self.enroll_again(id, scenario)?,
             Step::DropStandby(id) => self.copy_mut(id).raise(Event::StandbyLost),
             Step::HandOver { source, arrives } => self.hand_over(source, arrives, scenario)?,
             Step::AbandonHandoff(id) => {

@@ -99,6 +99,8 @@ pub(crate) struct Memory {
     pub is_handing_over: bool,
     /// The sync standby that guests wait for.
     pub awaited: Option<CopyId>,
+    /// That standby's replacement, if guests wait for it too.
+    pub awaited_replacement: Option<CopyId>,
     /// The compare-and-swap that the copy is retrying.
     pub request: Option<Change>,
 }
