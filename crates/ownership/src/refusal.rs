@@ -53,12 +53,6 @@ pub enum Refusal {
     /// The change needs a standby that is marked as in sync.
     #[error("the standby is not in sync, so it may lack flushed writes")]
     OutOfSync,
-    /// The move would make a standby the owner, while its VM has no other image of one instant.
-    #[error(
-        "its standby on {0} is part of its VM's only common point, which a move there would give up. \
-         Choose another host, or first move the standbys with `tidewater vm protect --to`"
-    )]
-    CommonPoint(HostName),
     /// The requested size is below the disk's current size, which is this many bytes.
     #[error("a disk can only grow, and this one has {0} bytes")]
     Shrink(u64),

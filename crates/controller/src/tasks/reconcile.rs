@@ -5,7 +5,7 @@
 //! nothing half done. The functions here do no I/O.
 
 use tidewater_api::{EvacuationState, MoveState};
-use tidewater_ownership::{Change, Difference, DiskId, DiskRecord, Mode, Move, Origin, Refusal};
+use tidewater_ownership::{Change, Difference, DiskId, DiskRecord, Move, Origin, Refusal};
 use tidewater_version::Version;
 
 use crate::cluster::Cluster;
@@ -296,16 +296,6 @@ fn why_vm_move_fails(cluster: &Cluster, entry: &EvacuationEntry) -> Option<Strin
     let catalog = &cluster.catalog;
     if !assess::may_be_filled(cluster, entry)(to) {
         return Some(format!("{to} is no longer to be filled"));
-    }
-    // The disks may be following a machine that has gone to their standbys' host. A sync standby is
-    // only waited for.
-    let is_async = |record: &&Versioned<DiskRecord>| {
-        (record.standby.as_ref()).is_some_and(|standby| standby.mode == Mode::Async)
-    };
-    for record in catalog.of_vm(vm).filter(is_async) {
-        if let Err(why) = record.expect_common_point_to_stay(to) {
-            return Some(format!("{}: {why}", record.name));
-        }
     }
     let latest = catalog.index.evacuated.get(&entry.id).into_iter().flatten();
     let mut endings = latest.filter_map(|(_, (_, id))| catalog.moves.get(id)?.ending.as_ref());

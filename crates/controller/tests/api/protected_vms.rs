@@ -5,7 +5,7 @@ use tidewater_api::*;
 use tidewater_ownership::{Cut, CutId};
 
 use crate::agent::claim;
-use crate::cluster::{Cluster, assert_refused, move_to, name, until};
+use crate::cluster::{Cluster, name, until};
 
 on_both_registries! {
     standbys_that_their_host_has_not_opened_yet_are_behind_under_any_leader,
@@ -13,7 +13,7 @@ on_both_registries! {
     standbys_are_replaced_only_once_the_new_host_reports_a_common_point,
     a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_move,
     a_repeated_recovery_names_the_point_of_its_disks,
-    no_command_gives_up_the_only_common_point_of_a_vm,
+    a_live_owner_may_hand_a_disk_of_a_protected_vm_to_its_async_standby,
     a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk,
 }
 
@@ -159,16 +159,10 @@ async fn a_repeated_recovery_names_the_point_of_its_disks(cluster: Cluster) {
     assert_eq!(points[0], points[1]);
 }
 
-async fn no_command_gives_up_the_only_common_point_of_a_vm(cluster: Cluster) {
+async fn a_live_owner_may_hand_a_disk_of_a_protected_vm_to_its_async_standby(cluster: Cluster) {
     protected_vm(&cluster).await;
-    let saying = "only common point";
-    let client = &cluster.client;
-    assert_refused(client.start_move(&move_to(DISKS[0], "birch")).await, saying);
-    assert_refused(client.promote_standby(&name(DISKS[0])).await, saying);
-    let request = cluster.request(reqwest::Method::POST, "/v1/vms/web/move");
-    let response = request.json(&serde_json::json!({"to": "birch"})).send();
-    let answer = response.await.unwrap().text().await.unwrap();
-    assert!(answer.contains(saying), "{answer}");
+    let disk = cluster.client.promote_standby(&name(DISKS[0])).await;
+    assert_eq!(disk.unwrap().owner.as_str(), "birch");
 }
 
 async fn a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk(mut cluster: Cluster) {

@@ -1,7 +1,7 @@
 //! The rules for starting, redirecting, aborting and failing a move. The `epochs` module completes
 //! one.
 
-use crate::ids::{HostName, MoveId};
+use crate::ids::MoveId;
 use crate::record::{CopyLocation, DiskRecord, Move, Outcome, UnixSeconds};
 use crate::refusal::{Refusal, require};
 
@@ -27,7 +27,6 @@ impl DiskRecord {
             self.expect_room_for(&job.to)?;
         }
         self.expect_equal_after_handoff(&job.to)?;
-        self.expect_common_point_to_stay(&job.to.host)?;
         self.moving = Some(Move {
             held: job.held || job.background,
             ..job.clone()
@@ -79,7 +78,6 @@ impl DiskRecord {
         if self.is_promotion(&job) {
             require(!job.has_left_standby, Refusal::Occupied(to.host.clone()))?;
             self.expect_equal_after_handoff(to)?;
-            self.expect_common_point_to_stay(&to.host)?;
         } else {
             self.expect_room_for(to)?;
         }
@@ -128,16 +126,6 @@ impl DiskRecord {
         self.expect_initialized()?;
         self.foreground_move()
             .map_or(Ok(()), |job| Err(Refusal::Moving(job.id)))
-    }
-
-    /// Checks that a move to `host` leaves the disk's VM with some image of one instant.
-    ///
-    /// A standby that becomes the owner keeps no common point, and the disks of a VM hand over one at a
-    /// time. If their host died in between, only standbys that are in sync would still fit together.
-    pub fn expect_common_point_to_stay(&self, host: &HostName) -> Result<(), Refusal> {
-        let is_promoted = (self.standby.as_ref()).is_some_and(|it| it.location.host == *host);
-        let loses_point = is_promoted && self.needs_common_point() && self.in_sync().is_none();
-        require(!loses_point, Refusal::CommonPoint(host.clone()))
     }
 
     pub(super) fn expect_no_promotion(&self) -> Result<(), Refusal> {

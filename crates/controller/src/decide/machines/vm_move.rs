@@ -107,8 +107,6 @@ pub(crate) fn order_vm_move(
     }
     for record in cluster.catalog.of_vm(vm) {
         expect_settled(cluster, record)?;
-        (record.expect_common_point_to_stay(to))
-            .map_err(|why| refuse(format!("{}: {why}", record.name)))?;
         let is_replaced = |id: &String| earlier.is_some_and(|earlier| earlier.id == *id);
         let job = record.foreground_move();
         if let Some(job) = job.filter(|job| !job.evacuation.as_ref().is_some_and(is_replaced)) {
