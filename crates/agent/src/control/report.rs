@@ -31,6 +31,9 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const QUIET_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while a move or a standby is making progress.
 const BUSY_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval while a failover to this host is held. The leader releases a VM's promotions only while
+/// all of their hosts have reported within 0.2 s.
+const FAILOVER_INTERVAL: Duration = Duration::from_millis(50);
 /// One report in this many lists every copy, because the leader ignores a copy that is reported
 /// before it has the disk's record. The number is a judgement.
 const REPORTS_PER_FULL_REPORT: u64 = 32;
@@ -71,7 +74,10 @@ pub(crate) async fn keep_reporting(
     loop {
         positions.raise(&reporter.host).await;
         let mut report = reporter.measure();
-        let interval = interval(&report, wants_fewer_reports);
+        let interval = match has_held_failover(&reporter.host) {
+            true => FAILOVER_INTERVAL,
+            false => interval(&report, wants_fewer_reports),
+        };
         let copies = reporter.omit_unchanged(&mut report);
         report.arrivals = arrivals.to_report(report.changed_since.is_none());
         let sent_at = Instant::now();
@@ -140,6 +146,11 @@ pub(crate) async fn keep_reporting(
             sleep_until(earliest.into()).await;
         }
     }
+}
+
+fn has_held_failover(host: &Host) -> bool {
+    let mut records = (host.disks().into_iter()).filter_map(|disk| disk.record_cache.record());
+    records.any(|record| record.holds_failover_to(host.context.name()))
 }
 
 fn interval(report: &Report, wants_fewer_reports: bool) -> Duration {

@@ -29,6 +29,9 @@ impl CopyTask {
         let has_move_ended = previous_move.is_some() && previous_move != move_in(record);
         self.raise(Event::RecordReceived(DiskRecord::clone(record)))
             .await;
+        if record.holds_failover_to(self.copy.context.name()) {
+            self.copy.context.report_due.notify_one();
+        }
         self.copy.reconcile_common_point(record);
         self.copy.reconcile_notes(record, has_move_ended).await;
         self.copy

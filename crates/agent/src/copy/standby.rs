@@ -66,10 +66,6 @@ impl CopyTask {
     /// Cancels the failover's operation, and starts `operation` if there is one.
     pub(super) async fn run_failover(&mut self, operation: Option<FailoverOperation>) {
         let copy = Arc::clone(&self.copy);
-        // The failover of a VM goes on only while all of its standbys keep reporting.
-        if operation.is_some() {
-            copy.context.report_due.notify_one();
-        }
         match operation {
             None => self.failover.cancel(),
             Some(FailoverOperation::WatchOwner {
@@ -134,7 +130,6 @@ async fn await_silence(copy: &LocalCopy, silence: Duration) {
         .is_some_and(|at| at.elapsed() < silence)
     {
         sleep(SILENCE_CHECK_INTERVAL).await;
-        copy.context.report_due.notify_one();
     }
 }
 

@@ -428,6 +428,12 @@ impl DiskRecord {
         self.awaited_copies().any(|at| at.copy == copy)
     }
 
+    /// Returns whether the standby on `host` is being promoted, and must wait for the rest of its VM.
+    pub fn holds_failover_to(&self, host: &HostName) -> bool {
+        let is_held = |job: &Move| job.may_fail_over && job.held && job.to.host == *host;
+        self.moving.as_ref().is_some_and(is_held)
+    }
+
     /// Returns the disk's move, unless that is only a background move.
     pub fn foreground_move(&self) -> Option<&Move> {
         self.moving.as_ref().filter(|job| !job.background)

@@ -202,6 +202,29 @@ fn a_host_that_is_alive_hands_over_even_to_an_asynchronous_standby() -> Result<(
     })
 }
 
+/// The leader needs a recent report from every standby's host at once. Idle hosts report once a second, each
+/// at a moment of its own.
+#[test]
+fn a_host_that_is_alive_hands_over_to_asynchronous_standbys_on_many_hosts() -> Result<()> {
+    const HOSTS: [&str; 8] = [
+        "birch", "cedar", "elm", "fir", "hazel", "larch", "maple", "oak",
+    ];
+    let add = |builder: Builder, host: &&str| builder.host(*host, *host);
+    let builder = HOSTS[2..].iter().fold(three_hosts()?, add);
+    run_scenario(builder, |cluster| {
+        for host in HOSTS {
+            cluster.operate(&format!(
+                "disk create {host} --size 16M --host ash --vm web"
+            ))?;
+            cluster.operate(&format!("standby add {host} --to {host}"))?;
+            (cluster.cli()).wait_for_standby(host, StandbyState::Current)?;
+        }
+        let (code, result) = fail_over_ash(cluster)?;
+        assert_eq!((code, promoted(&result)), (Some(0), HOSTS.to_vec()));
+        Ok(())
+    })
+}
+
 /// The standby on `cedar` stalls before it has fenced the owner, and its host then dies. The standby on
 /// `birch` is ready all the while.
 #[test]

@@ -10,8 +10,8 @@ use crate::decide::{PROMOTED_INSTEAD, check_failover, revise_within, start_promo
 use crate::failure::ApiResult;
 use crate::store::{FailoverGroup, FailoverStage, RegistryUpdate};
 
-/// A hold is released only on a report of the standby that is this recent. A standby that is being
-/// promoted reports ten times a second, so this is time for two reports.
+/// A hold is released only on a report of the standby that is this recent. The host of a held
+/// promotion reports twenty times a second, so this is time for four reports.
 const STANDBY_REPORT_SECONDS: f64 = 0.2;
 
 /// Starts the promotions of a group that has been accepted. The update is `None` if they were refused
