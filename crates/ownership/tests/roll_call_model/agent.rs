@@ -69,7 +69,7 @@ impl LocalCopy {
         }
     }
 
-    fn awaited(&self) -> impl Iterator<Item = CopyId> {
+    pub(crate) fn awaited(&self) -> impl Iterator<Item = CopyId> {
         (self.memory.awaited.into_iter()).chain(self.memory.awaited_replacement)
     }
 }

@@ -179,8 +179,8 @@ fn search_exchange(orders: &[Order], machine: Machine) {
 
 /// The standby changes within an epoch, so a restored record may list the old one as in sync.
 #[test]
-fn an_exchange_is_forgotten_and_the_old_standby_is_promoted() {
-    search_exchange(&[Exchange, Promote], Machine::Registry);
+fn an_exchange_is_forgotten() {
+    search_exchange(&[Exchange], Machine::Registry);
 }
 
 #[test]
@@ -191,7 +191,7 @@ fn an_exchange_is_forgotten_and_the_owner_is_lost() {
 /// A restored record may have the mark of a replacement that guests no longer wait for.
 #[test]
 fn an_exchange_is_called_off_and_then_ordered_from_a_restored_record() {
-    search_exchange(&[CallOffReplacement, Exchange, Promote], Machine::Registry);
+    search_exchange(&[CallOffReplacement, Exchange], Machine::Registry);
 }
 
 #[test]

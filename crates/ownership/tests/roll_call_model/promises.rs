@@ -11,10 +11,11 @@ use crate::world::{Rollback, World, host_id};
 
 pub(crate) type Promise = &'static str;
 
-// These three hold until an operator overrules a roll call.
+// These four hold until an operator overrules a roll call.
 pub(crate) const ONE_WRITER: Promise = "at most one copy can answer a guest";
 pub(crate) const NOTHING_LOST: Promise = "whoever answers has every acknowledged write";
 pub(crate) const STAYS_FENCED: Promise = "a fenced attachment stays fenced";
+pub(crate) const MARK_IS_TRUE: Promise = "guests wait for the standby that is listed as in sync";
 
 pub(crate) const NOTHING_DESTROYED: Promise =
     "no copy loses acknowledged writes that the owner lacks";
@@ -78,6 +79,12 @@ impl World {
             if !ledger.was_overruled {
                 ledger.note(ONE_WRITER, answering == 1);
                 ledger.note(NOTHING_LOST, ledger.acknowledged & !copy.writes == 0);
+                let owned = self.settled().filter(|record| {
+                    record.owner.copy == copy.id && record.epoch == copy.machine.epochs().won
+                });
+                let listed = owned.and_then(|record| record.in_sync());
+                let is_true = listed.is_none_or(|at| copy.awaited().any(|it| it == at.copy));
+                ledger.note(MARK_IS_TRUE, is_true);
                 ledger.note(
                     STAYS_FENCED,
                     ledger.fenced & !fenced(&copy.attachments) == 0,
