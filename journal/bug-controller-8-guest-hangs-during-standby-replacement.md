@@ -26,3 +26,10 @@ for it when it sees the record, without a controller, because guests also wait f
 ## Cost
 
 The old standby's host is empty one report later. The formats are as for [controller 1](bug-controller-1-in-sync-standby-replaced-after-owner-died.md).
+
+## Attempts to break it
+
+A `standby remove` during an exchange kept only the old standby's stream, although guests waited for the replacement too. Now both are awaited, and neither is dismissed while the owner
+names either. This was found by reading. The test is `a_removed_standbys_enrolled_replacement_keeps_its_stream_too` in `controller/tests/api/standbys.rs`.
+
+Guests do need a controller if one of the two copies is lost, as with any sync standby. They also need one if a replacement is called off while the owner's request to mark it is open.

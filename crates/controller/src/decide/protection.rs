@@ -138,13 +138,15 @@ pub(crate) fn reseed_differing_replacement(record: &DiskRecord) -> Option<Vec<Ch
     Some([rehome].into_iter().chain(order).collect())
 }
 
-/// The change that follows the removal of the record's standby, if guests may be waiting for it. Only a
-/// new epoch releases them, so they would hang if the controllers were lost before that.
-pub(crate) fn await_removed_standby(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
-    let standby = record.standby.as_ref().filter(|it| it.mode == Mode::Sync)?;
-    let copy = standby.location.copy;
+/// The changes that follow the removal of the record's standby, if guests may be waiting for it or for its
+/// replacement. Only a new epoch releases them, so they would hang if the controllers were lost before that.
+pub(crate) fn await_removed_standby(cluster: &Cluster, record: &DiskRecord) -> Vec<Change> {
     let can_await = cluster.catalog.cluster_version() >= Version::ENROLLED_REPLACEMENTS;
-    (can_await && cluster.is_serving(record)).then_some(Change::Await { copy })
+    let standby = (record.standby.iter())
+        .filter(|it| it.mode == Mode::Sync && can_await && cluster.is_serving(record));
+    let awaited =
+        standby.flat_map(|it| [&it.location].into_iter().chain(it.enrolled_replacement()));
+    awaited.map(|at| Change::Await { copy: at.copy }).collect()
 }
 
 /// The change that ends the stream to a retired standby, if the owner serves without that standby.
@@ -152,9 +154,10 @@ pub(crate) fn dismiss_standby(cluster: &Cluster, record: &DiskRecord) -> Option<
     let owner = cluster.copy_report(&record.owner)?;
     // An owner that has this record needs no controller to stop waiting for a replacement.
     (cluster.is_serving(record) && owner.notes.seen >= record.mark()).then_some(())?;
-    let mut awaited = record.awaited_copies().map(|at| at.copy);
-    let copy = awaited.find(|copy| owner.awaited_standby != Some(*copy))?;
-    Some(Change::Dismiss { copy })
+    // The report names only the older of two copies that guests wait for.
+    let waits_for_retired = (owner.awaited_standby).is_some_and(|copy| record.is_awaited(copy));
+    let copy = record.awaited_copies().next()?.copy;
+    (!waits_for_retired).then_some(Change::Dismiss { copy })
 }
 
 /// The update that gives the disk a replacement again, if an operator is moving its unit's standbys. A

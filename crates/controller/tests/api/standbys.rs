@@ -10,6 +10,7 @@ use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
 on_both_registries! {
     a_removed_standby_keeps_its_stream_while_guests_wait_for_it,
+    a_removed_standbys_enrolled_replacement_keeps_its_stream_too,
     a_standby_goes_to_another_rack_and_exchanges_roles_on_promotion,
     lag_grows_in_silence_and_through_a_change_of_leader_and_its_alert_clears,
     a_lag_alert_outlasts_a_report_of_unknown_age,
@@ -579,6 +580,32 @@ async fn a_removed_standby_keeps_its_stream_while_guests_wait_for_it(cluster: Cl
     });
     cluster.client.remove_standby(&name("db")).await.unwrap();
     assert!(cluster.record("db").await.is_awaited(standby));
+
+    cluster.agents["ash"].script(|_| {});
+    until(async || cluster.record("db").await.retired.is_empty().then_some(())).await;
+}
+
+async fn a_removed_standbys_enrolled_replacement_keeps_its_stream_too(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    let standby = until(async || Some(cluster.record("db").await.in_sync()?.copy)).await;
+    cluster.agents["ash"].script(move |report| {
+        for copy in &mut report.copies {
+            copy.awaited_standby = Some(standby);
+        }
+    });
+    // The owner never has the replacement marked, so the exchange stays at this step.
+    cluster.decline_handoffs(true);
+    let request = crate::evacuations::of("birch");
+    cluster.client.evacuate(&request).await.unwrap();
+    let replacement = until(async || {
+        let standby = cluster.record("db").await.standby?;
+        Some(standby.enrolled_replacement()?.copy)
+    })
+    .await;
+    cluster.client.remove_standby(&name("db")).await.unwrap();
+    let record = cluster.record("db").await;
+    assert!(record.is_awaited(standby) && record.is_awaited(replacement));
 
     cluster.agents["ash"].script(|_| {});
     until(async || cluster.record("db").await.retired.is_empty().then_some(())).await;
