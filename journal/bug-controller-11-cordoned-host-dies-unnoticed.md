@@ -22,3 +22,7 @@ knows it too. Cordoning a host that is down already still ends its alert.
 ## Cost
 
 A host's entry has a new field, which is stored only in a cluster of version 9.
+
+## Attempts to break it
+
+The change was read again, and the story was run again. A host that is cordoned only after it has died still counts as powered off on purpose, whatever guests it had.

@@ -22,3 +22,7 @@ stored. A disk that somebody has already attached is left alone, because it may 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The change was read again, and both stories were run again. Nothing new was found. Until the leader learns of the failure, the disks that exist are listed, and one that is attached by then stays.

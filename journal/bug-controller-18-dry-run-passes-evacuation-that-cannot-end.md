@@ -21,3 +21,7 @@ The forecast also looks for a host for each such standby, other than the disk's 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The change was read again, and the story was run again. Nothing new was found. Each standby is checked by itself, so several that fit only one at a time still pass.

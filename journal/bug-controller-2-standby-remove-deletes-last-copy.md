@@ -21,3 +21,8 @@ A removed standby is kept whenever the owner may be lacking. The request first w
 ## Cost
 
 The command takes up to two seconds longer, and up to five if the owner has just died.
+
+## Attempts to break it
+
+The order of the checks was read again, with an owner that dies just before the command and with a replacement under way, and the story was run again. Nothing was found. An owner that dies just after
+its fresh report still loses its standby, as it would a moment after the command.

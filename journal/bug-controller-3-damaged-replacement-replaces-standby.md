@@ -21,3 +21,7 @@ The record refuses to make such a copy the standby. The leader keeps it for an o
 ## Cost
 
 The disk is copied once more, and the kept copy takes space until an operator discards it.
+
+## Attempts to break it
+
+The rules were read again, for a difference that is found while the replacement is enrolled and for a cluster of version 8, and the story was run again. Nothing was found.

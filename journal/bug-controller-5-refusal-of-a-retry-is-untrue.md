@@ -24,3 +24,7 @@ outcome cannot be shown. It answers a try whose request has a stored refusal wit
 ## Cost
 
 A refused retry costs one write to the registry.
+
+## Attempts to break it
+
+The gate was read again, for a first try that arrives before and after the refusal of its retry, and both stories were run again. Nothing was found.

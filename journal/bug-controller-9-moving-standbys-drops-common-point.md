@@ -22,3 +22,7 @@ reports a common point, and holds that point on the standbys that are there.
 ## Cost
 
 The old standbys stay for as long as the new disk is being seeded.
+
+## Attempts to break it
+
+The change was read again, and the story was run again. Nothing was found.

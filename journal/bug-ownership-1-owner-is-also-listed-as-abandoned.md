@@ -23,3 +23,7 @@ a record that is like that already loses the retired entry at its next change. A
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The rules were read again, for a record that an older build has stored, and the story and the model of roll calls were run again. Nothing was found.

@@ -22,3 +22,7 @@ lost, and its host reports a lower position than that copy has.
 ## Cost
 
 As for suspicions 7.
+
+## Attempts to break it
+
+The change was read again, and both stories were run again. Nothing was found.

@@ -21,3 +21,7 @@ The description of the point is part of the stored result.
 ## Cost
 
 The stored result of this request has another shape. A retry whose first try went to an older build is refused.
+
+## Attempts to break it
+
+The change was read again, and the story was run again. Nothing was found.

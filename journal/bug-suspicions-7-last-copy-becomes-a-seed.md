@@ -23,3 +23,7 @@ the replica is dropped before it was made.
 
 The replica is made when its first stream arrives, which delays that stream by a few syncs. If the owner was only away, the replica is then copied in full, and the stale
 copy stays until it expires.
+
+## Attempts to break it
+
+The change was read again, and both stories were run again. The wait ends before the stream is authorized, so another host of the cluster that knows the id of the new copy could end it. That was not reproduced.
