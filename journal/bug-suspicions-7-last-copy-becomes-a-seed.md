@@ -26,4 +26,5 @@ copy stays until it expires.
 
 ## Attempts to break it
 
-The change was read again, and both stories were run again. The wait ends before the stream is authorized, so another host of the cluster that knows the id of the new copy could end it. That was not reproduced.
+The wait ended before the stream was authorized, so any host of the cluster could have the last copy overwritten by asking for a stream. Now only the recorded owner ends it.
+The test is `only_the_owner_can_have_a_stale_copy_given_up_as_a_seed` in `lab/acceptance`. Both stories were run again.

@@ -97,7 +97,7 @@ impl PeerAuthorizer {
         if let PeerRequest::IsGuestRunning(attachment) = hello.request {
             return Err(self.describe_guest(hello, peer, attachment).await?);
         }
-        let found = timeout(COPY_TIMEOUT, self.find(hello)).await;
+        let found = timeout(COPY_TIMEOUT, self.find(hello, peer)).await;
         let (disk, copy) = found
             .map_err(|_elapsed| PeerResponse::Refused("this host has no such copy".into()))??;
         // A handshake may come before the first orders, which bring the revocations.
@@ -272,7 +272,11 @@ impl PeerAuthorizer {
 
     /// Finds the copy that `hello` names, and waits until its role is known well enough for the
     /// request.
-    async fn find(&self, hello: &PeerHello) -> Result<(Arc<Disk>, Arc<LocalCopy>), PeerResponse> {
+    async fn find(
+        &self,
+        hello: &PeerHello,
+        peer: Option<&Identity>,
+    ) -> Result<(Arc<Disk>, Arc<LocalCopy>), PeerResponse> {
         let mut orders = self.host.has_orders.subscribe();
         let disk = loop {
             match self
@@ -287,8 +291,14 @@ impl PeerAuthorizer {
                     .expect("the host keeps the sender alive"),
             }
         };
-        if let PeerRequest::Mirror { .. } = hello.request {
-            disk.expect_stream(hello.copy);
+        // This lets a seed be overwritten, so only the owner may cause it.
+        if let PeerRequest::Mirror { from, .. } = hello.request
+            && disk.copy(hello.copy).is_none()
+        {
+            let may_call = |record: &DiskRecord| is_owner(peer, from, record);
+            if may_call(&*self.record(&disk, may_call).await?) {
+                disk.expect_stream(hello.copy);
+            }
         }
         let copy = disk.await_copy(hello.copy).await;
         let copy = copy.ok_or_else(|| PeerResponse::Refused(disk.why_missing(hello.copy)))?;

@@ -196,6 +196,33 @@ fn only_the_owner_writes_to_a_replica_and_nobody_to_the_owner() -> Result<()> {
 }
 
 #[test]
+fn only_the_owner_can_have_a_stale_copy_given_up_as_a_seed() -> Result<()> {
+    under_tls(|cluster| {
+        cluster.operate("disk create db --size 16M --host ash")?;
+        cluster.move_to("db", "birch")?;
+        let cedar = Rogue::new(cluster, "host", "cedar")?;
+        cluster.node("birch").kill();
+        cluster.operate("standby add db --to ash")?;
+        speak(async {
+            let record = cedar.record("db").await?;
+            let standby = record.standby_locations().next().context("no standby")?;
+            let wish = PeerRequest::Mirror {
+                from: record.owner.copy,
+                epoch: record.epoch,
+                history: Default::default(),
+            };
+            // The answer may be a refusal, or may not come in time.
+            let _ = cedar.ask(&record, standby, wish).await;
+            Ok(())
+        })?;
+        wait_for("the stale copy to be recovered", TIMEOUT, || {
+            cluster.operate("disk recover db --as saved --from ash")
+        })?;
+        Ok(())
+    })
+}
+
+#[test]
 fn an_owner_that_overstates_its_epoch_is_fenced_all_the_same() -> Result<()> {
     under_tls(|cluster| {
         tenant(cluster, "db", "ash")?;
