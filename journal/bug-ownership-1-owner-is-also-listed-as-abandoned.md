@@ -26,4 +26,5 @@ None.
 
 ## Attempts to break it
 
-The rules were read again, for a record that an older build has stored, and the story and the model of roll calls were run again. Nothing was found.
+A walk of the model of roll calls found a sibling. A restored record had a promotion whose new standby had been made already, and the roll call retired that copy. The promotion would then have
+listed it twice, so it was refused at every handoff, without end. Such a move now gets another id for its new standby.

@@ -324,6 +324,10 @@ impl DiskRecord {
             return;
         };
         standby.replacement_in_sync_from = None;
+        if owner.is_none() && self.rebuilding.is_some() {
+            // No exchange can follow a record in which the owner is being rebuilt.
+            return;
+        }
         let held = call.answer(&standby.location).map(|answer| answer.furthest);
         let may_have_replaced = |other: &Answer| match self.role(other.location.copy) {
             Some(role) => role == Role::Standby && held.is_some_and(|held| other.furthest > held),

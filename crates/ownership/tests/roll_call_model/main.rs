@@ -196,7 +196,9 @@ fn an_exchange_is_called_off_and_then_ordered_from_a_restored_record() {
 
 #[test]
 fn random_walks_through_an_exchange() {
-    let seeds = Vec::from_iter(0..20_000 * 10_u64.pow(depth().into()));
+    // In these, a cold start once cleared the mark of a standby from which the owner was being rebuilt.
+    let rare = [83_912, 162_408];
+    let seeds = Vec::from_iter((0..20_000 * 10_u64.pow(depth().into())).chain(rare));
     assert_walks_keep_every_promise(&seeds, |random| Scenario {
         setup: vec![AddStandby(BIRCH, Sync), Rehome(CEDAR), EnrollReplacement],
         exchanges_standbys: true,
