@@ -43,3 +43,4 @@ The model of roll calls was given the enrollment, the exchange and its cancellat
 The rules above are the mended ones. Three more close narrower orders, which were found by reading. A replacement is marked only after the standby, so that the owner's notes name it. Guests leave
 the old standby within the epoch only for a replacement that is marked. They leave a cancelled replacement only while no request to mark it is open. Otherwise the owner claims a new epoch.
 The tests are the three searches named `an_exchange_is_...`, which failed before, and `random_walks_through_an_exchange`.
+A search of the exchange and a promotion after a restore held in 9.8 million states. Two million walks never promoted stale data, but [eleven broke other promises](bug-new-rare-walks-through-an-exchange.md).

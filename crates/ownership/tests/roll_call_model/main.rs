@@ -199,11 +199,26 @@ fn random_walks_through_an_exchange() {
     // In these, a cold start once cleared the mark of a standby from which the owner was being rebuilt.
     let rare = [83_912, 162_408];
     let seeds = Vec::from_iter((0..20_000 * 10_u64.pow(depth().into())).chain(rare));
-    assert_walks_keep_every_promise(&seeds, |random| Scenario {
+    assert_walks_keep_every_promise(&seeds, random_exchange);
+}
+
+/// `journal/bug-new-rare-walks-through-an-exchange.md` says what these break.
+#[test]
+#[ignore = "expected to fail"]
+fn rare_walks_through_an_exchange() {
+    let seeds = [
+        213_249, 239_869, 348_118, 457_341, 690_150, 859_332, 1_141_306, 1_162_089, 1_392_268,
+        1_878_859, 1_958_823,
+    ];
+    assert_walks_keep_every_promise(&seeds, random_exchange);
+}
+
+fn random_exchange(random: &mut Random) -> Scenario {
+    Scenario {
         setup: vec![AddStandby(BIRCH, Sync), Rehome(CEDAR), EnrollReplacement],
         exchanges_standbys: true,
         ..random_scenario(random)
-    });
+    }
 }
 
 /// The registry may go back to a record that has no epoch.
