@@ -8,6 +8,7 @@ list*--uuid*) echo '00000000-0000-0000-0000-000000000001 1 web' ;;
 list*) echo ' 1 web running' ;;
 dumpxml*--inactive*) cat stored ;;
 dumpxml*) cat running ;;
+blockjob*--raw) [ ! -s listing ] || { sed -i 1d listing; printf ' cur=0\n end=1\n'; } ;;
 blockcopy*) cat >destination ;;
 define*) cat >stored ;;
 esac

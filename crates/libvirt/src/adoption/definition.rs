@@ -49,7 +49,8 @@ pub(super) enum Stage {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct PauseNote {
     pub target: String,
-    /// The disk that replaces the target's original. An earlier version's note does not name it.
+    /// The disk that replaces the target's original. It is `None` while a copy begins, and in an earlier
+    /// version's note.
     pub disk: Option<DiskId>,
     /// Whether the adoption has paused the guest. Otherwise it was paused already, and stays so.
     pub was_running: bool,
@@ -157,6 +158,12 @@ impl<'a> Definition<'a> {
         let mirror = child(self.disk(target)?, "mirror")?;
         vhost_socket_of(mirror)?;
         child(mirror, "source")?.attribute("name")
+    }
+
+    /// Whether QEMU passes on the discards of `target`. libvirt gives its copy the same setting.
+    pub(super) fn discards(&self, target: &str) -> bool {
+        let driver = self.disk(target).and_then(|disk| child(disk, "driver"));
+        driver.is_some_and(|driver| driver.attribute("discard") == Some("unmap"))
     }
 
     /// Whether libvirt has told QEMU to switch `target` to its copy, and has yet to hear the result.

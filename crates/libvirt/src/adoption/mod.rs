@@ -201,6 +201,9 @@ async fn adopt_disk(run: &Run, vm: &str, target: &str) -> Outcome<()> {
                     "the copy of {target} has failed. The logs of the agent and of QEMU say why"
                 ));
             }
+            Stage::Original if running.discards(target) => {
+                switch::start_copy_paused(run, vm, target, &socket, &disk.export).await?;
+            }
             Stage::Original => tokio::select! {
                 started = start_copy(virsh, vm, target, &socket, &disk.export) => started?,
                 () = until_called_off(run) => {}
@@ -291,14 +294,18 @@ async fn abandon_copy(run: &Run, vm: &str, target: &str) -> Outcome<()> {
 
 async fn progress(virsh: &Virsh, vm: &str, target: &str) -> String {
     let job = virsh.on(vm, "blockjob", &[target, "--info", "--raw"]).await;
-    let job = job.unwrap_or_default();
+    let bytes = job_bytes(&job.unwrap_or_default());
+    let percent = bytes.and_then(|(done, all)| (done * 100).checked_div(all));
+    format!("copying {target}: {}%", percent.unwrap_or_default())
+}
+
+/// How much a block job has done and has to do in all, given what `blockjob --info --raw` prints.
+fn job_bytes(job: &str) -> Option<(u64, u64)> {
     let bytes = |name| {
         let mut lines = job.lines().map(str::trim);
         lines.find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok())
     };
-    let percent =
-        (bytes("cur=").zip(bytes("end="))).and_then(|(done, all)| (done * 100).checked_div(all));
-    format!("copying {target}: {}%", percent.unwrap_or_default())
+    bytes("cur=").zip(bytes("end="))
 }
 
 /// The XML of the running domain, or its stored definition if it is shut off.

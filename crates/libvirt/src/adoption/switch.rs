@@ -28,7 +28,7 @@ use super::definition::{
     ADOPTED_NAMESPACE, Definition, NAMESPACE, NBD_EXTENSION, PauseNote, Stage,
 };
 use super::watermark::Watermark;
-use super::{bypass, ordered_disk, running_xml};
+use super::{bypass, job_bytes, ordered_disk, running_xml, start_copy};
 use crate::marks::Mark;
 use crate::service::Service;
 use crate::tasks::Run;
@@ -42,6 +42,8 @@ pub(super) const DEFINITIONS_DIRECTORY: &str = match cfg!(test) {
 };
 /// How long a copy may take to flush before its switch is put off. It is a judgement.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a copy that begins is looked at, while its guest is paused.
+const TRACKING_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The mark that says that a guest has been switched to `disk`.
@@ -80,18 +82,7 @@ pub(super) async fn switch(run: &Run, vm: &str, target: &str, socket: &Path) -> 
     // Those steps may have been slow, and the adoption may have been cancelled meanwhile.
     let disk = Some(ordered_disk(run, target)?.id);
     let pivot = async {
-        let note = PauseNote {
-            target: target.to_owned(),
-            disk,
-            was_running: virsh.state(vm).await? == Some(DomainState::Running)
-                || running.pause_note().is_some_and(|it| it.was_running),
-        };
-        let xml = note.to_xml();
-        let set_note = [NAMESPACE, "--live", "--key", "tidewater", "--set", &xml];
-        virsh.on(vm, "metadata", &set_note).await?;
-        if note.was_running {
-            virsh.run_for_long(&["suspend", "--domain", vm], "").await?;
-        }
+        pause(virsh, vm, &running, target, disk).await?;
         // The definition is about to be stored twice, and a paused guest writes nothing that could be lost.
         Watermark::remove(&service.config.host, vm)?;
         let pivot = ["blockjob", "--domain", vm, "--path", target, "--pivot"];
@@ -100,6 +91,64 @@ pub(super) async fn switch(run: &Run, vm: &str, target: &str, socket: &Path) -> 
     let pivoted = pivot.await;
     store_and_resume(service, virsh, vm, target, disk).await;
     pivoted.map(drop)
+}
+
+/// Begins the copy of a disk that discards, with the guest paused. The caller must not drop the future.
+///
+/// QEMU copies only the allocated parts of such a disk, and tracks no write until it has listed them. A write
+/// to a part that it had just found unallocated would never be copied.
+pub(super) async fn start_copy_paused(
+    run: &Run,
+    vm: &str,
+    target: &str,
+    socket: &Path,
+    export: &str,
+) -> Outcome<()> {
+    let (service, virsh) = (&run.service, &run.virsh);
+    let _editing = service.editing.lock().await;
+    flush(socket, export).await?;
+    let xml = running_xml(virsh, vm).await?;
+    let running = Definition::parse(&xml)?;
+    let start = async {
+        pause(virsh, vm, &running, target, None).await?;
+        start_copy(virsh, vm, target, socket, export).await
+    };
+    let started = start.await;
+    store_and_resume(service, virsh, vm, target, None).await;
+    started
+}
+
+/// Leaves a note of why the guest is paused, and pauses it.
+async fn pause(
+    virsh: &Virsh,
+    vm: &str,
+    running: &Definition<'_>,
+    target: &str,
+    disk: Option<DiskId>,
+) -> Outcome<()> {
+    let note = PauseNote {
+        target: target.to_owned(),
+        disk,
+        was_running: virsh.state(vm).await? == Some(DomainState::Running)
+            || running.pause_note().is_some_and(|it| it.was_running),
+    };
+    let xml = note.to_xml();
+    let set_note = [NAMESPACE, "--live", "--key", "tidewater", "--set", &xml];
+    virsh.on(vm, "metadata", &set_note).await?;
+    if note.was_running {
+        virsh.run_for_long(&["suspend", "--domain", vm], "").await?;
+    }
+    Ok(())
+}
+
+/// Waits until QEMU tracks the writes to `target`, if it is beginning a copy. Until then the copy has no size,
+/// which libvirt shows as 0 of 1 bytes.
+async fn await_tracking(virsh: &Virsh, vm: &str, target: &str) -> Outcome<()> {
+    let info = [target, "--info", "--raw"];
+    while let Some((0, 0 | 1)) = job_bytes(&virsh.on(vm, "blockjob", &info).await?) {
+        sleep(TRACKING_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Flushes the copy on a connection of its own. That shortens the pause, and shows that the disk is being
@@ -208,6 +257,9 @@ async fn try_to_store_and_resume(
         synced.map_err(|why| format!("cannot sync {DEFINITIONS_DIRECTORY}: {why}"))?;
     }
     if let Some(note) = running.pause_note().filter(|note| note.target == target) {
+        if note.disk.is_none() && running.discards(target) {
+            await_tracking(virsh, vm, target).await?;
+        }
         // The watch tries this again, so a full file system need not keep the guest paused.
         if let Err(error) = bypass::note_switch(&service.config.host, virsh, vm).await {
             tracing::warn!(vm, error, "cannot note a switch");

@@ -147,6 +147,21 @@ async fn a_copy_is_not_made_in_the_mode_in_which_its_failure_crashes_qemu() {
     assert!(commands.contains("blockcopy") && !commands.contains("--synchronous-writes"));
 }
 
+#[tokio::test]
+async fn a_guest_that_was_paused_for_the_start_of_a_copy_runs_only_once_its_writes_are_tracked() {
+    let host = TempDir::new().unwrap();
+    let disk = format!("{ORIGINAL}<driver discard='unmap'/>");
+    set_domain(&host, &disk, &disk);
+    let running = host.path().join("running");
+    let note = "<metadata><paused xmlns='urn:tidewater:adoption' disk='vda'/></metadata><devices>";
+    let xml = fs::read_to_string(&running).unwrap();
+    fs::write(running, xml.replace("<devices>", note)).unwrap();
+    fs::write(host.path().join("listing"), "\n".repeat(5)).unwrap();
+    let (_, commands) = run_service(&host, false, true).await;
+    let (paused, _) = commands.split_once("--remove").unwrap();
+    assert!(paused.matches("--raw").count() > 5, "{commands}");
+}
+
 #[test]
 fn a_libvirt_that_cannot_reconnect_to_nbd_is_refused() {
     let check = |version| {

@@ -336,3 +336,68 @@ fn a_failover_does_not_leave_an_unreported_overlay_behind() -> Result<()> {
         )
     })
 }
+
+/// QEMU begins a copy by listing the original's allocated parts, and tracks no write until it has done so.
+/// It does that for a disk that discards, and this image takes a moment to list.
+/// QEMU's monitor writes in the guest's place, beyond its file system.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_write_just_as_the_copy_begins_is_not_lost() -> Result<()> {
+    Site::run(|site| {
+        let ash = site.host("ash");
+        let small = site.make_image("ash", "small", "raw")?;
+        let image = "/srv/images/web.qcow2";
+        ash.shell(&format!(
+            "qemu-img convert -O qcow2 -o cluster_size=4096 {small} {image}
+             qemu-img resize -q {image} 32G
+             seq -f 'write -q -z %gM 4k' 1024 2 32766 | qemu-io -t unsafe {image} >/dev/null"
+        ))?;
+        let disks = [tidewater_hypervisors::Storage::Qcow2(image.into())];
+        let web = site.start_domain("web", "ash", &disks)?;
+        ash.shell(
+            "virsh destroy web
+             virsh dumpxml web | sed \"s/type='qcow2'/& discard='unmap'/\" | virsh define /dev/stdin
+             virsh start web",
+        )?;
+        web.wait_for_boot(2)?;
+        ash.shell(
+            r#"exec >/run/said 2>&1
+               for at in $(seq 65536 64 1000000); do
+                 [ -e /run/enough ] && break
+                 echo "qemu-monitor-command web --hmp 'qemu-io -d virtio-disk0/virtio-backend \"write -P 7 ${at}k 4k\"'"
+                 echo "echo at $at"
+                 echo "domstate web"
+                 sleep 0.005
+               done | { virsh; touch /run/done; } &
+               sleep 1"#,
+        )?;
+        let code = attempt(site, ADOPT, 120);
+        ash.shell("touch /run/enough; until [ -e /run/done ]; do sleep 0.1; done")?;
+        let errors = ash.shell("grep -i error /run/said | head -n 3")?;
+        ensure!(code == 0 && errors.is_empty(), "{code}: {errors}");
+
+        // A guest cannot write while it is paused, so only the writes between two signs of life count.
+        ash.shell(
+            r#"virsh suspend web
+               awk '/at [0-9]+/ { at = $NF + 0 } /paused/ { ran = 0 }
+                    /running/ { if (ran) print "read -P 7 " at "k 4k"; ran = 1 }' /run/said >/run/reads"#,
+        )?;
+        let attachment = operate(site, "disk attach web-vda --host ash")?;
+        let export = attachment["nbd_export"].as_str().unwrap_or_default();
+        let uri = format!("nbd+unix:///{export}?socket=/var/lib/tidewater/vhost/web-vda.nbd");
+        let count = |command: &str| ash.shell(command).map(|it| it.trim().to_owned());
+        let all = count("wc -l </run/reads")?;
+        ash.shell(&format!(
+            "qemu-io -r -f raw '{uri}' </run/reads >/run/found || true"
+        ))?;
+        let read = count("grep 'read 4096/4096' /run/found | wc -l")?;
+        let lost = count("grep 'verification failed' /run/found | wc -l")?;
+        eprintln!("of {all} writes, {read} were read back and {lost} were wrong");
+        ensure!(read == all && lost != all, "the writes cannot be checked");
+        ensure!(
+            lost == "0",
+            "DEFECT: `vm adopt` exited 0, and the disk lacks {lost} of {all} writes"
+        );
+        Ok(())
+    })
+}
