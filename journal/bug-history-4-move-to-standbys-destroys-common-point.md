@@ -18,7 +18,7 @@ The record refused to start or redirect a move to the standby of a disk that nee
 
 That refused what the manual promises. An owner that is alive can hand its disk to any standby that catches up, by `standby promote` or by `failover --host`, and a protected VM can be moved to
 its standbys' host. The acceptance test `a_protected_vm_can_be_moved_to_the_host_of_its_standbys` failed. The disks of a machine that had been migrated there never followed it.
-`a_live_owner_may_hand_a_disk_of_a_protected_vm_to_its_async_standby` in `controller/tests/api/protected_vms.rs` now guards the first promise.
+`a_live_owner_may_hand_a_disk_of_a_protected_vm_to_its_async_standby` in `controller/tests/api/protected_vms.rs` now guards the first promise. `a_disk_of_a_protected_vm_may_be_moved_to_its_async_standby` does the same for `move start`.
 
 ## What is left to try
 

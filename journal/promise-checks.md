@@ -106,3 +106,11 @@ The parts were storm, trials, strict, drills, with the seed 9 and the scale 1. C
 
 The machine was heavily overloaded by other work. P60 and P87 are the two new reports above. The others are known defects that were still open: promises 13 (P19, after a restore),
 promises 11 (P35), controller 12 (P81), upgrades 3 (P119) and security 15 (P120). No report was put down to a fix.
+
+## A second reading of the changes to the check
+
+- **P34 and P78.** The old forms were wrong, and the new ones are at least as strict.
+- **P116.** An unread notice from before the growth could pass for the notice of the growth. The trial now reads all earlier notices first.
+- **P114.** Any `copy_*` alert passed, although the promise is a quarantine. The trial again demands `copy_quarantined`, and finds a brief one in the event log.
+
+Both promises held in four or five plays of their stories after these changes.

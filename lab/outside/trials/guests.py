@@ -49,8 +49,10 @@ def survive(disk, is_vhost):
         if is_vhost:
             with guest.idle():
                 machine = guest.link.machine
+                def has_notice(seconds): return select.select([machine.channel], [], [], seconds)[0] and machine.channel.recv(12)
+                while has_notice(1): pass  # An unread notice from before the growth must not pass for the one of the growth.
                 assert command(f'disk resize {disk} --size 5M').code == 0
-                def is_told(): return select.select([machine.channel], [], [], 0)[0] and machine.channel.recv(12) and machine.capacity() == 5 << 20  # An earlier notice may be unread.
+                def is_told(): return has_notice(0) and machine.capacity() == 5 << 20
                 judge(116, eventually(is_told), 'the guest was not told of its growth')
     end(disk, guest)
 

@@ -5,7 +5,7 @@ use tidewater_api::*;
 use tidewater_ownership::{Cut, CutId};
 
 use crate::agent::claim;
-use crate::cluster::{Cluster, name, until};
+use crate::cluster::{Cluster, move_to, name, until};
 
 on_both_registries! {
     standbys_that_their_host_has_not_opened_yet_are_behind_under_any_leader,
@@ -14,6 +14,7 @@ on_both_registries! {
     a_vm_that_has_gained_a_disk_keeps_its_common_point_while_its_standbys_move,
     a_repeated_recovery_names_the_point_of_its_disks,
     a_live_owner_may_hand_a_disk_of_a_protected_vm_to_its_async_standby,
+    a_disk_of_a_protected_vm_may_be_moved_to_its_async_standby,
     a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk,
 }
 
@@ -163,6 +164,14 @@ async fn a_live_owner_may_hand_a_disk_of_a_protected_vm_to_its_async_standby(clu
     protected_vm(&cluster).await;
     let disk = cluster.client.promote_standby(&name(DISKS[0])).await;
     assert_eq!(disk.unwrap().owner.as_str(), "birch");
+}
+
+async fn a_disk_of_a_protected_vm_may_be_moved_to_its_async_standby(cluster: Cluster) {
+    protected_vm(&cluster).await;
+    let request = move_to(DISKS[0], "birch");
+    cluster.client.start_move(&request).await.unwrap();
+    let owner = async || cluster.record(DISKS[0]).await.owner.host;
+    until(async || (owner().await == name("birch")).then_some(())).await;
 }
 
 async fn a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk(mut cluster: Cluster) {
