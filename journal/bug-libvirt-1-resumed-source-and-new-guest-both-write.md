@@ -50,3 +50,9 @@ operator detaches the source. No format changes.
 
 One case stays. The old guest resumes and writes, and its domain is then destroyed and undefined before its host has been asked. After a plain `virsh migrate`, whose result Tidewater never learns, destroying it is enough.
 That is exactly what a migration that succeeds leaves behind, and no owner knows the instant of the switch, so no survivor can tell the two apart.
+
+That case is open as `review 52`, and two scenarios in `lost_reply.rs` reproduce it. In one, the old guest had synced version 32, and the new one wrote on from version 11. Destroying alone did not show it while the
+controllers ran: they saw the source fall silent, counted the plain migration as failed, and kept the VM on the source. It did show once they were down during the cut.
+
+The two changed tests have had a second reading. The old ones required a write to succeed while the source ran, which the registry cannot tell from a source that has resumed. The new ones keep every assertion, and the source
+runs again before those are checked. `a_guest_whose_source_has_resumed_unnoticed_never_writes` covers the state that they no longer enter. The test of two disks still fails on 7da652d4.

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tidewater_guests::make_boot_files;
-use tidewater_hypervisors::Site;
+use tidewater_hypervisors::{HOSTS, Site};
 
 use crate::tools::*;
 
@@ -153,4 +153,88 @@ fn two_guests_do_not_write_one_disk_each() -> Result<()> {
         );
         Ok(())
     })
+}
+
+/// The source is cut off in the last step of a plain `virsh migrate`, and resumes its guest. An operator
+/// finds the VM running on both hosts, and destroys the old one before the network heals. The controllers
+/// are down meanwhile, so none of them sees the source fall silent.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_resumed_source_that_is_destroyed_is_not_taken_for_a_success() -> Result<()> {
+    Site::run(|site| {
+        let migrate = "systemd-run virsh migrate --live --p2p --persistent --undefinesource web \
+                       qemu+ssh://birch/system";
+        let controllers = |verb: &str| {
+            let command = format!("systemctl {verb} tidewater-controller");
+            (HOSTS.iter()).try_for_each(|host| site.host(host).shell(&command).map(drop))
+        };
+        let begin = || {
+            site.host("ash").shell(migrate)?;
+            await_migrating(site, "ash")?;
+            controllers("stop")
+        };
+        end_a_resumed_source(site, begin, "virsh destroy web", || controllers("start"))
+    })
+}
+
+/// The controllers run, and have ordered the migration, but the operator undefines the domain too.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_resumed_source_that_is_undefined_is_not_taken_for_a_success() -> Result<()> {
+    Site::run(|site| {
+        let begin = || operate(site, "vm move web --to birch").map(drop);
+        end_a_resumed_source(site, begin, "virsh destroy web; virsh undefine web", || {
+            Ok(())
+        })
+    })
+}
+
+/// Cuts ash off in the last step of the migration that `begin` starts, and runs `end` there once the old
+/// guest has synced more files. The new guest must not write after that, unless it has booted anew.
+/// `recover` runs once the network has healed.
+fn end_a_resumed_source(
+    site: &Site,
+    begin: impl FnOnce() -> Result<()>,
+    end: &str,
+    recover: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let (ash, birch) = (site.host("ash"), site.host("birch"));
+    let web = site.start_vm("web", "ash", &["web"])?;
+    await_definition(site, "web")?;
+    limit_links(site, 30)?;
+    begin()?;
+    await_migrating(site, "ash")?;
+    // The pause of libvirtd only aims the cut.
+    birch.shell("systemctl kill --kill-whom=main --signal=STOP libvirtd")?;
+    limit_links(site, 100_000)?;
+    ensure!(within(20, || state(ash, "web").starts_with("paused")));
+    pause(1);
+    cut_off(site, "ash")?;
+    birch.shell("systemctl kill --kill-whom=main --signal=CONT libvirtd")?;
+    ensure!(within(15, || state(birch, "web").starts_with("running")));
+    let at_switch = last_synced(site, "web", "vda");
+    ensure!(
+        within(90, || last_synced(site, "web", "vda") > at_switch + 20),
+        "the old guest has not resumed"
+    );
+    ash.shell(end)?;
+    let synced = last_synced(site, "web", "vda");
+
+    // Both guests print to one log. A version that comes a second time is the new guest's.
+    let repeated = || {
+        let text = console(site, "web");
+        let line = format!("synced vda {}", at_switch + 5);
+        text.lines().filter(|it| it.trim() == line).count() > 1
+    };
+    ensure!(!repeated(), "the new guest has written during the cut");
+    site.containers().network().heal()?;
+    recover()?;
+    within(60, || repeated() || web.boots().is_ok_and(|it| it > 1));
+    ensure!(
+        !repeated(),
+        "DEFECT: the old guest synced version {synced}. The new one was then kept, and wrote from the \
+         cache that it had at version {at_switch}"
+    );
+    eprintln!("{}", operate(site, "vm show web")?);
+    Ok(())
 }
