@@ -81,6 +81,29 @@ A shorter round at 7ecaf36 made 2,891 faults, and had two reports. Neither has b
 The first was [a real defect](bug-ownership-5-attachment-number-is-issued-twice.md). The second was probably [a flaw of the checker](bug-ownership-22-alert-check-spans-a-gap.md), or else
 [an alert that was late after a pause of the leader](bug-controller-21-lag-alert-late-under-new-leader.md).
 
+## The runs after the fixes of the defects found at 7da652d4
+
+On 2027-01-05, debug builds of two commits ran `scripts/torture MIX 1000 CLUSTERS` for 17 minutes, with four clusters each for the usual mix and for rollbacks, and two each for the other mixes.
+Each mix had two runs at each commit, with `DURATION` between 121 and 300 s. The one machine had 32 cores and was shared with builds and other tests. Its load average was between 175 and 260 whenever it was read.
+
+| mix | faults at e4e4ed89 | faults at 444d56b2 | handoffs | breaches |
+| --- | --- | --- | --- | --- |
+| usual | 669 | 581 | 2,735 | none |
+| rollbacks | 568 | 515 | 2,387 | none |
+| failovers | 324 | 367 | 1,992 | none |
+| VMs | 456 | 455 | not counted; 1,366 moves | none |
+
+The checker found no breach in any of the 48 histories, so there is no seed to record. All 24 processes nevertheless ended with `FAILED` and "too little happened", because their time ran out before they had made
+their share of 1,000 faults. That was their only complaint. The checker was not changed for these runs.
+
+These runs prove less than the long ones above.
+
+- About a third of the 3,935 faults are jumps of a clock, and the mixes of failovers and VMs stayed below 1,000 faults in all.
+- No cluster lived for as long as six minutes.
+- Rare faults were hardly tried. The usual mix made no crash right after a commit, and the mix of failovers made two.
+- No run used `--second-drives` or `--upgrade-from`, and only the usual mix and the mix of rollbacks used TLS.
+- The fixes that came after 444d56b2 were not in these builds.
+
 ## Whether the checks find the worst bugs without a script aimed at them
 
 | flaw that was put back | mutant | caught by |
