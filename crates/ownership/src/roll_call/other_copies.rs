@@ -29,6 +29,20 @@ impl DiskRecord {
         }
     }
 
+    /// Keeps the retired standbys that were left their stream, unless they are known to hold nothing.
+    /// Their owner is lost, so they may be the last whole copies, although they have been discarded.
+    pub(super) fn keep_awaited_copies(&mut self, call: &RollCall) {
+        for location in Vec::from_iter(self.awaited_copies().cloned()) {
+            let may_hold_data = match call.answer(&location) {
+                Some(answer) => answer.furthest > Position::default(),
+                None => !call.has_answered(&location.host) || call.unreadable.contains(&location),
+            };
+            if may_hold_data {
+                self.keep_copy(&location, self.epoch, KeepReason::AheadOfOwner, call);
+            }
+        }
+    }
+
     fn list_copy(
         &mut self,
         answer: &Answer,

@@ -154,7 +154,8 @@ impl DiskRecord {
         next.adopt_attachments(&owner.attachments);
         let is_outdated = self.is_outdated(call);
         // A destination that was not heard may have seen its move complete.
-        let is_unheard = |job: &Move| !call.has_answered(&job.to.host);
+        let is_unheard =
+            |job: &Move| !call.has_answered(&job.to.host) || call.unreadable.contains(&job.to);
         let may_have_completed =
             is_overruled && self.is_in_doubt(call) && self.moving.as_ref().is_some_and(is_unheard);
         if is_new_owner || epoch > self.epoch || is_outdated || may_have_completed {
@@ -260,6 +261,9 @@ impl DiskRecord {
             is_lost && standby.is_none() && !call.unreadable.contains(&self.owner);
         let left = owner.map(|owner| owner.position).unwrap_or_default();
         next.list_other_copies(call, is_beyond_repair.then_some(left));
+        if is_beyond_repair {
+            next.keep_awaited_copies(call);
+        }
 
         let obstacle = match standby.map(|standby| (call.answer(&standby), standby.host)) {
             Some((Some(answer), host)) if answer.doubt.is_some() && (is_silent || is_lost) => {

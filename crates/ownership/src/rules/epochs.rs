@@ -86,7 +86,14 @@ impl DiskRecord {
             retired.kept = Some(KeepReason::Diverged);
         }
         // The former owner may have sent a replacement writes that it could no longer acknowledge.
+        let replacement = self.standby_mut()?.replacement.clone();
         self.rehome_standby(None, now)?;
+        if let Some(replacement) = replacement.filter(|_| is_provisional) {
+            // If the standby was no longer in sync, those writes were acknowledged.
+            let retired = self.retired_mut(replacement.copy)?;
+            (retired.discard, retired.owned) = (false, Some(from));
+            retired.kept = Some(KeepReason::AheadOfOwner);
+        }
         Ok(ended)
     }
 

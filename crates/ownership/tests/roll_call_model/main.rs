@@ -202,14 +202,28 @@ fn random_walks_through_an_exchange() {
     assert_walks_keep_every_promise(&seeds, random_exchange);
 }
 
+/// The replacement has been called off, but still has its stream when the owner is lost.
+#[test]
+fn a_cancelled_replacement_is_kept_when_its_owner_is_lost() {
+    let seeds = [239_869, 348_118, 457_341, 859_332, 1_392_268];
+    assert_walks_keep_every_promise(&seeds, random_exchange);
+}
+
+#[test]
+fn a_failover_under_a_provisional_record_keeps_the_replacement() {
+    assert_walks_keep_every_promise(&[690_150], random_exchange);
+}
+
+#[test]
+fn a_forced_start_forgets_a_move_whose_destination_cannot_be_opened() {
+    assert_walks_keep_every_promise(&[213_249], random_exchange);
+}
+
 /// `journal/bug-new-rare-walks-through-an-exchange.md` says what these break.
 #[test]
 #[ignore = "expected to fail"]
 fn rare_walks_through_an_exchange() {
-    let seeds = [
-        213_249, 239_869, 348_118, 457_341, 690_150, 859_332, 1_141_306, 1_162_089, 1_392_268,
-        1_878_859, 1_958_823,
-    ];
+    let seeds = [1_141_306, 1_162_089, 1_878_859, 1_958_823];
     assert_walks_keep_every_promise(&seeds, random_exchange);
 }
 
