@@ -114,3 +114,6 @@ promises 11 (P35), controller 12 (P81), upgrades 3 (P119) and security 15 (P120)
 - **P114.** Any `copy_*` alert passed, although the promise is a quarantine. The trial again demands `copy_quarantined`, and finds a brief one in the event log.
 
 Both promises held in four or five plays of their stories after these changes.
+
+All six are known defects that were still open: promises 11 (P35), review 51 (P60), controller 12 (P81), promises 15 (P87), upgrades 3 (P119) and security 15 (P120).
+The promises about libvirt have no part in this check yet. The scenarios in `lab/hypervisors` cover them, but were written with knowledge of the code.
