@@ -115,5 +115,13 @@ promises 11 (P35), controller 12 (P81), upgrades 3 (P119) and security 15 (P120)
 
 Both promises held in four or five plays of their stories after these changes.
 
+## 6605fe63, on 2027-01-05 at 18:41
+
+The parts were storm, trials, strict, drills, with the seed 11 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** P35 (in trial-operations), P60 (in trial-guests), P81 (in trial-copies), P87 (in trial-storage), P119 (in trial-upgrades), P120 (in trial-security).
+- **Not checked:** P89, P90, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (201806), P2 (149388), P3 (201911), P4 (81658), P5 (149445), P6 (149388), P7 (3), P8 (1), P9 (2), P10 (3465), P11 (16831), P12 (67914), P13 (2368), P14 (13610), P15 (108), P16 (81484), P17 (81510), P18 (40), P19 (272), P20 (51), P21 (5), P22 (526), P23 (15), P24 (1), P25 (37), P26 (288945), P27 (287731), P28 (14), P29 (15), P30 (17), P31 (2), P32 (5), P33 (9030), P34 (3), P36 (758), P37 (124), P38 (12056), P39 (726), P40 (71), P41 (1), P42 (91), P43 (4), P44 (287731), P45 (29), P46 (5), P47 (14), P48 (7), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1538), P54 (26), P55 (2), P56 (212), P57 (7), P58 (185), P59 (15), P61 (411), P62 (473), P63 (45), P64 (28), P65 (32), P66 (3), P67 (9142), P68 (20), P69 (2), P70 (135), P71 (106), P72 (45), P73 (2), P74 (4), P75 (16), P76 (1), P77 (1), P78 (208), P79 (15), P80 (1), P82 (124), P83 (14579), P84 (705), P85 (555), P86 (1189), P88 (2), P91 (18), P92 (28), P93 (594), P94 (8), P95 (4), P96 (4), P97 (7), P98 (52), P99 (5), P100 (1), P101 (2), P102 (29), P103 (12), P104 (70), P105 (1), P106 (1), P107 (1), P108 (1), P109 (9), P110 (1), P111 (1), P112 (1), P113 (1), P114 (2), P115 (1), P116 (2), P117 (2), P118 (2), P121 (1).
+
 All six are known defects that were still open: promises 11 (P35), review 51 (P60), controller 12 (P81), promises 15 (P87), upgrades 3 (P119) and security 15 (P120).
 The promises about libvirt have no part in this check yet. The scenarios in `lab/hypervisors` cover them, but were written with knowledge of the code.
