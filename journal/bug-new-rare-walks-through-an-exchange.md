@@ -33,3 +33,9 @@ In `ownership/tests/roll_call_model`: `a_cancelled_replacement_is_kept_when_its_
 ## Cost
 
 An operator has one more kept copy to discard in the first two cases.
+
+## Attempts to break it
+
+On the real binary, a failover under a provisional record keeps a replacement that the record knows, and `disk recover` finds its last write. One that the record had
+forgotten was not kept: see `bug-new-forgotten-standby-expires-after-failover.md`. The other two fixes were only read, and no way round them was found.
+Both new reasons to keep a copy need a lost or unconfirmed owner, so neither raises an alert in ordinary use.

@@ -89,6 +89,16 @@ impl Gaps {
         }
     }
 
+    /// Returns whether a copy that the record does not know, at `position`, may come from a history
+    /// that a failover has cut off.
+    ///
+    /// A forced start skips the epochs that the registry may have forgotten, so its gap spans them. A
+    /// failover wins the very next epoch, so the forgotten history may have reached any later one.
+    pub(crate) fn may_have_cut_off(&self, position: Position) -> bool {
+        let is_failover = |gap: &&Gap| gap.is_overruled && gap.until == gap.after.epoch.next();
+        (self.0.iter().filter(is_failover)).any(|gap| gap.after < position)
+    }
+
     /// Returns whether a copy at `position` holds writes that the owner has skipped.
     pub fn contain(&self, position: Position) -> bool {
         self.0

@@ -477,6 +477,29 @@ fn a_record_without_an_epoch_gets_one_before_it_becomes_provisional() {
 }
 
 #[test]
+fn a_forgotten_standby_is_kept_after_a_failover_under_a_provisional_record() {
+    let heard = [replica(BIRCH, at(1, 5))];
+    let settled = settle(&with_standby_in_sync(), COLD, &heard, Waived);
+    let promotion = common::promote(FIRST, BIRCH);
+    let mut record = settled.record.unwrap().apply(&promotion, 0).unwrap().record;
+    record.reached = at(1, 5);
+    let failover = Change::Failover {
+        copy: BIRCH,
+        from: Epoch(1),
+        id: FIRST,
+        lost_writes: false,
+    };
+    let record = record.apply(&failover, 0).unwrap().record;
+
+    // The former owner may have gone on in the same epoch, or in one that is now used again.
+    for (held, is_kept) in [(at(1, 5), false), (at(1, 6), true), (at(2, 6), true)] {
+        let answers = [owner(BIRCH, at(2, 9)), replica(CEDAR, held)];
+        let next = settle(&record, COLD, &answers, Silent).record.unwrap();
+        assert_eq!(next.keep_reason(CEDAR).is_some(), is_kept, "{held}");
+    }
+}
+
+#[test]
 fn a_record_without_an_epoch_waits_for_every_host_if_its_owner_has_rebooted() {
     let answers = [rebooted(owner(ASH, at(1, 5)))];
     let settled = settle(&common::uninitialized_disk(), COLD, &answers, Silent);

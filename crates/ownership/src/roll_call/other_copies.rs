@@ -95,7 +95,9 @@ impl DiskRecord {
         // A stale copy from before the owner's time has handed its writes on.
         let has_diverged = won > self.last_epoch_of(answer.location.copy)
             && (answer.is_live() || won >= self.owner_since);
+        let is_unknown = self.role(answer.location.copy).is_none();
         let is_ahead = self.gaps.contain(furthest)
+            || (is_unknown && self.gaps.may_have_cut_off(furthest))
             || (furthest.epoch > self.epoch && self.provisional.is_none());
         let would_expire = matches!(self.role(answer.location.copy), None | Some(Role::Retired));
         let may_be_newest = left.is_some_and(|left| {

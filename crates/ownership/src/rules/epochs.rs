@@ -3,6 +3,7 @@
 //! Each request names the epoch that it expects the record to be at. Of all requests that name the
 //! same epoch, the first valid one wins, and the others are refused.
 
+use crate::gaps::Gap;
 use crate::ids::{CopyId, Epoch, MoveId};
 use crate::record::{
     CopyLocation, DiskRecord, KeepReason, Move, MoveStats, Origin, Outcome, UnixSeconds,
@@ -71,7 +72,7 @@ impl DiskRecord {
     ) -> Result<(Move, Outcome), Refusal> {
         let standby = self.standby_mut()?;
         require(standby.location.copy == copy, Refusal::Copy(copy))?;
-        require(standby.in_sync_from.is_some(), Refusal::OutOfSync)?;
+        let mark = standby.in_sync_from.ok_or(Refusal::OutOfSync)?;
         let standby = standby.location.clone();
         self.expect_no_difference(&standby)?;
         require(self.move_mut(id)?.may_fail_over, Refusal::Held(id))?;
@@ -84,6 +85,12 @@ impl DiskRecord {
             let retired = self.retired_mut(former_owner)?;
             retired.discard = false;
             retired.kept = Some(KeepReason::Diverged);
+            // It may also have gone on with replicas that this record has forgotten.
+            self.gaps.add(Gap {
+                after: self.reached.max(mark),
+                until: self.epoch,
+                is_overruled: true,
+            });
         }
         // The former owner may have sent a replacement writes that it could no longer acknowledge.
         let replacement = self.standby_mut()?.replacement.clone();
