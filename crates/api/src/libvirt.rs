@@ -18,6 +18,12 @@ pub type TaskId = u64;
 /// guest may have run since.
 pub const PAST_THE_SWITCH: &str = "past the switch";
 
+/// The output of [`Task::AwaitIdle`] if the guest was last seen to run, with no migration under way, at the
+/// end of `task`. It has outlived that task's migration, whatever has become of its domain since.
+pub fn ran_after(task: TaskId) -> String {
+    format!("{PAST_THE_SWITCH}, and ran after task {task}")
+}
+
 /// What libvirt has on one host, and what the service has done.
 ///
 /// The service lists the domains after it has noted `surveyed_after` and `tasks`. So `domains` shows

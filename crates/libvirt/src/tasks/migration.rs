@@ -8,7 +8,7 @@ use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
-use tidewater_api::libvirt::{DomainState, PAST_THE_SWITCH};
+use tidewater_api::libvirt::{DomainState, PAST_THE_SWITCH, ran_after};
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -78,7 +78,12 @@ pub(super) async fn migrate(
     }
     let seconds_per_pass = xml.memory_bytes / bytes_per_second.unwrap_or(ASSUMED_RATE).max(1);
     let limit = DURATION_MIN + Duration::from_secs(seconds_per_pass.saturating_mul(PASSES_MAX));
-    supervise(run, vm, &args, limit).await
+    let outcome = supervise(run, vm, &args, limit).await;
+    match outcome {
+        Ok(_) => (run.service.outlived).send_modify(|tasks| _ = tasks.remove(vm)),
+        Err(_) => note_if_running(run, vm).await,
+    }
+    outcome
 }
 
 /// Fails if the libvirt at the URI `peer` hangs. A migration cannot be aborted while it is connecting, and
@@ -147,11 +152,23 @@ pub(super) async fn await_idle(virsh: &Virsh, vm: &str) -> Outcome<()> {
     Ok(())
 }
 
-/// Returns [`PAST_THE_SWITCH`], unless libvirt says that a migration has paused `vm`.
-pub(super) async fn judge_pause(virsh: &Virsh, vm: &str) -> String {
-    match virsh.on(vm, "domstate", &["--reason"]).await {
+/// Remembers that the guest of `vm` runs here although its migration has ended, if that is so. By the time a
+/// controller can ask, the domain may have been destroyed and undefined, as it is after a success.
+pub(super) async fn note_if_running(run: &Run, vm: &str) {
+    if is_busy(&run.virsh, vm).await == Ok(false)
+        && run.virsh.state(vm).await == Ok(Some(DomainState::Running))
+    {
+        (run.service.outlived).send_modify(|tasks| _ = tasks.insert(vm.to_owned(), run.id));
+    }
+}
+
+/// Returns nothing if libvirt says that a migration has paused `vm`. Otherwise it returns [`ran_after`] if the
+/// guest has outlived a migration, or else [`PAST_THE_SWITCH`].
+pub(super) async fn judge_end(run: &Run, vm: &str) -> String {
+    let outlived = run.service.outlived.borrow().get(vm).copied();
+    match run.virsh.on(vm, "domstate", &["--reason"]).await {
         Ok(state) if state.contains("(migrating)") || state.contains("(post-copy") => String::new(),
-        _ => PAST_THE_SWITCH.to_owned(),
+        _ => outlived.map_or(PAST_THE_SWITCH.to_owned(), ran_after),
     }
 }
 

@@ -104,13 +104,14 @@ pub(crate) fn take_over(
         let source = &entry.host;
         let is_migrating = matches!(migration.stage, Stage::Sending | Stage::Watching)
             && stage_result(cluster, source, migration, migration.stage).is_none();
-        let has_resumed = cluster.domain_state(source, vm) == Some(DomainState::Running);
+        // A guest that has gone may have resumed first, so that case is left to the verdict.
+        let is_paused = cluster.domain_state(source, vm) == Some(DomainState::Paused);
         match fence {
             Fence::Open if has_source_let_go(cluster, vm, entry, migration) => {}
             Fence::Open if is_migrating && !is_surveyed => {
                 return Ok(Takeover::AfterSurvey(source.clone()));
             }
-            Fence::Open if !is_migrating || has_resumed => return Ok(Takeover::Later(None)),
+            Fence::Open if !is_migrating || !is_paused => return Ok(Takeover::Later(None)),
             _ => {}
         }
     }

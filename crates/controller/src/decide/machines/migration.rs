@@ -4,7 +4,7 @@
 //! falls silent. The stage is in the registry, so any leader can take the next step.
 
 use jiff::{SignedDuration, Timestamp};
-use tidewater_api::libvirt::PAST_THE_SWITCH;
+use tidewater_api::libvirt::{PAST_THE_SWITCH, ran_after};
 use tidewater_ownership::{HostName, NewcomerStage};
 
 use super::verdict::{Evidence, Fence, Seen, Verdict};
@@ -190,11 +190,15 @@ fn evidence(
     let said = (cluster.libvirt(from)).and_then(|it| it.outcome(migration.task(Stage::Confirming)));
     let source = match (seen(from, Stage::Confirming)?, said) {
         // It may have been resumed, and have written, before something else paused it.
-        (Seen::Paused, Some(Ok(said))) if said == PAST_THE_SWITCH => Seen::Running,
+        (Seen::Paused, Some(Ok(said))) if said.starts_with(PAST_THE_SWITCH) => Seen::Running,
         (source, _) => source,
     };
+    let has_resumed = [Stage::Sending, Stage::Watching, Stage::Confirming]
+        .into_iter()
+        .any(|stage| said == Some(&Ok(ran_after(migration.task(stage)))));
     Some(Evidence {
         source,
+        has_resumed,
         destination: seen(to, Stage::Receiving)?,
         fence: fence(cluster, from, migration),
         is_confirmed: migration.is_confirmed(),

@@ -42,6 +42,8 @@ pub(super) struct Evidence {
     /// Whether libvirt has reported a failure, or the source has fallen silent. The source may then have
     /// resumed its guest.
     pub has_failed: bool,
+    /// Whether the source has seen its guest run after the migration had ended.
+    pub has_resumed: bool,
 }
 
 /// Which host keeps the machine. The other is detached from the disks.
@@ -72,8 +74,14 @@ impl Seen {
 impl Evidence {
     /// Whether the source's guest was stopped by something other than the migration, and so may have written
     /// since the switch. A migration that succeeds undefines the source, or else does not count as failed.
+    /// An operator may undefine it too, and only what the source has seen tells that from a success.
     pub(super) fn is_arrival_outdated(self) -> bool {
-        (self.source, self.has_failed) == (Seen::ShutOff, true)
+        let was_stopped = match self.source {
+            Seen::ShutOff => self.has_failed || self.has_resumed,
+            Seen::Absent => self.has_resumed,
+            _ => false,
+        };
+        was_stopped
             && matches!(self.destination, Seen::Running | Seen::Paused)
             && self.fence != Fence::Won
     }
@@ -113,13 +121,14 @@ mod tests {
 
     fn every_case() -> impl Iterator<Item = Evidence> {
         const SEEN: [Seen; 5] = [Running, Paused, ShutOff, Absent, Unknown];
-        (0..5 * 5 * 3 * 8).map(|case| Evidence {
+        (0..5 * 5 * 3 * 16).map(|case| Evidence {
             source: SEEN[case % 5],
             destination: SEEN[case / 5 % 5],
             fence: [Fence::Won, Fence::Lost, Fence::Open][case / 25 % 3],
             is_confirmed: case / 75 % 2 == 1,
             is_overdue: case / 150 % 2 == 1,
-            has_failed: case / 300 == 1,
+            has_failed: case / 300 % 2 == 1,
+            has_resumed: case / 600 == 1,
         })
     }
 
@@ -128,7 +137,8 @@ mod tests {
         let cases = every_case().filter(|it| matches!(it.destination, Running | Paused));
         for case in cases.filter(|it| it.fence == Fence::Open && !it.is_confirmed) {
             let may_have_resumed = matches!(case.source, Running | Unknown)
-                || (case.source == ShutOff && case.has_failed);
+                || (case.source == ShutOff && case.has_failed)
+                || (matches!(case.source, ShutOff | Absent) && case.has_resumed);
             let has_arrived = case.verdict() == Some(Verdict::Arrived);
             assert!(!(may_have_resumed && has_arrived), "{case:?}");
         }

@@ -117,6 +117,30 @@ fn a_silent_source_whose_guest_has_ended_is_not_taken_for_a_migration_that_succe
 }
 
 #[test]
+fn a_resumed_source_that_was_undefined_is_not_taken_for_a_migration_that_succeeded() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        let old = begin_migration(cluster, libvirt)?;
+        let new = libvirt.connect("web", "birch")?;
+        // The verdict waits for birch, while the old guest resumes, writes and is removed.
+        libvirt.kill_service("birch");
+        libvirt.set("ash", "lose-reply", true)?;
+        libvirt.set("ash", "stall", false)?;
+        wait_until("the migration to fail", TIMEOUT, || {
+            let log = std::fs::read_to_string(cluster.sandbox().log_path("libvirt-ash"))?;
+            Ok(log.contains("a task has failed"))
+        })?;
+        old[0].write(8192, &[2; 512])?;
+        drop(old);
+        libvirt.virsh("ash", "destroy --domain web")?;
+        libvirt.virsh("ash", "undefine --domain web")?;
+        libvirt.start_service("birch", "--memory 4G")?;
+        ensure!(new[0].write(8192, &[9; 512]).is_err());
+        Ok(())
+    })
+}
+
+#[test]
 fn a_failover_does_not_keep_a_guest_whose_source_may_have_resumed() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         libvirt.boot("web", "ash", &["web"], "cedar")?;
