@@ -56,3 +56,25 @@ controllers ran: they saw the source fall silent, counted the plain migration as
 
 The two changed tests have had a second reading. The old ones required a write to succeed while the source ran, which the registry cannot tell from a source that has resumed. The new ones keep every assertion, and the source
 runs again before those are checked. `a_guest_whose_source_has_resumed_unnoticed_never_writes` covers the state that they no longer enter. The test of two disks still fails on 7da652d4.
+
+## A source that has resumed and is then removed (`review 52`)
+
+A survivor can tell the two apart after all, if it was watching. The source's libvirt service outlives the domain, and has a task for as long as the migration lasts. If the guest runs when that task ends, and no migration
+is under way, the service remembers the task's id. It gives that id when it is asked for the verdict. If the id belongs to this migration, a source that is shut off or absent does not pass for a success: the new guest is
+fenced, and the VM boots anew on the source. An id from an earlier migration means nothing, so the note never has to be withdrawn.
+
+The survey before an early takeover had two holes of the same kind, because it rejected only a source that was running. One that had resumed and was then paused or destroyed passed. The survey must now find the guest paused
+by the migration. In every other case the write waits for libvirt's confirmation or for the verdict.
+
+The tests are `a_resumed_source_that_was_undefined_is_not_taken_for_a_migration_that_succeeded` and `a_guest_whose_source_has_resumed_and_been_paused_unnoticed_never_writes` in `machines/arrivals.rs`. Both scenarios pass.
+
+No type changes, but the outputs of `AwaitIdle` and `Survey` say more. If an operator repeats a failed `vm move` with `virsh migrate` before any controller has heard of the failure, the VM may be rebooted needlessly.
+
+`review 52` stays open, because the service can miss the resumption, and the outcome is then as before. No test shows these cases yet:
+
+- The service is down, has not received its task, or cannot ask libvirt, until the domain has been destroyed.
+- The service restarts between the destruction and the verdict. Its note is only in memory, and a `Mark` would keep it.
+- libvirt leaves the guest paused, and an operator resumes it by hand before destroying it.
+
+The next thing to try is libvirt's reason for a domain that is shut off, which tells `destroyed` from `migrated` without a witness. That does not help once the domain is undefined. On vhost-user the source's agent could be the
+witness, because it sees the rings start again. On NBD no agent sees the switch.

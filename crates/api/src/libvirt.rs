@@ -240,7 +240,8 @@ pub enum Task {
         /// The domain's name.
         vm: String,
     },
-    /// Does nothing. The report that shows it as done lists the domains as they were after it was given.
+    /// Changes nothing. The report that shows it as done lists the domains as they were after it was given.
+    /// The output has a line with the name of each domain that a migration in the orders has paused.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Survey,
     /// Finishes what a migration has left undone on the host that keeps the domain. It resumes a guest that

@@ -203,7 +203,8 @@ async fn decide(
         let mut takeover = judge(false)?;
         if let Takeover::AfterSurvey(source) = &takeover {
             let survey = timeout(SURVEY_TIMEOUT, controller.ask_libvirt(source, Task::Survey));
-            takeover = judge(matches!(survey.await, Ok(Ok(_))))?;
+            let lists_vm = |paused: &str| paused.lines().any(|it| record.vm.as_deref() == Some(it));
+            takeover = judge(matches!(survey.await, Ok(Ok(paused)) if lists_vm(&paused)))?;
         }
         match takeover {
             Takeover::AfterSurvey(_) => return Ok(Decision::Lost(record)),

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
-use tidewater_api::libvirt::{DomainState, PAST_THE_SWITCH, ran_after};
+use tidewater_api::libvirt::{DomainState, PAST_THE_SWITCH, Task, ran_after};
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -166,10 +166,29 @@ pub(super) async fn note_if_running(run: &Run, vm: &str) {
 /// guest has outlived a migration, or else [`PAST_THE_SWITCH`].
 pub(super) async fn judge_end(run: &Run, vm: &str) -> String {
     let outlived = run.service.outlived.borrow().get(vm).copied();
-    match run.virsh.on(vm, "domstate", &["--reason"]).await {
-        Ok(state) if state.contains("(migrating)") || state.contains("(post-copy") => String::new(),
-        _ => outlived.map_or(PAST_THE_SWITCH.to_owned(), ran_after),
+    match is_paused_by_migration(&run.virsh, vm).await {
+        true => String::new(),
+        false => outlived.map_or(PAST_THE_SWITCH.to_owned(), ran_after),
     }
+}
+
+/// Returns the domains that are migrating from this host and are stopped for the switch, one on each line.
+pub(super) async fn list_paused(run: &Run) -> String {
+    let tasks = run.service.orders.borrow().tasks.clone();
+    let mut paused = Vec::new();
+    for task in tasks.into_values() {
+        if let Task::Migrate { vm, .. } | Task::AwaitIdle { vm } = task
+            && is_paused_by_migration(&run.virsh, &vm).await
+        {
+            paused.push(vm);
+        }
+    }
+    paused.join("\n")
+}
+
+async fn is_paused_by_migration(virsh: &Virsh, vm: &str) -> bool {
+    let state = virsh.on(vm, "domstate", &["--reason"]).await;
+    state.is_ok_and(|state| state.contains("(migrating)") || state.contains("(post-copy"))
 }
 
 async fn is_busy(virsh: &Virsh, vm: &str) -> Outcome<bool> {

@@ -152,7 +152,7 @@ impl Run {
                 let restart = restart::restart(self, vm, *start, *autostart, exports);
                 self.unless_cancelled(restart).await
             }
-            Task::Survey => Ok(String::new()),
+            Task::Survey => Ok(migration::list_paused(self).await),
             Task::Inspect { vm } => {
                 adoption::inspect(virsh, vm, &self.service.config.host.vhost_dir).await
             }

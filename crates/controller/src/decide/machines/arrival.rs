@@ -48,7 +48,8 @@ fn newcomer_on(record: &DiskRecord, host: &HostName) -> Option<AttachmentNumber>
 }
 
 /// Decides the first write of the newcomer `number`, which the owner of `record` would allow. The catalog
-/// must be as new as the record. `is_surveyed` says that the survey has been made which the last call asked for.
+/// must be as new as the record. `is_surveyed` says that the survey has been made which the last call asked for,
+/// and has found the source's guest paused by the migration.
 pub(crate) fn take_over(
     cluster: &Cluster,
     record: &Versioned<DiskRecord>,

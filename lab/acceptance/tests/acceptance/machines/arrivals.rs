@@ -82,6 +82,23 @@ fn a_guest_whose_source_has_resumed_unnoticed_never_writes() -> Result<()> {
 }
 
 #[test]
+fn a_guest_whose_source_has_resumed_and_been_paused_unnoticed_never_writes() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        let old = begin_migration(cluster, libvirt)?;
+        old[0].write(8192, &[2; 512])?;
+        libvirt.set("ash", "web/suspended", true)?;
+        let new = libvirt.connect("web", "birch")?;
+        let outdated = std::thread::spawn(move || new[0].write(8192, &[9; 512]));
+        await_refusals(cluster, &outdated)?;
+        let moving = cluster.operate("vm show web")?["moving"].clone();
+        cluster.operate(&format!("evacuation cancel {}", text(&moving)))?;
+        ensure!(outdated.join().is_ok_and(|outcome| outcome.is_err()));
+        libvirt.await_only_on("web", "ash", "paused")
+    })
+}
+
+#[test]
 fn a_source_that_was_paused_after_it_had_resumed_is_kept() -> Result<()> {
     with_libvirt(|_, libvirt| {
         libvirt.boot("web", "ash", &["web"], "ash")?;
