@@ -51,7 +51,7 @@ operator detaches the source. No format changes.
 One case stays. The old guest resumes and writes, and its domain is then destroyed and undefined before its host has been asked. After a plain `virsh migrate`, whose result Tidewater never learns, destroying it is enough.
 That is exactly what a migration that succeeds leaves behind, and no owner knows the instant of the switch, so no survivor can tell the two apart.
 
-That case is open as `review 52`, and two scenarios in `lost_reply.rs` reproduce it. In one, the old guest had synced version 32, and the new one wrote on from version 11. Destroying alone did not show it while the
+That case is `review 52`, which the next section narrows. Two scenarios in `lost_reply.rs` reproduced it. In one, the old guest had synced version 32, and the new one wrote on from version 11. Destroying alone did not show it while the
 controllers ran: they saw the source fall silent, counted the plain migration as failed, and kept the VM on the source. It did show once they were down during the cut.
 
 The two changed tests have had a second reading. The old ones required a write to succeed while the source ran, which the registry cannot tell from a source that has resumed. The new ones keep every assertion, and the source
@@ -70,7 +70,7 @@ The tests are `a_resumed_source_that_was_undefined_is_not_taken_for_a_migration_
 
 No type changes, but the outputs of `AwaitIdle` and `Survey` say more. If an operator repeats a failed `vm move` with `virsh migrate` before any controller has heard of the failure, the VM may be rebooted needlessly.
 
-`review 52` stays open, because the service can miss the resumption, and the outcome is then as before. No test shows these cases yet:
+`review 52` stays open, because the service can miss the resumption, and the outcome is then as before. `a_source_that_resumed_unwatched_is_not_taken_for_a_success` in `lost_reply.rs` shows the first of these cases:
 
 - The service is down, has not received its task, or cannot ask libvirt, until the domain has been destroyed.
 - The service restarts between the destruction and the verdict. Its note is only in memory, and a `Mark` would keep it.

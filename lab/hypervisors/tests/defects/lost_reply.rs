@@ -189,6 +189,26 @@ fn a_resumed_source_that_is_undefined_is_not_taken_for_a_success() -> Result<()>
     })
 }
 
+/// The source's libvirt service is down too, so nothing sees the old guest resume.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_source_that_resumed_unwatched_is_not_taken_for_a_success() -> Result<()> {
+    Site::run(|site| {
+        let service = |verb: &str| {
+            let command = format!("systemctl {verb} tidewater-libvirt");
+            site.host("ash").shell(&command).map(drop)
+        };
+        let begin = || {
+            operate(site, "vm move web --to birch")?;
+            await_migrating(site, "ash")?;
+            service("stop")
+        };
+        end_a_resumed_source(site, begin, "virsh destroy web; virsh undefine web", || {
+            service("start")
+        })
+    })
+}
+
 /// Cuts ash off in the last step of the migration that `begin` starts, and runs `end` there once the old
 /// guest has synced more files. The new guest must not write after that, unless it has booted anew.
 /// `recover` runs once the network has healed.
