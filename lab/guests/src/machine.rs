@@ -15,6 +15,9 @@ use crate::files::Files;
 /// Not a multiple of 64 pages. With one, QEMU 7.2 now and then leaves an emulated processor's last
 /// writes out of a migration, whatever the disk is. `journal/guests.md` has the counts.
 const MEMORY: &str = "262152K";
+/// With RDRAND, Linux seeds its random numbers before it starts the second processor. It otherwise patches
+/// their code while the writers run it, which now and then locks an emulated processor up.
+const PROCESSOR: &str = "qemu64,+rdrand";
 
 /// A Linux guest that takes shell commands on a serial port.
 ///
@@ -61,7 +64,8 @@ impl<'a> Machine<'a> {
             "env LD_LIBRARY_PATH={tools}/usr/{libraries}:{tools}/{libraries} \
              QEMU_MODULE_DIR={tools}/usr/{libraries}/qemu {tools}/usr/bin/qemu-system-x86_64 \
              -L {tools}/usr/share/qemu -L {tools}/usr/share/seabios -nodefaults -display none \
-             -accel tcg -smp 2 -m {MEMORY} -object memory-backend-memfd,id=ram,size={MEMORY},share=on \
+             -accel tcg -cpu {PROCESSOR} -smp 2 -m {MEMORY} \
+             -object memory-backend-memfd,id=ram,size={MEMORY},share=on \
              -machine memory-backend=ram -kernel {home}/kernel -initrd {home}/initrd \
              -append 'console=ttyS0 loglevel=1 no_timer_check' \
              -chardev file,id=console,append=on,path={} -serial chardev:console \
