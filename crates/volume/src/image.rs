@@ -8,15 +8,15 @@ use bytes::Bytes;
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
-use tidewater_device::Buffer;
+use tidewater_device::{Buffer, SECTOR_BYTES};
 
 use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
 use crate::heat_map::WriteHeatMap;
 use crate::state::{Cache, StateFile};
 use crate::storage::{
-    Access, Completion, File, FlushWatcher, Operation, Reservation, Reserve, block_on, data_in,
-    is_out_of_space, may_have_lost_writes, unblock,
+    Access, Allocation, Completion, File, FlushWatcher, Operation, Reservation, Reserve, block_on,
+    data_in, is_out_of_space, may_have_lost_writes, unblock,
 };
 use crate::sync_counter::SyncCounter;
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, in_memory};
@@ -58,6 +58,7 @@ pub struct Image {
     state: Option<Arc<StateFile>>,
     /// The reserve of the file system that the image is on.
     reserve: Arc<Reserve>,
+    allocation: Allocation,
     /// Present if the image can be rolled back without the state file.
     sync_counter: Option<Box<SyncCounter>>,
     /// Whether the image lies outside the copy's directory.
@@ -75,6 +76,7 @@ impl Image {
             heat_map: WriteHeatMap::default(),
             state,
             reserve: Arc::default(),
+            allocation: Allocation::default(),
             sync_counter: None,
             is_imported: false,
         }
@@ -83,6 +85,11 @@ impl Image {
     /// Lets the image draw on `reserve`, which must be on the same file system.
     pub(crate) fn with_reserve(self, reserve: Arc<Reserve>) -> Self {
         Self { reserve, ..self }
+    }
+
+    /// Says how the image gets its blocks.
+    pub(crate) fn with_allocation(self, allocation: Allocation) -> Self {
+        Self { allocation, ..self }
     }
 
     /// Makes the image's syncs raise `sync_counter`, if there is one.
@@ -357,14 +364,17 @@ impl Image {
     /// Applies a write that must not fail for lack of space. That is one that has been
     /// acknowledged, or a trim, which on XFS needs a few free blocks itself.
     pub(crate) fn apply_from_reserve(&self, write: &WriteOp) -> io::Result<()> {
-        self.reserve
-            .spend(write.payload().len() as u64, || self.apply(write))
+        let bytes = (write.data()).map_or(0, |_| self.allocation.room_for(&write.bytes()));
+        self.reserve.spend(bytes, || self.apply(write))
     }
 
     /// Applies a guest's write that has not been acknowledged yet. It fails if it needs new blocks
     /// while the file system is full, or while the reserve needs them.
     pub(crate) fn apply_if_room(&self, write: &WriteOp) -> io::Result<()> {
         if matches!(write, WriteOp::Zero { .. }) {
+            for part in self.admit_zeroing(&write.bytes())? {
+                self.allocate(part)?;
+            }
             return self.apply_from_reserve(write);
         }
         if !self.reserve.is_whole() {
@@ -373,33 +383,75 @@ impl Image {
         self.apply(write)
     }
 
+    /// Returns the parts of a guest's zeroing that will be written as data, and so need room as any write.
+    ///
+    /// Fails if the zeroing would cut a shared extent while half of the reserve is gone. That takes
+    /// metadata and may free nothing, so one guest could otherwise use up the rest.
+    pub(crate) fn admit_zeroing(&self, bytes: &ByteRange) -> io::Result<Vec<ByteRange>> {
+        let ends = [bytes.start, bytes.end.saturating_sub(1)];
+        if self.reserve.is_half_spent() && ends.iter().any(|at| self.file.is_shared(&(*at..at + 1)))
+        {
+            self.reserve.refill()?;
+        }
+        self.data_at_ends(bytes)
+    }
+
+    /// Returns the parts of blocks at the ends of `bytes`, unless they are holes.
+    fn data_at_ends(&self, bytes: &ByteRange) -> io::Result<Vec<ByteRange>> {
+        let blocks = whole_blocks_in(bytes);
+        let mut parts = Vec::new();
+        for part in [bytes.start..blocks.start, blocks.end..bytes.end] {
+            if !part.is_empty() && !self.is_hole(&part)? {
+                parts.push(part);
+            }
+        }
+        Ok(parts)
+    }
+
+    /// Returns the most space that a write to one block can take.
+    pub(crate) fn allocation_unit_bytes(&self) -> u64 {
+        self.allocation.unit_bytes
+    }
+
     /// Reserves enough of the host's reserve for a later write to `bytes`, if that much can be
     /// spared.
     pub(crate) fn reserve_for(&self, bytes: ByteRange) -> Option<Reservation> {
-        self.reserve
-            .try_reserve(BlockRange::covering(bytes).len_bytes())
+        self.reserve.try_reserve(self.allocation.room_for(&bytes))
     }
 
     /// Makes sure that `bytes` have their blocks, so that a later write to them needs no free space.
-    pub(crate) fn allocate(&self, bytes: ByteRange) -> io::Result<()> {
+    /// Returns `false` if the file system gives out blocks only for a write.
+    pub(crate) fn allocate(&self, bytes: ByteRange) -> io::Result<bool> {
         // A full XFS refuses to allocate even the blocks that a file already has.
         if self.has_blocks(bytes.clone())? {
-            return Ok(());
+            return Ok(true);
         }
         let allocate = |()| match self.file.is_shared(&bytes) {
             true => self.file.unshare(bytes),
             false => self.file.allocate(bytes),
         };
         match self.reserve.refill().and_then(allocate) {
-            // Nothing can be promised on such a file system, but it must still take writes.
-            Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(()),
-            result => result,
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(false),
+            result => result.map(|()| true),
         }
+    }
+
+    /// Gives `bytes` their blocks by writing what they hold already. No other write to them may be under way.
+    pub(crate) fn allocate_by_writing(&self, bytes: ByteRange) -> io::Result<()> {
+        let data = self.read_shared(bytes.clone())?;
+        let may_be_hole = |sector: &[u8]| sector.iter().all(|byte| *byte == 0);
+        if data.chunks(in_memory(SECTOR_BYTES)).any(may_be_hole) || self.file.is_shared(&bytes) {
+            self.fill(bytes.start, vec![data])?;
+        }
+        Ok(())
     }
 
     /// Whether every block of `bytes` holds data that no other file shares. This asks about each block,
     /// because a search for the next hole may walk the whole file.
     pub(crate) fn has_blocks(&self, bytes: ByteRange) -> io::Result<bool> {
+        if self.allocation.hides_holes {
+            return Ok(false);
+        }
         for block in BlockRange::covering(bytes.clone()).numbers() {
             let offset = bytes.start.max(block * BLOCK_BYTES);
             if self.file.seek_data(offset)? != Some(offset) {
@@ -411,18 +463,15 @@ impl Image {
 
     /// Punches a hole. Part of a block cannot become a hole, so it is overwritten like any data.
     fn zero(&self, bytes: ByteRange) -> io::Result<()> {
-        let start = bytes.start.next_multiple_of(BLOCK_BYTES).min(bytes.end);
-        let end = (bytes.end - bytes.end % BLOCK_BYTES).max(start);
-        for part in [bytes.start..start, end..bytes.end] {
-            if !part.is_empty() && !self.is_hole(&part)? {
-                let zeroes = vec![0; in_memory(part.end - part.start)];
-                self.fill(part.start, vec![zeroes.into()])?;
-            }
+        for part in self.data_at_ends(&bytes)? {
+            let zeroes = vec![0; in_memory(part.end - part.start)];
+            self.fill(part.start, vec![zeroes.into()])?;
         }
-        if start == end || self.is_hole(&(start..end))? {
+        let blocks = whole_blocks_in(&bytes);
+        if blocks.is_empty() || self.is_hole(&blocks)? {
             return Ok(());
         }
-        self.file.punch(start..end)
+        self.file.punch(blocks)
     }
 
     /// Like [`Image::apply`], for consecutive `parts` of data.
@@ -535,6 +584,12 @@ impl FlushWatcher for Image {
             state.mark_loss_without_waiting();
         }
     }
+}
+
+/// Returns the whole blocks in `bytes`. If there is none, that is an empty range inside `bytes`.
+fn whole_blocks_in(bytes: &ByteRange) -> ByteRange {
+    let start = bytes.start.next_multiple_of(BLOCK_BYTES).min(bytes.end);
+    start..(bytes.end - bytes.end % BLOCK_BYTES).max(start)
 }
 
 /// Returns the net effect of `writes`, as sorted data and sorted trims.

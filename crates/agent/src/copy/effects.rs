@@ -71,7 +71,7 @@ impl CopyTask {
             self.retry_until_done("stop being a replica", |volume| volume.become_owner())
                 .await;
         }
-        if let Some(tracker) = copy.volume.tracker() {
+        if let Some(tracker) = copy.volume.run_trackers_in_background() {
             self.retry_until_done("start tracking", move |_| tracker.run_in_background())
                 .await;
         }

@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName, Role};
-use tidewater_volume::storage::{Directory, LocalDirectory};
+use tidewater_volume::storage::LocalDirectory;
 use tidewater_volume::{
     FinalCheckpoint, Identity, NewImage, SnapshotReader, Succession, Volume, WriteOp, crash, pieces,
 };
@@ -288,8 +288,7 @@ impl CopyStore {
             return Err(StoreError::NoRecoveryPoint);
         }
         source.apply_staged()?;
-        let directory = self.clear(copy)?;
-        let image = directory.create(Path::new(IMAGE_FILE))?;
+        let image = self.begin_filling(copy, record.size_bytes)?;
         let size_bytes = (snapshot.as_ref()).map_or(source.size_bytes(), |it| it.size_bytes());
         let size_bytes = size_bytes.min(record.size_bytes);
         let mut offset = 0;
@@ -306,15 +305,15 @@ impl CopyStore {
                         Some(snapshot) => snapshot.read(piece.clone())?,
                         None => source.image().read(piece.clone())?,
                     };
-                    for write in WriteOp::sparse(piece.start, &data.into()) {
-                        image.write_at(&[write.payload()], write.bytes().start)?;
-                    }
+                    let writes = Vec::from_iter(WriteOp::sparse(piece.start, &data.into()));
+                    image.write(&writes).map_err(FillError::from)?;
                 }
             }
         }
         // Only the file through which they were written knows whether the drive has dropped them.
         image.sync()?;
-        Ok(self.create(directory, record, copy)?)
+        drop(image);
+        Ok(self.create(LocalDirectory(self.path(copy)), record, copy)?)
     }
 
     /// Checks that the image could grow to `size_bytes`, and changes nothing. A file system refuses

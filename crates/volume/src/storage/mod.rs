@@ -230,6 +230,31 @@ pub struct Metadata {
     pub can_revert_while_mounted: bool,
 }
 
+/// How a file system gives a file its blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Allocation {
+    /// A write that needs a new block may take all of the aligned unit of this size around it.
+    pub unit_bytes: u64,
+    /// Whether the file has holes that [`File::seek_data`] takes for data, as on NFS 3.
+    pub hides_holes: bool,
+}
+
+impl Default for Allocation {
+    fn default() -> Self {
+        Self {
+            unit_bytes: BLOCK_BYTES,
+            hides_holes: false,
+        }
+    }
+}
+
+impl Allocation {
+    /// Returns the most space that a write to `bytes` can take, apart from metadata.
+    pub(crate) fn room_for(self, bytes: &ByteRange) -> u64 {
+        (bytes.end.div_ceil(self.unit_bytes) - bytes.start / self.unit_bytes) * self.unit_bytes
+    }
+}
+
 /// The directory that holds one copy's files. Every method may block.
 pub trait Directory: Debug + Send + Sync {
     /// Opens a file in the directory, or an imported image by its absolute path.
@@ -258,6 +283,11 @@ pub trait Directory: Debug + Send + Sync {
     /// Whether the file `name` is on this directory's file system. An imported image may not be.
     fn shares_space_with(&self, _name: &Path) -> io::Result<bool> {
         Ok(true)
+    }
+
+    /// Returns how `file`, which was opened as `name`, gets its blocks.
+    fn allocation(&self, _name: &Path, _file: &dyn File) -> Allocation {
+        Allocation::default()
     }
 
     /// Returns a number that stays the same only for as long as unsynced writes to `name` are sure

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::ReentrantMutex;
 
-use super::{Directory, File, Limits, Metadata, is_out_of_space};
+use super::{Allocation, Directory, File, Limits, Metadata, is_out_of_space};
 use crate::units::BLOCK_BYTES;
 
 /// The name of the reserve's file, in the directory that is given to [`Reserve::open`].
@@ -95,6 +95,11 @@ impl Reserve {
     /// and for moving disks away, so guests' new writes may not use it.
     pub(crate) fn is_nearly_spent(&self) -> bool {
         self.held_bytes() < self.wanted_bytes() / 4
+    }
+
+    /// Whether less than half is left. Requests that free nothing may not use the rest.
+    pub(crate) fn is_half_spent(&self) -> bool {
+        self.held_bytes() < self.wanted_bytes() / 2
     }
 
     /// Gives the reserve a new size. If there is too little room, it takes what there is and fails.
@@ -264,6 +269,10 @@ impl<D: Directory> Directory for WithReserve<D> {
 
     fn shares_space_with(&self, name: &Path) -> io::Result<bool> {
         self.directory.shares_space_with(name)
+    }
+
+    fn allocation(&self, name: &Path, file: &dyn File) -> Allocation {
+        self.directory.allocation(name, file)
     }
 
     fn cache_identity(&self, name: &Path) -> Option<u64> {

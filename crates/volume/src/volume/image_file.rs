@@ -121,7 +121,9 @@ pub(super) fn open(
         discard_logs(directory, state)?;
     }
     let sync_counter = sync_counter.filter(|_| is_live);
+    let allocation = directory.allocation(&identity.image, &*file);
     let mut image = Image::new(file, stored.size_bytes, Some(Arc::clone(state)))
+        .with_allocation(allocation)
         .with_import(is_imported)
         .with_sync_counter(sync_counter);
     if shares_space {

@@ -32,7 +32,7 @@ use crate::storage::{Directory, Slot, block_on};
 use crate::sync_ack::SyncAckWaiter;
 use crate::thread_shares::ThreadShares;
 use crate::tracking::{Backpressure, Tracker};
-use crate::units::block_count;
+use crate::units::{BLOCK_BYTES, block_count};
 use crate::write_op::WriteOp;
 
 /// Holds the path that was given to [`Volume::seed_from`].
@@ -71,6 +71,8 @@ pub struct Volume {
     /// Present while writes are tracked. The lock is never held over I/O, because the agent's
     /// thread for ownership decisions takes it.
     tracker: RwLock<Option<Arc<Tracker>>>,
+    /// Whether [`Volume::track`] starts the tracker's task.
+    starts_tasks: AtomicBool,
     /// Each write holds this for reading, so that tracking cannot start or stop in the middle of
     /// one.
     pub(crate) write_barrier: RwLock<()>,
@@ -205,6 +207,7 @@ impl Volume {
             lost_writes: (state.get().cache == Cache::Lost).into(),
             is_image_rolled_back: fit == Fit::RolledBack,
             tracker: RwLock::new(tracker),
+            starts_tasks: false.into(),
             write_barrier: RwLock::new(()),
             identity,
             directory,
@@ -426,7 +429,17 @@ impl Volume {
                 tracker
             }
         };
+        if self.starts_tasks.load(Ordering::SeqCst) {
+            tracker.run_in_background()?;
+        }
         with(&tracker)
+    }
+
+    /// Makes every tracker that is created from now on run in the background, whatever it is created
+    /// for. Returns the present one, which the caller must start. This never blocks.
+    pub fn run_trackers_in_background(&self) -> Option<Arc<Tracker>> {
+        self.starts_tasks.store(true, Ordering::SeqCst);
+        self.tracker()
     }
 
     /// Drops the backlog of every peer that is not in `kept`. Tracking stops if nothing else needs it.
@@ -461,13 +474,19 @@ impl Volume {
     /// Adds zeroes at the end of the disk. Guests may go on, but no stream may be running.
     ///
     /// The files grow before the new size is stored, so a crash leaves a complete disk of either
-    /// size. The intent log needs no new record, because the new blocks lie past every peer's scan
-    /// cursor.
+    /// size. The new blocks lie past every peer's scan cursor, so only an old last block that was partial
+    /// has to be recorded as changed.
     pub fn grow(&self, size_bytes: u64) -> io::Result<()> {
         let _switching = self.switching.lock();
         assert!(size_bytes >= self.size_bytes(), "a disk never shrinks");
         self.state.check_open()?;
         self.image.lengthen(size_bytes)?;
+        let old_bytes = self.size_bytes();
+        if size_bytes > old_bytes && !old_bytes.is_multiple_of(BLOCK_BYTES) {
+            let last = WriteOp::zero(old_bytes - 1..old_bytes);
+            self.replica.record_change(&last)?;
+            (self.tracker()).map_or(Ok(()), |tracker| tracker.record_change(last.blocks()))?;
+        }
         self.replica.grow(size_bytes, || {
             self.state.update(|state| state.size_bytes = size_bytes)?;
             let peer_trackers = (self.tracker()).map_or(Vec::new(), |it| it.peer_trackers());

@@ -194,6 +194,26 @@ fn a_move_stops_short_of_filling_its_destination_so_that_the_guests_there_can_wr
 }
 
 #[test]
+fn a_recovery_stops_short_of_filling_its_host() -> Result<()> {
+    on_drives(FileSystem::Ext4, |cluster| {
+        cluster.cli().disk_create("db", 32 * MIB, "ash")?;
+        (0..4).try_for_each(|part| write(cluster, "db", part * 4 * MIB, 4 * MIB, 1))?;
+        cluster.operate("standby add db --to birch")?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        // The image would fit, but would leave too little to the guests there.
+        fill_all_but(cluster, "birch", 18 * MIB)?;
+        let refusal = cluster.operate("disk recover db --as new").err();
+        let refusal = format!("{:#}", refusal.context("the host has been filled")?);
+        ensure!(refusal.contains("too little free space"), refusal);
+
+        cluster.node("birch").free_file_system()?;
+        cluster.operate("disk recover db --as second").map(drop)
+    })
+}
+
+#[test]
 fn a_full_sync_standby_does_not_stop_the_guest_and_catches_up_when_space_returns() -> Result<()> {
     on_drives(FileSystem::Xfs, |cluster| {
         let guest = cluster.small_disk("db", "ash")?;

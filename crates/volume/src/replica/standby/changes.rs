@@ -9,6 +9,7 @@ use super::Replica;
 use crate::error::VolumeError;
 use crate::replica::change_log::StandbyChanges;
 use crate::units::block_count;
+use crate::write_op::WriteOp;
 
 impl Replica {
     /// Begins this standby's change record for backup `id`, unless it has one. `position` must cover every
@@ -51,6 +52,11 @@ impl Replica {
     /// Returns whether this standby had change records when it was opened.
     pub fn had_change_records(&self) -> bool {
         self.had_change_records
+    }
+
+    /// Durably adds the blocks of `write` to every change record, without making it. It blocks.
+    pub(crate) fn record_change(&self, write: &WriteOp) -> io::Result<()> {
+        (self.folder.lock().changes).prepare_for(std::slice::from_ref(write))
     }
 
     /// Returns the confirmed change records. It blocks.

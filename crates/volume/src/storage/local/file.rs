@@ -20,6 +20,7 @@ use crate::storage::queue::{self, Attempt, Helpers, Transfer, block_on, read_all
 use crate::storage::range_lock::Access;
 use crate::storage::{Completion, File, Operation, UnsyncedWrites, data_in, is_out_of_space};
 use crate::units::{ByteRange, in_memory, pieces, within};
+use crate::write_op::WriteOp;
 
 /// From this size on, an image on ext4 allocates the blocks of isolated writes itself.
 /// `journal/data-path.md` describes the failure that this avoids.
@@ -194,14 +195,24 @@ impl LocalFile {
         }
     }
 
-    /// Zeroes `bytes` on a file system that cannot punch holes.
+    /// Zeroes `bytes` on a file system that cannot punch holes. What reads as zeroes already is left
+    /// alone, because it may be a hole that the file system does not report, for which there is no room.
     fn overwrite_with_zeroes(&self, bytes: ByteRange) -> io::Result<()> {
         let zeroes = vec![0; 1 << 20];
         for data in data_in(self, bytes) {
             for piece in pieces(data?, zeroes.len() as u64) {
-                let zeroes = &zeroes[..in_memory(piece.end - piece.start)];
-                let write = || write_all(&self.plain, &[zeroes], piece.start, true);
-                self.unsynced.cache().flush(write)?;
+                let mut old = vec![0; in_memory(piece.end - piece.start)];
+                // A sector that cannot be read holds data, and is healed by the write.
+                if self.read_at(&mut old, piece.start).is_err() {
+                    old.fill(1);
+                }
+                for run in
+                    WriteOp::sparse(piece.start, &old.into()).filter(|run| run.data().is_some())
+                {
+                    let zeroes = &zeroes[..run.payload().len()];
+                    let write = || write_all(&self.plain, &[zeroes], run.bytes().start, true);
+                    self.unsynced.cache().flush(write)?;
+                }
             }
         }
         Ok(())

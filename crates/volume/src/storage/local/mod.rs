@@ -1,5 +1,6 @@
 //! Storage on this host's file system.
 
+mod allocation;
 mod direct;
 mod drives;
 mod extent_map;
@@ -18,7 +19,7 @@ use rustix::fs::{AtFlags, StatxFlags};
 pub use self::drives::sync_plain;
 use self::file::LocalFile;
 pub use self::imported::{ImportedFile, OtherUsers};
-use super::{Directory, File, Metadata};
+use super::{Allocation, Directory, File, Metadata};
 
 /// `STATX_MNT_ID_UNIQUE`: a mount's number, never reused until the next boot. Linux 6.8 has it.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
@@ -92,6 +93,15 @@ impl Directory for LocalDirectory {
 
     fn shares_space_with(&self, name: &Path) -> io::Result<bool> {
         Ok(rustix::fs::stat(&self.0)?.st_dev == rustix::fs::stat(self.0.join(name))?.st_dev)
+    }
+
+    fn allocation(&self, name: &Path, file: &dyn File) -> Allocation {
+        let find = || {
+            let descriptor = file.descriptor().ok_or(io::ErrorKind::Unsupported)?;
+            let file = fs::File::from(descriptor.try_clone_to_owned()?);
+            allocation::of(&file, self.0.join(name).parent().unwrap_or(&self.0))
+        };
+        probe("allocation", find()).unwrap_or_default()
     }
 
     fn metadata(&self, name: &Path) -> Option<Metadata> {

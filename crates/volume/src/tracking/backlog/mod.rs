@@ -460,6 +460,13 @@ impl Backlog {
         self.blocks = blocks;
     }
 
+    /// Marks `blocks` as dirty, unless the scan has yet to reach them.
+    pub(crate) fn mark_changed(&mut self, blocks: BlockRange) {
+        if let Some(blocks) = blocks.before(self.scan_cursor) {
+            self.dirty.set(blocks);
+        }
+    }
+
     /// Records that batch `sequence` is about to be applied to the image.
     pub(crate) fn begin_batch(&mut self, sequence: Sequence) {
         self.begun = sequence;

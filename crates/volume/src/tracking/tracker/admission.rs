@@ -11,6 +11,7 @@ use super::Tracker;
 use crate::error::VolumeError;
 use crate::storage::{Reservation, on_blocking_thread};
 use crate::tracking::staging_log::{Patience, Staged, StagingFiles};
+use crate::units::{BLOCK_BYTES, ByteRange};
 use crate::write_op::WriteOp;
 
 /// How long a thread with no patience waits for another to stage its write. Copying the largest
@@ -109,20 +110,40 @@ impl Tracker {
             if self.has_plenty_of_space(admission, sequence)? {
                 reservation = self.image.reserve_for(write.bytes());
             }
-            if reservation.is_none() {
-                // A staged trim would free the blocks again before this write reaches them.
-                if self.pipeline.lock().has_trim_in(&write.bytes()) {
+            if reservation.is_none() && !self.secure_blocks(write.bytes(), patience)? {
+                return Ok(None);
+            }
+        } else {
+            for part in self.image.admit_zeroing(&write.bytes())? {
+                if !self.secure_blocks(part, patience)? {
                     return Ok(None);
-                }
-                if patience == Patience::Any {
-                    self.image.allocate(write.bytes())?;
-                } else if !self.image.has_blocks(write.bytes())? {
-                    return Err(io::ErrorKind::WouldBlock.into());
                 }
             }
         }
         let staged = admission.files.append(sequence, write, patience)?;
         Ok((staged == Staged::Yes).then_some(reservation))
+    }
+
+    /// Gives `bytes` their blocks in the image. Returns `false` if earlier writes must be applied first.
+    fn secure_blocks(&self, bytes: ByteRange, patience: Patience) -> io::Result<bool> {
+        // A staged trim would free the blocks again before the write reaches them.
+        if self.pipeline.lock().has_trim_in(&bytes) {
+            return Ok(false);
+        }
+        if patience == Patience::None {
+            return match self.image.has_blocks(bytes)? {
+                true => Ok(true),
+                false => Err(io::ErrorKind::WouldBlock.into()),
+            };
+        }
+        if !self.image.allocate(bytes.clone())? {
+            // A staged write could land between the read of the old data and its write.
+            if !self.staged_in(&bytes).is_empty() {
+                return Ok(false);
+            }
+            self.image.allocate_by_writing(bytes)?;
+        }
+        Ok(true)
     }
 
     /// Whether batch `sequence` and the ones before it are likely to fit into the free space. This
@@ -136,7 +157,11 @@ impl Tracker {
         match admission.space {
             Some((batch, is_plenty)) if batch == sequence => Ok(is_plenty),
             _ => {
-                let needed_bytes = 8 * self.directory.limits().batch_bytes;
+                let batches_bytes = 8 * self.directory.limits().batch_bytes;
+                // Small writes may each take a whole unit, but never more than is reserved for them.
+                let units_bytes = batches_bytes / BLOCK_BYTES * self.image.allocation_unit_bytes();
+                let needed_bytes =
+                    units_bytes.min(batches_bytes + self.directory.reserve().held_bytes() / 2);
                 let is_plenty = self.directory.free_bytes()? >= needed_bytes;
                 admission.space = Some((sequence, is_plenty));
                 Ok(is_plenty)

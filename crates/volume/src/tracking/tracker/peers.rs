@@ -13,7 +13,7 @@ use crate::storage::block_on;
 use crate::tracking::backlog::{AppliedBatch, Backlog, ResumeState};
 use crate::tracking::intent_log::Entry;
 use crate::tracking::peer_tracker::PeerTracker;
-use crate::units::{BlockBitmap, PackedBlocks, block_count};
+use crate::units::{BlockBitmap, BlockRange, PackedBlocks, block_count};
 use crate::write_op::WriteOp;
 
 impl Tracker {
@@ -73,6 +73,23 @@ impl Tracker {
         record.transfer_to(peer);
         tracing::info!(retired = %from, "resuming from the changes since that copy was retired");
         Ok(Some(record))
+    }
+
+    /// Durably adds `blocks` to every backlog, although nobody has written them. No stream may be running.
+    pub(crate) fn record_change(&self, blocks: BlockRange) -> io::Result<()> {
+        let mut logs = block_on(self.lock_logs_between_batches())?;
+        let peer_trackers = self.peer_trackers();
+        let entries = peer_trackers
+            .iter()
+            .map(|peer_tracker| Entry::Unreplicated {
+                peer: peer_tracker.peer(),
+                blocks: vec![blocks].into(),
+            });
+        self.record(&mut logs, entries)?;
+        for peer_tracker in &peer_trackers {
+            peer_tracker.backlog().mark_changed(blocks);
+        }
+        Ok(())
     }
 
     /// Drops the tracker of every peer that is not in `kept`, and returns how many are left.

@@ -1,0 +1,212 @@
+//! An owner on a real file system that fills up. No task applies its staged writes, so each test decides
+//! when they reach the image.
+
+mod common;
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use tempfile::TempDir;
+use tidewater_volume::storage::{Directory, LocalDirectory, Reserve, WithReserve, is_out_of_space};
+use tidewater_volume::{Staged, Volume, WriteOp};
+
+const MIB: u64 = 1 << 20;
+const RESERVE_BYTES: u64 = 16 * MIB;
+
+/// A file system on a loop device, with a reserve.
+struct Drive {
+    root: TempDir,
+    reserve: Arc<Reserve>,
+}
+
+impl Drive {
+    /// Makes a file system with the command `mkfs`. Returns `None` without root, except in CI.
+    fn new(mkfs: &str, mebibytes: u64) -> Option<Self> {
+        let root = tempfile::tempdir().unwrap();
+        let script = format!(
+            "mkdir mounted && truncate -s {mebibytes}M device && {mkfs} -q device && mount -o loop device mounted"
+        );
+        if let Err(error) = run(root.path(), &script) {
+            assert!(std::env::var("CI").as_deref() != Ok("true"), "{error}");
+            // The test harness hides what a passing test prints in any other way.
+            let notice = format!("\n*** SKIPPED, NOT PASSED: {error} ***\n");
+            io::stderr().write_all(notice.as_bytes()).unwrap();
+            return None;
+        }
+        let directory = LocalDirectory(root.path().join("mounted"));
+        let reserve = Arc::new(Reserve::open(Arc::new(directory)).unwrap());
+        if let Err(error) = reserve.resize(RESERVE_BYTES) {
+            assert_eq!(error.kind(), io::ErrorKind::Unsupported);
+        }
+        Some(Self { root, reserve })
+    }
+
+    fn path(&self) -> PathBuf {
+        self.root.path().join("mounted")
+    }
+
+    fn run(&self, script: &str) {
+        run(&self.path(), script).unwrap();
+    }
+
+    fn directory(&self) -> Arc<dyn Directory> {
+        Arc::new(WithReserve {
+            directory: LocalDirectory(self.path()),
+            reserve: Arc::clone(&self.reserve),
+        })
+    }
+
+    /// Makes an owner, whose image is the file `image` if that exists.
+    fn owner(&self, size_bytes: u64, is_tracked: bool) -> Arc<Volume> {
+        let volume = Volume::create(self.directory(), &common::identity(), size_bytes);
+        let volume = Arc::new(volume.unwrap());
+        if is_tracked {
+            volume.track(|_| Ok(())).unwrap();
+        }
+        volume
+    }
+
+    /// Makes an image of 64 MiB that shares all of its blocks.
+    fn clone_image(&self) {
+        self.run("yes | head -c 64M > template && sync template && cp --reflink template image");
+    }
+
+    /// Takes all the free space, as another program would.
+    fn fill(&self) {
+        let mut options = fs::File::options();
+        let options = options.create(true).append(true);
+        let mut file = options.open(self.path().join("ballast")).unwrap();
+        for step in [16 * MIB, MIB, 4096] {
+            let allocate = |file: &fs::File| {
+                let flags = rustix::fs::FallocateFlags::empty();
+                rustix::fs::fallocate(file, flags, file.metadata().unwrap().len(), step)
+            };
+            while allocate(&file).is_ok() {}
+        }
+        while file.write_all(&[1; 4096]).is_ok() {}
+    }
+}
+
+impl Drop for Drive {
+    fn drop(&mut self) {
+        if let Err(error) = run(self.root.path(), "umount --lazy mounted") {
+            eprintln!("{error}");
+        }
+    }
+}
+
+fn run(directory: &Path, script: &str) -> Result<(), String> {
+    let mut shell = Command::new("sh");
+    shell.arg("-c").current_dir(directory);
+    let output = shell
+        .arg(format!("PATH=$PATH:/usr/sbin:/sbin; {script}"))
+        .output()
+        .unwrap();
+    match output.status.success() {
+        true => Ok(()),
+        false => Err(format!(
+            "{script}: {}",
+            String::from_utf8_lossy(&output.stderr)
+        )),
+    }
+}
+
+fn block_at(offset: u64) -> WriteOp {
+    let data = vec![7; 4096].into();
+    WriteOp::Data { offset, data }
+}
+
+/// Makes `writes` until one is refused for lack of space, and returns those that were acknowledged.
+fn write_until_refused(
+    volume: &Arc<Volume>,
+    writes: impl Iterator<Item = WriteOp>,
+) -> Vec<WriteOp> {
+    let is_taken = |write: &WriteOp| match volume.write_blocking(write) {
+        Err(error) if is_out_of_space(&error) => false,
+        result => result.map(|()| true).unwrap(),
+    };
+    writes.take_while(is_taken).collect()
+}
+
+/// Stages small writes that are far apart, and has another program take the free space before they
+/// are applied.
+fn expect_staged_writes_to_find_room(drive: &Drive, size_bytes: u64, step_bytes: usize) {
+    let volume = drive.owner(size_bytes, true);
+    let writes = (0..size_bytes).step_by(step_bytes).map(block_at);
+    let is_staged = |write: &WriteOp| matches!(volume.try_write(write), Ok(Staged::Yes));
+    let staged = Vec::from_iter(writes.take_while(is_staged));
+    assert!(staged.len() > 100);
+    drive.fill();
+    volume.flush().unwrap();
+    assert!(drive.reserve.held_bytes() > RESERVE_BYTES / 4);
+    for write in staged {
+        assert!(volume.image().read(write.bytes()).unwrap() == write.payload());
+    }
+}
+
+#[test]
+fn small_writes_to_shared_blocks_of_xfs_find_room() {
+    if let Some(drive) = Drive::new("mkfs.xfs", 320) {
+        drive.clone_image();
+        expect_staged_writes_to_find_room(&drive, 64 * MIB, 128 << 10);
+    }
+}
+
+#[test]
+fn small_writes_under_an_extent_size_hint_find_room() {
+    if let Some(drive) = Drive::new("mkfs.xfs", 320) {
+        drive.run("xfs_io -f -c 'extsize 1m' image");
+        expect_staged_writes_to_find_room(&drive, 128 * MIB, 1 << 20);
+    }
+}
+
+#[test]
+fn small_writes_to_large_clusters_of_ext4_find_room() {
+    if let Some(drive) = Drive::new("mkfs.ext4 -b 4096 -m 0 -O bigalloc -C 65536", 160) {
+        expect_staged_writes_to_find_room(&drive, 64 * MIB, 64 << 10);
+    }
+}
+
+#[test]
+fn zeroing_parts_of_shared_blocks_does_not_use_the_reserve_up() {
+    for is_tracked in [false, true] {
+        let Some(drive) = Drive::new("mkfs.xfs", 320) else {
+            return;
+        };
+        drive.clone_image();
+        let volume = drive.owner(64 * MIB, is_tracked);
+        drive.fill();
+        let starts = (0..64 * MIB).step_by(128 << 10);
+        write_until_refused(&volume, starts.map(|at| WriteOp::zero(at..at + 512)));
+        volume.flush().unwrap();
+        assert!(drive.reserve.held_bytes() > RESERVE_BYTES / 2);
+        volume.write_blocking(&WriteOp::zero(0..MIB)).unwrap();
+        volume.flush().unwrap();
+    }
+}
+
+#[test]
+fn without_fallocate_only_the_writes_that_fit_are_acknowledged() {
+    let Some(drive) = Drive::new("mkfs.ext3 -b 4096 -m 0", 32) else {
+        return;
+    };
+    let volume = drive.owner(64 * MIB, true);
+    // This gives the logs their blocks, as the reserve would elsewhere.
+    let write_at = |offset| WriteOp::Data {
+        offset,
+        data: vec![7; 1 << 16].into(),
+    };
+    for _ in 0..3 {
+        volume.write_blocking(&write_at(0)).unwrap();
+        volume.flush().unwrap();
+    }
+    let written = write_until_refused(&volume, (0..64 * MIB).step_by(1 << 16).map(write_at));
+    assert!((100..1000).contains(&written.len()));
+    volume.flush().unwrap();
+    for write in written {
+        assert!(volume.image().read(write.bytes()).unwrap() == write.payload());
+    }
+}
