@@ -325,6 +325,22 @@ fn only_a_live_stream_to_a_moves_destination_may_slow_the_guest() {
 }
 
 #[test]
+fn a_live_stream_to_a_sync_standby_may_slow_the_guest_and_one_to_an_async_standby_never() {
+    let holders = |mode, stream| {
+        let rig = Rig::owner(&add_standby(CEDAR, mode));
+        rig.machine.sync_standbys_that_may_slow_guest(&Situation {
+            record: &rig.record,
+            streams: &[(CEDAR, stream)],
+            is_controller_in_touch: true,
+            is_current_standby: false,
+        })
+    };
+    assert_eq!(holders(Mode::Sync, StreamState::Behind), [CEDAR]);
+    assert_eq!(holders(Mode::Sync, StreamState::Lost), []);
+    assert_eq!(holders(Mode::Async, StreamState::Behind), []);
+}
+
+#[test]
 fn dropping_a_standby_interrupts_a_drain() {
     let mut rig = Rig::owner(&start_move(FIRST, BIRCH));
     rig.reach_drain();

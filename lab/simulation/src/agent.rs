@@ -140,7 +140,14 @@ pub(crate) fn cutover_for(
 /// Carries out [`Action::Persist`].
 pub(crate) fn persist(volume: &Volume, epochs: DurableEpochs) -> io::Result<()> {
     if epochs.fence > volume.epochs().fence {
-        volume.replica().reset_to_last_point()?;
+        // Each file reports an earlier failure of the drive once, and the agent tries again.
+        while let Err(error) = volume.replica().reset_to_last_point() {
+            let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+            let is_earlier = matches!(cause, Some(tidewater_volume::VolumeError::DriveFailedFlush));
+            if !is_earlier || volume.image().failure().is_some() {
+                return Err(error);
+            }
+        }
     }
     volume.persist_epochs(epochs)
 }

@@ -254,7 +254,7 @@ impl LocalCopy {
                 .or_default()
                 .rate(stats.bytes_sent, now),
             bytes_remaining: stats.bytes_remaining,
-            error: self.stream_error(copy, &stats, status),
+            error: (self.stream_error(copy, &stats, status)).or(stats.obstacle),
         })
     }
 

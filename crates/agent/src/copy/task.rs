@@ -338,7 +338,9 @@ impl CopyTask {
         };
         let effects = self.machine.observe(&situation);
         let holder = self.machine.may_slow_guest(&situation);
+        let standbys = self.machine.sync_standbys_that_may_slow_guest(&situation);
         self.copy.volume.backpressure().grant(holder);
+        (self.copy.volume.backpressure()).grant_to_sync_standbys(standbys);
         self.apply(effects, None).await;
         self.publish_awaited_standby();
     }

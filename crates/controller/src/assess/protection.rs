@@ -5,7 +5,7 @@
 use tidewater_api::agent::CopyState;
 use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName};
 
-use super::standbys::{is_caught_up, is_seeding, standby_report};
+use super::standbys::{is_caught_up, is_seeding, standby_error, standby_report};
 use crate::cluster::Cluster;
 use crate::store::Versioned;
 
@@ -77,6 +77,34 @@ pub(crate) fn is_unit_seeding(cluster: &Cluster, record: &DiskRecord) -> bool {
     })
 }
 
+/// Whether `replacement` durably has a newer point than the record's standby, which is behind
+/// too. Neither ever catches up while their guest outruns the link.
+fn has_overtaken_standby(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    replacement: &CopyLocation,
+) -> bool {
+    let Some(standby) = (record.standby.as_ref()).filter(|it| it.in_sync_from.is_none()) else {
+        return false;
+    };
+    let old = &standby.location;
+    let reports = [old, replacement].map(|copy| standby_report(cluster, record, copy));
+    let [Some(old_report), Some(report)] = reports else {
+        return false;
+    };
+    let owner = cluster.host_status(&record.owner.host);
+    let old_marks = [cluster.high_water_mark(old), Some(old_report.durable)];
+    !record.needs_common_point()
+        && owner.is_some_and(|owner| owner.is_fresh(cluster.now))
+        && cluster.is_up(&replacement.host)
+        && !is_caught_up(cluster, record, old)
+        && (report.lag_seconds)
+            .is_some_and(|lag| old_report.lag_seconds.is_none_or(|old| lag < old))
+        && !is_seeding(cluster, record, replacement)
+        && standby_error(cluster, record, replacement).is_none()
+        && old_marks.iter().all(|mark| *mark <= Some(report.durable))
+}
+
 /// Whether `replacement` can take the place of the record's standby, without protecting less.
 ///
 /// In a unit, a standby's lag is that of the common point. So a replacement counts as caught up only once
@@ -100,6 +128,7 @@ pub(crate) fn may_replace_standby(
     let has_needed_point =
         !record.needs_common_point() || reports_common_point(cluster, replacement) == Some(true);
     (has_needed_point && is_caught_up(cluster, record, replacement))
+        || has_overtaken_standby(cluster, record, replacement)
         || (has_none_to_lose
             && cluster.is_up(&replacement.host)
             && cluster.is_up(&record.owner.host)

@@ -12,6 +12,7 @@ on_both_registries! {
     what_has_not_left_is_still_counted_after_the_end,
     a_disk_whose_standby_must_leave_too_is_blocked_once,
     cancelling_again_leaves_a_later_evacuation_alone,
+    a_replacement_that_never_catches_up_takes_over_once_its_point_is_the_newer,
     a_silent_destination_is_replaced,
     a_host_is_not_empty_while_guests_wait_for_its_replaced_standby,
     a_vms_disks_go_to_one_host_and_stay_if_one_of_them_does,
@@ -260,6 +261,23 @@ async fn cancelling_again_leaves_a_later_evacuation_alone(cluster: Cluster) {
     let seeding = until(&replacement).await;
     cluster.client.cancel_evacuation(&first).await.unwrap();
     assert_eq!(replacement().await, Some(seeding));
+}
+
+async fn a_replacement_that_never_catches_up_takes_over_once_its_point_is_the_newer(
+    cluster: Cluster,
+) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    let old = cluster.record("db").await.standby.unwrap().location.copy;
+    cluster.agents["ash"].script(move |report| {
+        for standby in &mut report.standbys {
+            let lag_seconds = if standby.copy == old { 20.0 } else { 10.0 };
+            (standby.caught_up, standby.lag_seconds) = (false, Some(lag_seconds));
+        }
+    });
+    cluster.client.evacuate(&of("birch")).await.unwrap();
+    let standby = async || cluster.record("db").await.standby;
+    until(async || standby().await.filter(|it| it.location.copy != old)).await;
 }
 
 async fn a_silent_destination_is_replaced(cluster: Cluster) {

@@ -93,6 +93,10 @@ pub struct MirrorStats {
     pub has_point: Option<bool>,
     /// The standby durably has every write that was acknowledged to the guest before this time.
     pub as_of: Option<Instant>,
+    /// Whether the guest writes faster than the stream carries, so that instants are sent instead.
+    pub is_outrun: bool,
+    /// Why such an instant could not be sent, until the standby has had another recovery point.
+    pub obstacle: Option<String>,
     /// The common point of the VM's standbys, as the latest stream was last told it.
     pub common_point: Option<CutId>,
 }
@@ -179,6 +183,8 @@ impl Mirror {
             open_id: 0,
             has_point: None,
             as_of: None,
+            is_outrun: false,
+            obstacle: None,
             common_point: None,
         };
         Self {

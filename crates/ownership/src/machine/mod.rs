@@ -23,7 +23,7 @@ use self::handoff::{Handoff, HandoffAbort, HandoffEvent, HandoffOperation};
 use self::ownership::{Action, Event, OwnershipMachine};
 use self::timing::Timing;
 use crate::ids::{CopyId, MoveId};
-use crate::record::DiskRecord;
+use crate::record::{DiskRecord, Mode};
 
 /// The state of one copy, from the moment that it is opened until it is closed.
 ///
@@ -187,6 +187,16 @@ impl CopyMachine {
         let job = situation.record.foreground_move()?;
         let is_moving = job.admitted && self.ownership.is_live();
         (is_moving && situation.stream(job.to.copy) != StreamState::Lost).then_some(job.to.copy)
+    }
+
+    /// Returns the sync standbys whose streams may apply backpressure too, so that they can catch up and
+    /// keep up with any guest. There are two while one is being replaced.
+    pub fn sync_standbys_that_may_slow_guest(&self, situation: &Situation) -> Vec<CopyId> {
+        let standby = (situation.record.standby.iter())
+            .filter(|standby| standby.mode == Mode::Sync && self.ownership.is_live());
+        let locations = standby.flat_map(|it| [&it.location].into_iter().chain(&it.replacement));
+        let copies = locations.map(|location| location.copy);
+        Vec::from_iter(copies.filter(|copy| situation.stream(*copy) != StreamState::Lost))
     }
 
     /// Takes one input, and returns what must be done about it.

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use tidewater_device::{Error, Extent};
+use tidewater_ownership::{CopyId, Position};
 
 use super::pins::Undo;
 use crate::error::VolumeError;
@@ -54,6 +55,8 @@ pub struct SnapshotReader {
     disconnected: OnceLock<String>,
     /// Present if the image was already past the reader's instant when the reader was opened.
     undo: Option<Arc<Undo>>,
+    /// The only blocks that will be read, if the reader is a stream's.
+    kept: OnceLock<Arc<BlockBitmap>>,
 }
 
 /// Where a piece of old data ends in the disk, and where it starts in a reader's file.
@@ -96,24 +99,8 @@ impl CopyOnWriteImage {
         undo: Option<Arc<Undo>>,
         pinned_bytes_max: u64,
     ) -> io::Result<Arc<SnapshotReader>> {
-        let size_bytes = (undo.as_ref()).map_or(self.image.size_bytes(), |undo| undo.size_bytes());
-        let name = Path::new("frozen");
-        let file = directory.create(name)?;
-        directory.remove(name)?;
-        let reader = Arc::new(SnapshotReader {
-            point,
-            image: Arc::clone(&self.image),
-            directory: Arc::clone(directory),
-            size_bytes,
-            file,
-            saved: BlockBitmap::new(block_count(size_bytes)),
-            pieces: Mutex::default(),
-            pinned_bytes: 0.into(),
-            pinned_bytes_max,
-            saving: Mutex::default(),
-            disconnected: OnceLock::new(),
-            undo,
-        });
+        let (image, name) = (&self.image, Path::new("frozen"));
+        let reader = SnapshotReader::open(image, directory, name, point, undo, pinned_bytes_max)?;
         self.readers.retain(|reader| reader.strong_count() > 0);
         self.readers.push(Arc::downgrade(&reader));
         Ok(reader)
@@ -144,6 +131,65 @@ impl CopyOnWriteImage {
 }
 
 impl SnapshotReader {
+    fn open(
+        image: &Arc<Image>,
+        directory: &Arc<dyn Directory>,
+        name: &Path,
+        point: RecoveryPoint,
+        undo: Option<Arc<Undo>>,
+        pinned_bytes_max: u64,
+    ) -> io::Result<Arc<Self>> {
+        let size_bytes = (undo.as_ref()).map_or(image.size_bytes(), |undo| undo.size_bytes());
+        let file = directory.create(name)?;
+        directory.remove(name)?;
+        Ok(Arc::new(Self {
+            point,
+            image: Arc::clone(image),
+            directory: Arc::clone(directory),
+            size_bytes,
+            file,
+            saved: BlockBitmap::new(block_count(size_bytes)),
+            pieces: Mutex::default(),
+            pinned_bytes: 0.into(),
+            pinned_bytes_max,
+            saving: Mutex::default(),
+            disconnected: OnceLock::new(),
+            undo,
+            kept: OnceLock::new(),
+        }))
+    }
+
+    /// Opens a reader for the stream to `peer`. Its instant is that of [`Self::begin_to_keep`], and only the
+    /// stream knows its position.
+    pub(crate) fn for_stream(
+        image: &Arc<Image>,
+        directory: &Arc<dyn Directory>,
+        peer: CopyId,
+    ) -> io::Result<Arc<Self>> {
+        let point = RecoveryPoint {
+            position: Position::default(),
+            taken_at: 0,
+        };
+        let name = format!("frozen.{peer}");
+        Self::open(image, directory, name.as_ref(), point, None, u64::MAX)
+    }
+
+    /// Has a stream's reader keep `blocks` as they are now, and no others.
+    pub(crate) fn begin_to_keep(&self, blocks: Arc<BlockBitmap>) {
+        assert!(self.kept.set(blocks).is_ok(), "a reader has one instant");
+    }
+
+    /// Whether a stream's reader keeps any block that `writes` touch.
+    pub(crate) fn keeps_any_of(&self, writes: &[WriteOp]) -> bool {
+        let blocks = || writes.iter().map(WriteOp::blocks);
+        (self.kept.get()).is_some_and(|kept| blocks().any(|run| kept.next_run(run).is_some()))
+    }
+
+    /// Tells a stream's reader that `blocks` will not be read again.
+    pub(crate) fn release(&self, blocks: BlockRange) {
+        self.kept.get().inspect(|kept| kept.clear(blocks));
+    }
+
     /// Returns the recovery point that this reader sees.
     pub fn point(&self) -> RecoveryPoint {
         self.point
@@ -209,7 +255,7 @@ impl SnapshotReader {
     }
 
     /// Returns the first part of `bytes` that this reader does not take from the image.
-    fn first_old_data_in(&self, bytes: &ByteRange) -> io::Result<Option<ByteRange>> {
+    pub(crate) fn first_old_data_in(&self, bytes: &ByteRange) -> io::Result<Option<ByteRange>> {
         let own = self.first_piece_in(bytes).map(|(piece, _)| piece);
         let both = own.into_iter().chain(self.first_undone_in(bytes)?);
         Ok(both.min_by_key(|part| part.start))
@@ -255,7 +301,10 @@ impl SnapshotReader {
         let mut unsaved = BlockSet::default();
         let in_disk = |write: &WriteOp| write.blocks().overlap(self.saved.whole_disk());
         for blocks in writes.iter().filter_map(in_disk) {
-            unsaved.insert(blocks);
+            match self.kept.get() {
+                Some(kept) => kept.runs(blocks).for_each(|run| unsaved.insert(run)),
+                None => unsaved.insert(blocks),
+            }
             self.saved.runs(blocks).for_each(|run| unsaved.remove(run));
         }
         let mut unread = Vec::new();
@@ -328,7 +377,7 @@ impl SnapshotReader {
         (disconnected.or_else(|| self.image.failure())).or_else(dropped)
     }
 
-    fn check(&self) -> Result<(), Error> {
+    pub(crate) fn check(&self) -> Result<(), Error> {
         self.failure().map_or(Ok(()), |why| {
             let why = format!("the snapshot has been given up: {why}");
             Err(Error::MustDisconnect(why))

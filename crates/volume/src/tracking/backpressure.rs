@@ -1,5 +1,6 @@
-//! Delays a guest's writes while a move's mirror is too far behind them.
+//! Delays a guest's writes while a move's mirror or a sync standby is too far behind them.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -13,18 +14,37 @@ const LARGE_WRITE_BYTES: u64 = 64 << 10;
 /// Lets writes in only while their total cost is below a limit.
 ///
 /// The total is the sum of [`crate::WriteOp::cost_bytes`] over all writes that were staged since
-/// the volume was opened. The agent grants one replica's stream the right to set the limit, and can
-/// take that right back at any time. The stream raises the limit as its replica catches up.
+/// the volume was opened. The agent grants streams the right to set a limit, and can take that right
+/// back at any time. The lowest limit counts. A stream raises its limit as its replica catches up.
 #[derive(Debug)]
 pub struct Backpressure {
     written: AtomicU64,
     limit: AtomicU64,
-    /// The replica whose stream may set the limit. The limit changes only under this lock.
-    holder: parking_lot::Mutex<Option<CopyId>>,
+    /// The limit changes only under this lock.
+    grants: parking_lot::Mutex<Grants>,
+    /// When the write that has waited longest arrived, while it waits for the limit.
+    waiting_since: parking_lot::Mutex<Option<Instant>>,
     raised: Notify,
     /// Serves waiting writes in the order of their arrival, so that no connection starves.
     queue: Mutex<()>,
     held_micros: AtomicU64,
+}
+
+/// The replicas whose streams may set a limit, and the limits that they have set.
+#[derive(Debug, Default)]
+struct Grants {
+    destination: Option<CopyId>,
+    sync_standbys: Vec<CopyId>,
+    limits: BTreeMap<CopyId, u64>,
+}
+
+/// Forgets a write's wait when that ends, even if the write is cancelled.
+struct Waiting<'a>(&'a parking_lot::Mutex<Option<Instant>>);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        *self.0.lock() = None;
+    }
 }
 
 impl Default for Backpressure {
@@ -32,7 +52,8 @@ impl Default for Backpressure {
         Self {
             written: 0.into(),
             limit: u64::MAX.into(),
-            holder: None.into(),
+            grants: Grants::default().into(),
+            waiting_since: None.into(),
             raised: Notify::new(),
             queue: Mutex::new(()),
             held_micros: 0.into(),
@@ -46,29 +67,48 @@ impl Backpressure {
         self.written.load(Ordering::SeqCst)
     }
 
-    /// Lets only the stream to `replica` set a limit from now on, and removes any other's limit.
+    /// Lets the stream to `replica`, and to no other destination of a move, set a limit from now on.
     pub fn grant(&self, replica: Option<CopyId>) {
-        let mut holder = self.holder.lock();
-        if std::mem::replace(&mut *holder, replica) != replica {
-            self.replace_limit(u64::MAX);
-        }
+        self.change(|grants| grants.destination = replica);
     }
 
-    /// Whether the stream to `replica` may set a limit.
+    /// Lets the streams to `standbys`, and to no other sync standby, set a limit from now on.
+    pub fn grant_to_sync_standbys(&self, standbys: Vec<CopyId>) {
+        self.change(|grants| grants.sync_standbys = standbys);
+    }
+
+    /// Whether the stream to `replica` may set a limit, because the disk is moving there.
     pub fn is_granted_to(&self, replica: CopyId) -> bool {
-        *self.holder.lock() == Some(replica)
+        self.grants.lock().destination == Some(replica)
+    }
+
+    /// Whether the stream to `replica` may set a limit, because that is a sync standby.
+    pub fn is_granted_to_sync_standby(&self, replica: CopyId) -> bool {
+        self.grants.lock().sync_standbys.contains(&replica)
     }
 
     /// Lets writes in only while [`Backpressure::written`] is below `limit`, if there is one. This
-    /// does nothing unless `replica` has the grant.
+    /// does nothing unless `replica` has a grant.
     pub fn set_limit(&self, replica: CopyId, limit: Option<u64>) {
-        let holder = self.holder.lock();
-        if *holder == Some(replica) {
-            self.replace_limit(limit.unwrap_or(u64::MAX));
-        }
+        self.change(|grants| {
+            grants.limits.insert(replica, limit.unwrap_or(u64::MAX));
+        });
     }
 
-    fn replace_limit(&self, limit: u64) {
+    /// Returns for how long the write that has waited longest has done so.
+    pub fn longest_wait(&self, now: Instant) -> Duration {
+        let since = *self.waiting_since.lock();
+        since.map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Grants)) {
+        let grants = &mut *self.grants.lock();
+        change(grants);
+        let is_granted = |copy: &CopyId| {
+            grants.destination == Some(*copy) || grants.sync_standbys.contains(copy)
+        };
+        grants.limits.retain(|copy, _| is_granted(copy));
+        let limit = grants.limits.values().copied().fold(u64::MAX, u64::min);
         if self.limit.swap(limit, Ordering::SeqCst) < limit {
             self.raised.notify_waiters();
         }
@@ -97,6 +137,7 @@ impl Backpressure {
         if self.limit.load(Ordering::SeqCst) == u64::MAX {
             return None;
         }
+        let arrived = Instant::now();
         let first = self.queue.lock().await;
         loop {
             let raised = self.raised.notified();
@@ -104,6 +145,8 @@ impl Backpressure {
                 return (bytes > LARGE_WRITE_BYTES).then_some(first);
             }
             request_apply();
+            *self.waiting_since.lock() = Some(arrived);
+            let _waiting = Waiting(&self.waiting_since);
             let since = Instant::now();
             raised.await;
             let micros = u64::try_from(since.elapsed().as_micros()).unwrap_or(u64::MAX);

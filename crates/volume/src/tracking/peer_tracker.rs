@@ -1,7 +1,7 @@
 //! Chooses the next blocks to copy from a peer's backlog, and reads them from the image.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
@@ -14,6 +14,7 @@ use super::backlog::Backlog;
 use super::cut::CutInbox;
 use crate::drive_queue::CopyQueue;
 use crate::image::Image;
+use crate::replica::SnapshotReader;
 use crate::storage::{Access, unblock};
 use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, block_count, pieces};
 use crate::write_op::WriteOp;
@@ -47,6 +48,8 @@ pub struct PeerTracker {
     backlog: Mutex<Backlog>,
     /// This too is shared with the backlog.
     pub(super) cut_inbox: CutInbox,
+    /// The snapshot of the backlog's latest instant, for as long as any block may be read from it.
+    pub(super) snapshot: Mutex<Weak<SnapshotReader>>,
     /// The last extent of data that the first pass found. It only saves searching for it again.
     extent: Mutex<BlockRange>,
     /// What [`PeerTracker::map`] last returned.
@@ -65,6 +68,8 @@ pub struct StreamGuard {
 pub struct CopyBatch {
     holes: Vec<BlockRange>,
     data: Vec<BlockRange>,
+    /// Present if the blocks are to be sent as they were at an earlier instant.
+    snapshot: Option<Arc<SnapshotReader>>,
     /// How much data the first pass has skipped, to leave it for a later pass.
     pub deferred_bytes: u64,
     /// Whether the peer may have these blocks already, so that hashes should be sent instead.
@@ -105,6 +110,7 @@ impl PeerTracker {
             image: Arc::clone(image),
             cut_inbox: backlog.cut_inbox(),
             backlog: backlog.into(),
+            snapshot: Mutex::default(),
             extent: Mutex::default(),
             last_map: Mutex::default(),
             changed: Notify::new(),
@@ -204,6 +210,7 @@ impl PeerTracker {
         let first_pass = !backlog.unscanned().is_empty();
         let mut copy_batch = CopyBatch {
             compare: first_pass && backlog.resume_state().compare,
+            snapshot: backlog.snapshot().cloned(),
             ..CopyBatch::default()
         };
         let mut blocks_left = block_count(bytes_max);
@@ -212,7 +219,9 @@ impl PeerTracker {
             if blocks_left == 0 {
                 break;
             }
-            let next = if first_pass {
+            let next = if let Some(snapshot) = &copy_batch.snapshot {
+                self.take_owed(backlog, snapshot, blocks_left)?
+            } else if first_pass {
                 self.take_unscanned(backlog, blocks_left)?
             } else {
                 self.take_dirty(backlog, blocks_left)?
@@ -285,6 +294,31 @@ impl PeerTracker {
         Ok(Some(Next::Data(run)))
     }
 
+    fn take_owed(
+        &self,
+        backlog: &mut Backlog,
+        snapshot: &SnapshotReader,
+        blocks_max: u64,
+    ) -> io::Result<Option<Next>> {
+        let Some(run) = backlog.next_owed() else {
+            return Ok(None);
+        };
+        if run.len() >= TRIM_BLOCKS_MIN {
+            // The image comes first, because a block is saved before it changes.
+            let data = self.image.file().seek_data(run.start * BLOCK_BYTES)?;
+            let end = data.map_or(run.end, |offset| run.end.min(offset / BLOCK_BYTES));
+            let saved = snapshot.first_old_data_in(&self.bytes(BlockRange::new(run.start, end)))?;
+            let end = saved.map_or(end, |saved| saved.start / BLOCK_BYTES);
+            if let Some(hole) = run.before(end) {
+                backlog.take_owed(hole);
+                return Ok(Some(Next::Hole(hole)));
+            }
+        }
+        let run = BlockRange::new(run.start, run.end.min(run.start + blocks_max));
+        backlog.take_owed(run);
+        Ok(Some(Next::Data(run)))
+    }
+
     /// Reads a copy batch, on a thread that may block. The caller then closes it with
     /// [`Backlog::close_copy_batch`].
     pub async fn read(
@@ -292,6 +326,9 @@ impl PeerTracker {
         copy_batch: &CopyBatch,
         turns: &CopyQueue,
     ) -> io::Result<Vec<WriteOp>> {
+        if let Some(snapshot) = &copy_batch.snapshot {
+            return self.read_instant(copy_batch, snapshot, turns).await;
+        }
         let mut writes = Vec::with_capacity(copy_batch.holes.len() + copy_batch.data.len());
         for &hole in &copy_batch.holes {
             // A write that landed here just before the batch was taken left no mark, so look again.
@@ -302,6 +339,28 @@ impl PeerTracker {
         }
         writes.extend(self.read_data(copy_batch, turns).await?);
         // After a failed sync, what was read may be older than what was written.
+        self.image.check().map(|()| writes)
+    }
+
+    async fn read_instant(
+        &self,
+        copy_batch: &CopyBatch,
+        snapshot: &SnapshotReader,
+        turns: &CopyQueue,
+    ) -> io::Result<Vec<WriteOp>> {
+        let holes = copy_batch.holes.iter();
+        let mut writes = Vec::from_iter(holes.map(|hole| WriteOp::zero(self.bytes(*hole))));
+        for mut write in self.read_data(copy_batch, turns).await? {
+            let bytes = write.bytes();
+            if let WriteOp::Data { data, .. } = &mut write
+                && snapshot.saved_in(&bytes).next().is_some()
+            {
+                *data = snapshot.read(bytes).map_err(io::Error::other)?.into();
+            }
+            writes.push(write);
+        }
+        snapshot.check().map_err(io::Error::other)?;
+        copy_batch.runs().for_each(|run| snapshot.release(run));
         self.image.check().map(|()| writes)
     }
 

@@ -506,6 +506,7 @@ impl Volume {
         self.gate.refuse();
         self.sync_acks.abandon();
         self.backpressure.grant(None);
+        self.backpressure.grant_to_sync_standbys(Vec::new());
     }
 
     /// Flushes the copy and records whether any write was lost. The gate must be drained for good. After

@@ -318,9 +318,11 @@ impl<'a> Budget<'a> {
     }
 
     /// Returns the class of copy batches. A standby that has a recovery point is catching up, which
-    /// is more urgent than filling a new one.
+    /// is more urgent than filling a new one. One that is outrun copies what it would otherwise mirror.
     fn copy_class(&self) -> Class {
-        let is_catching_up = self.mirror.stats.lock().has_point == Some(true);
+        let stats = self.mirror.stats.lock();
+        let is_catching_up = stats.has_point == Some(true) || stats.is_outrun;
+        drop(stats);
         if is_catching_up && !self.is_background() {
             Class::Standby
         } else {

@@ -244,6 +244,7 @@ impl<'a> ControlLoop<'a> {
         self.apply_backpressure(outbound, &allowance);
         budget.set_queued(outbound.has_blocks_to_copy());
         self.publish(outbound, now);
+        self.note_snapshot_failure(outbound);
 
         Ok(if self.has_sent_cutover {
             now + SLEEP_MAX
@@ -337,6 +338,15 @@ impl<'a> ControlLoop<'a> {
         mirror.volume.backpressure().set_limit(mirror.peer, limit);
     }
 
+    fn note_snapshot_failure(&self, outbound: &mut Outbound) {
+        if let Some(why) = outbound.take_snapshot_failure() {
+            self.stream.mirror.stats.lock().obstacle = Some(format!(
+                "its guest writes faster than the link carries, and the owner cannot keep a snapshot \
+                 to send instead: {why}"
+            ));
+        }
+    }
+
     /// Updates the mirror's statistics and status.
     fn publish(&self, outbound: &Outbound, now: Instant) {
         let mirror = self.stream.mirror;
@@ -355,13 +365,16 @@ impl<'a> ControlLoop<'a> {
             stats.bytes_remaining = bytes_remaining;
             stats.is_copied = is_copied;
             stats.is_yielding = is_yielding;
+            stats.is_outrun = outbound.is_outrun();
             // A stream that is waiting for tokens still counts as in contact, as long as the peer
             // has acknowledged every frame that was sent.
             if outbound.silence(now).is_zero() && self.stream.is_established() {
                 stats.heard_at = now;
             }
             if let Some(as_of) = outbound.standby_as_of() {
-                stats.as_of = Some(as_of);
+                if stats.as_of.replace(as_of) != Some(as_of) {
+                    stats.obstacle = None;
+                }
                 stats.has_point = Some(true);
             }
         }
@@ -387,6 +400,9 @@ impl Drop for ControlLoop<'_> {
     fn drop(&mut self) {
         let mirror = self.stream.mirror;
         mirror.volume.backpressure().set_limit(mirror.peer, None);
+        if let Ok(mut outbound) = self.stream.outbound.try_borrow_mut() {
+            self.note_snapshot_failure(&mut outbound);
+        }
         Buffer::free_spare();
         free_spare_encoders();
         *mirror.idle_state.lock() = None;

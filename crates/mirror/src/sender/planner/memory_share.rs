@@ -32,7 +32,8 @@ impl Outbound {
         };
         let peer = self.peer_tracker.peer();
         let is_awaited = self.volume.sync_acks().wanted(peer).is_some()
-            || self.volume.backpressure().is_granted_to(peer);
+            || self.volume.backpressure().is_granted_to(peer)
+            || standby.pace.is_slowing;
         let share_bytes = (QUEUES_BYTES_MAX / (other_busy_standbys + 1)).max(SHARE_BYTES_MIN);
         standby.queue_share_bytes = (!is_awaited).then_some(share_bytes);
         (self.peer_tracker.backlog())

@@ -1,7 +1,7 @@
 //! Decides what goes on one stream, and what the peer's replies mean.
 //!
 //! [`Outbound`] is the central type. Its methods are spread by subject over [`round`], [`handoff`],
-//! [`early`], [`idle`], [`memory_share`] and [`verify`]. The other modules are small state machines that it owns, and that do no
+//! [`early`], [`idle`], [`memory_share`], [`outrun`] and [`verify`]. The other modules are small state machines that it owns, and that do no
 //! I/O.
 //!
 //! Amounts of the guest's writes are measured in *cost bytes*, on the scale of
@@ -17,6 +17,7 @@ mod handoff;
 mod idle;
 mod in_flight;
 mod memory_share;
+mod outrun;
 pub(crate) mod pre_sync;
 mod round;
 mod sparing;
@@ -39,6 +40,7 @@ use self::convergence::{Convergence, Mode};
 use self::first_pass::{FirstPass, Measurement};
 pub use self::idle::IdleState;
 use self::in_flight::{AckAction, InFlight};
+use self::outrun::Pace;
 use self::pre_sync::PreSync;
 use self::sparing::Sparing;
 use self::sync_wait::SyncWait;
@@ -165,6 +167,7 @@ struct StandbyState {
     /// The standby durably has every write that was acknowledged to the guest before this time.
     as_of: Option<Instant>,
     sync_wait: SyncWait,
+    pace: Pace,
     /// The mirror queue's share of the host's memory, if the queue must keep to one.
     queue_share_bytes: Option<u64>,
     /// The last cut that was planned, until the standby has applied this many frames. Holding it keeps
@@ -379,7 +382,7 @@ impl Outbound {
     /// Returns whether a planning round would copy blocks, if the rate limits allowed it.
     pub fn wants_to_copy(&self) -> bool {
         let has_room = self.in_flight.has_room() && self.checkpoints.may_copy();
-        has_room && self.has_blocks_to_copy()
+        has_room && self.may_take_blocks(&self.peer_tracker.backlog())
     }
 
     /// Returns whether the peer lacks only the guest's latest writes, and those are on their way.
@@ -441,6 +444,11 @@ impl Outbound {
             Preparation::Syncing(pre_sync) => pre_sync.backpressure_limit(now),
             _ => None,
         };
+        if self.standby.is_some()
+            && !(self.volume.backpressure()).is_granted_to(self.peer_tracker.peer())
+        {
+            return self.sync_limit(allowance);
+        }
         let must_keep_up = self.standby.is_some() || self.convergence.mode() == Mode::Converging;
         let may_slow = must_keep_up && !allowance.is_background && !self.is_stalled;
         let holds = may_slow && self.peer_tracker.backlog().is_mirroring();
@@ -518,7 +526,7 @@ impl Outbound {
     }
 
     fn checkpoint(&self, backlog: &Backlog, number: u64) -> Checkpoint {
-        let position = self.tracker.position(backlog.sequence());
+        let position = self.sent_position(backlog);
         Checkpoint {
             lineage: backlog.resume_state().lineage,
             number,

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_ownership::Cut;
+use tidewater_ownership::{Cut, Position};
 use tidewater_volume::{Backlog, EarlyWrites, Front, RecoveryPoint, StandbyProgress, WriteOp};
 
 use super::convergence::{Mode, Observation};
@@ -43,7 +43,8 @@ impl Outbound {
         }
         let copy_bytes =
             (allowance.may_copy && self.wants_to_copy()).then_some(allowance.frame_bytes);
-        let is_due = copy_bytes.is_some() || now >= self.next_heartbeat() || self.has_urgent_work();
+        let is_due =
+            copy_bytes.is_some() || now >= self.next_heartbeat() || self.has_urgent_work(allowance);
         if !is_due || !self.in_flight.has_room() {
             return Ok(());
         }
@@ -74,8 +75,11 @@ impl Outbound {
             self.hurry_tracker(wanted, &backlog);
             self.attainable(wanted, &backlog)
         });
+        let is_outrun = self.is_outrun();
         if let Some(standby) = &mut self.standby {
-            (standby.sync_wait).observe(wanted, standby.is_catching_up, now);
+            // An outrun standby goes from one catch-up straight to the next.
+            let is_catching_up = standby.is_catching_up && !is_outrun;
+            (standby.sync_wait).observe(wanted, is_catching_up, now);
         }
     }
 
@@ -93,7 +97,7 @@ impl Outbound {
         }
     }
 
-    /// Starts or stops mirroring the guest's writes. A standby's are always mirrored.
+    /// Starts or stops mirroring the guest's writes.
     fn choose_mode(&mut self, now: Instant, allowance: &SendAllowance) {
         self.is_stalled = self.in_flight.silence(now) >= STALL_TIMEOUT;
         debug_assert!(
@@ -107,7 +111,8 @@ impl Outbound {
         // The end of a background first pass must mean that the whole disk has been copied.
         backlog.set_deferring(!allowance.is_background);
         if self.standby.is_some() {
-            return backlog.start_mirroring();
+            drop(backlog);
+            return self.choose_pace(now, allowance);
         }
         let pass = backlog.resume_state().passes;
         let rewrites = backlog.rewrites();
@@ -142,7 +147,8 @@ impl Outbound {
     }
 
     /// Returns whether there is something to send that should not wait for the next heartbeat.
-    fn has_urgent_work(&self) -> bool {
+    fn has_urgent_work(&self, allowance: &SendAllowance) -> bool {
+        let sync_window = self.sync_window(allowance);
         let mut backlog = self.peer_tracker.backlog();
         let Some(standby) = &self.standby else {
             return backlog.is_mirroring()
@@ -151,7 +157,15 @@ impl Outbound {
         let is_awaited = self.is_point_awaited(standby.sent, &backlog);
         let can_end_catch_up = standby.is_catching_up && backlog.is_consistent();
         let is_point_full = backlog.queued_write_bytes() >= standby.point_bytes();
-        is_awaited || can_end_catch_up || is_point_full || backlog.has_queued_cut()
+        let unplanned_bytes =
+            (backlog.applied_cost_bytes()).saturating_sub(self.planned_cost_bytes);
+        let is_window_closing = sync_window.is_some_and(|window| unplanned_bytes >= window / 4);
+        is_awaited
+            || can_end_catch_up
+            || is_point_full
+            || is_window_closing
+            || self.is_instant_due(&backlog)
+            || backlog.has_queued_cut()
     }
 
     /// Plans one round. `copy_bytes` is how much the rate limits allow it to copy. If it
@@ -197,6 +211,7 @@ impl Outbound {
             standby.is_catching_up = true;
             self.plan(Message::CatchUp.into(), AckAction::Nothing);
         }
+        self.begin_instant(backlog, as_of);
         self.plan_position(backlog);
         let early_blocks = self.queue_early(backlog);
         let follows_point = (self.standby.as_ref())
@@ -218,7 +233,7 @@ impl Outbound {
                     .max(self.copy_share_bytes / allowance.frame_bytes * allowance.frame_bytes);
             }
         }
-        while wanted > 0 && backlog.has_blocks_to_copy() {
+        while wanted > 0 && self.may_take_blocks(backlog) {
             let is_first_pass = !backlog.unscanned().is_empty();
             let copy_batch = peer_tracker.take_copy_batch(backlog, allowance.frame_bytes)?;
             let sparing = self.sparing.as_mut().filter(|_| !copy_batch.compare);
@@ -251,6 +266,7 @@ impl Outbound {
             );
         }
         self.plan_checkpoint(backlog, now, is_forced && !self.is_prepared());
+        self.end_instant(backlog, now, unix_millis);
         then(self, backlog);
         Ok(())
     }
@@ -264,10 +280,10 @@ impl Outbound {
 
     /// Announces the owner's position, if it has changed and no recovery point will carry it.
     fn plan_position(&mut self, backlog: &Backlog) {
-        let sequence = backlog.sequence();
+        let position = self.sent_position(backlog);
+        let sequence = position.sequence;
         let has_points = (self.standby.as_ref()).is_some_and(|standby| standby.has_sealed_point);
         if !has_points && self.announced.replace(sequence) != Some(sequence) {
-            let position = self.tracker.position(sequence);
             self.plan(Message::Reached(position).into(), AckAction::Nothing);
         }
     }
@@ -344,9 +360,9 @@ impl Outbound {
         }
     }
 
-    /// Plans a recovery point, if the peer is a standby. The backlog must be consistent, which
-    /// means that the frames so far bring the standby to one instant of the disk.
-    fn plan_point(
+    /// Plans a recovery point, if the peer is a standby. The frames so far must bring the standby to
+    /// one instant of the disk, which is the backlog's frozen one if it has any.
+    pub(super) fn plan_point(
         &mut self,
         backlog: &Backlog,
         early: Option<EarlyWrites>,
@@ -355,6 +371,7 @@ impl Outbound {
         as_of: Instant,
         is_forced: bool,
     ) {
+        let epoch = self.sent_position(backlog).epoch;
         let Some(standby) = &mut self.standby else {
             return;
         };
@@ -363,7 +380,7 @@ impl Outbound {
             cost_bytes,
             logged: sequence,
             ..
-        } = backlog.front();
+        } = backlog.frozen_front().unwrap_or(backlog.front());
         let is_flushed =
             wanted.is_none_or(|wanted| wanted.durable.min(sequence) > standby.sent.durable);
         let durably = is_forced || is_flushed || now >= self.heartbeat_at;
@@ -385,7 +402,7 @@ impl Outbound {
         }
         let age = u64::try_from(now.saturating_duration_since(as_of).as_millis()).unwrap_or(0);
         let point = RecoveryPoint {
-            position: self.tracker.position(sequence),
+            position: Position { epoch, sequence },
             taken_at: unix_millis.saturating_sub(age),
         };
         let action = AckAction::Point {

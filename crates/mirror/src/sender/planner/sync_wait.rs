@@ -15,7 +15,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// A standby that is only behind a slow link gets longer, since slowing the guest is what its
 /// operator asked for. A wait can last for twice this, which is still under the 30 s after which a
 /// Linux guest gives a request up.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Times the guests' waits from the stream's side, so that a guest's request reads no clock.
 ///

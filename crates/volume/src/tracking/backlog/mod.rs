@@ -2,6 +2,7 @@
 
 mod cuts;
 mod early;
+mod instant;
 mod packing;
 
 use std::collections::VecDeque;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_ownership::{CopyId, Sequence};
 
 pub use self::early::Front;
+use self::instant::Instant;
 pub(crate) use self::packing::CheckpointDelta;
 use super::cut::{CutInbox, PendingCut};
 use super::mirror_queue::MirrorQueue;
@@ -153,6 +155,8 @@ pub struct Backlog {
     read: Sequence,
     /// How far the queued writes reach, while that is beyond `applied`.
     early: Option<Front>,
+    /// Present while blocks are sent from a snapshot. Nothing is mirrored meanwhile.
+    instant: Option<Instant>,
     cut_inbox: CutInbox,
     /// A cut that lies beyond the writes which have been queued or marked.
     next_cut: Option<PendingCut>,
@@ -192,6 +196,7 @@ impl Backlog {
             begun: applied.sequence,
             read: Sequence::ZERO,
             early: None,
+            instant: None,
             cut_inbox: CutInbox::default(),
             next_cut: None,
             rewrites: Rewrites::default(),
@@ -215,9 +220,10 @@ impl Backlog {
         BlockRange::new(self.scan_cursor, self.blocks)
     }
 
-    /// Returns the size of the dirty blocks, which are all behind the scan cursor.
+    /// Returns the size of the dirty and the owed blocks, which are all behind the scan cursor.
     pub fn dirty_bytes(&self) -> u64 {
-        self.dirty.set_bytes()
+        let bytes = self.dirty.set_bytes() + self.owed().map_or(0, BlockBitmap::set_bytes);
+        bytes.min(BlockRange::new(0, self.scan_cursor).len_bytes())
     }
 
     /// Returns the cost of the writes in the mirror queue.
@@ -229,7 +235,7 @@ impl Backlog {
 
     /// Whether any block has yet to be read from the image and sent.
     pub fn has_blocks_to_copy(&self) -> bool {
-        self.scan_cursor < self.blocks || !self.dirty.is_empty()
+        self.scan_cursor < self.blocks || !self.dirty.is_empty() || self.instant.is_some()
     }
 
     /// Returns the share, from 0 to 1, of the guest's latest writes behind the scan cursor that
@@ -249,12 +255,14 @@ impl Backlog {
     }
 
     fn is_dirty(&self, block: u64) -> bool {
-        block >= self.scan_cursor || self.dirty.contains(block)
+        block >= self.scan_cursor || self.next_dirty(BlockRange::single(block)).is_some()
     }
 
-    /// Returns the first run of dirty blocks in `blocks`.
+    /// Returns the first run of dirty or of owed blocks in `blocks`.
     pub fn next_dirty(&self, blocks: BlockRange) -> Option<BlockRange> {
-        self.dirty.next_run(blocks)
+        let owed = self.owed().and_then(|owed| owed.next_run(blocks));
+        let runs = self.dirty.next_run(blocks).into_iter().chain(owed);
+        runs.min_by_key(|run| run.start)
     }
 
     /// Whether there is anything for a new checkpoint to cover.
@@ -306,6 +314,7 @@ impl Backlog {
 
     /// Puts new writes into the mirror queue from now on, until the queue outgrows its limit.
     pub fn start_mirroring(&mut self) {
+        assert!(self.instant.is_none(), "writes would join an older instant");
         self.mirror_queue.get_or_insert_default();
     }
 
@@ -441,6 +450,7 @@ impl Backlog {
     /// Goes back to the last completed checkpoint, so that everything sent since then is sent
     /// again. Call this when a stream ends or starts.
     pub fn rewind(&mut self) {
+        self.end_instant();
         self.forget_early_writes();
         self.mirror_queue = None;
         self.open_copy_batches = 0;
@@ -518,6 +528,7 @@ impl Backlog {
         {
             self.stop_mirroring();
         }
+        self.freeze_if_due();
     }
 
     /// Returns the runs in `blocks` that have been sent or queued since the last completed checkpoint.

@@ -104,6 +104,7 @@ impl Backlog {
 
     fn pack_unreplicated_in(&self, blocks: BlockRange, packer: &mut Packer) {
         self.dirty.pack(blocks, packer);
+        self.owed().inspect(|owed| owed.pack(blocks, packer));
         self.in_flight_in(blocks)
             .for_each(|run| packer.push(run.numbers()));
     }

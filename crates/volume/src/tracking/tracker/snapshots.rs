@@ -8,7 +8,9 @@ use std::time::SystemTime;
 use super::Tracker;
 use crate::replica::SnapshotReader;
 use crate::state::RecoveryPoint;
-use crate::storage::block_on;
+use crate::storage::{block_on, unblock};
+use crate::tracking::{Backlog, PeerTracker};
+use crate::write_op::WriteOp;
 
 impl Tracker {
     /// Opens a reader of an instant that follows every write made so far. It blocks.
@@ -45,6 +47,32 @@ impl Tracker {
         (trackers.iter())
             .map(|tracker| tracker.open_snapshot(pinned_bytes_max))
             .collect()
+    }
+
+    /// Has `backlog`, which must be that of `peer_tracker`, send one instant of the disk from the snapshot
+    /// that this returns. See [`Backlog::may_request_instant`]. It creates a file, but waits for no batch.
+    pub fn request_instant(
+        &self,
+        peer_tracker: &PeerTracker,
+        backlog: &mut Backlog,
+    ) -> io::Result<Arc<SnapshotReader>> {
+        let peer = peer_tracker.peer();
+        let snapshot = SnapshotReader::for_stream(&self.image, &self.directory, peer)?;
+        *peer_tracker.snapshot.lock() = Arc::downgrade(&snapshot);
+        backlog.request_instant(Arc::clone(&snapshot));
+        Ok(snapshot)
+    }
+
+    /// Saves what `writes` overwrite for the instants that streams are sending. Their batches must have
+    /// been announced to the backlogs.
+    pub(super) async fn save_for_instants(peer_trackers: &[Arc<PeerTracker>], writes: &[WriteOp]) {
+        for peer_tracker in peer_trackers {
+            let snapshot = peer_tracker.snapshot.lock().upgrade();
+            if let Some(snapshot) = snapshot.filter(|it| it.keeps_any_of(writes)) {
+                let writes = writes.to_vec();
+                unblock(move || snapshot.prepare_for(&writes)).await;
+            }
+        }
     }
 
     /// Whether any snapshot's reader is connected. It blocks.

@@ -208,6 +208,7 @@ impl Tracker {
             }
         };
         let writes: Vec<_> = writes.cloned().collect();
+        Self::save_for_instants(&peer_trackers, &writes).await;
         self.image.write_from_reserve(&writes, on_landed).await?;
 
         let mut cost_bytes = self.pipeline.lock().applied_cost_bytes();

@@ -1,0 +1,105 @@
+//! Standbys whose guest writes faster than the link carries.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tidewater_mirror::{Inbound, Outbound, SendAllowance};
+use tidewater_ownership::CopyId;
+use tidewater_simulation::{Disk, Fault, Peer, World, new_identity, seeds};
+use tidewater_volume::storage::Limits;
+use tidewater_volume::{BLOCK_BYTES, Volume, WriteOp};
+
+const SECTORS: u64 = 1024;
+const MIB: u64 = 1 << 20;
+const STANDBY: CopyId = CopyId(2);
+
+fn world_with_data() -> World {
+    let limits = Limits {
+        mirror_queue_bytes: 4 * BLOCK_BYTES,
+        ..Limits::default()
+    };
+    let mut world = World::new(SECTORS, 0..0, limits);
+    world.write(0..SECTORS);
+    world
+}
+
+/// The guest writes or trims eight blocks' worth, while the link carries four.
+fn outrun_once(world: &mut World) {
+    world.connect(Peer::Standby);
+    for _ in 0..2 {
+        let start = fastrand::u64(..SECTORS - 32);
+        world.write(start..start + 32);
+    }
+    if fastrand::u8(..8) == 0 {
+        let start = fastrand::u64(..SECTORS / 2);
+        world.submit_write(&WriteOp::zero(start * 512..(start + 200) * 512));
+    }
+    world.volume(None).apply_staged().unwrap();
+    world.exchange(Peer::Standby);
+    world.check_standby();
+}
+
+#[test]
+fn an_async_standby_gets_one_point_after_another() {
+    seeds(0..10, || {
+        let mut world = world_with_data();
+        let mut positions = BTreeSet::new();
+        for _ in 0..300 {
+            outrun_once(&mut world);
+            let point = world.volume(Some(Peer::Standby)).replica().point();
+            positions.extend(point.map(|point| point.position));
+        }
+        assert!(positions.len() >= 4, "it has had only {positions:?}");
+        world.converge(Peer::Standby);
+    });
+}
+
+#[test]
+fn a_crash_while_an_instant_is_sent_loses_no_owed_block() {
+    seeds(0..40, || {
+        let mut world = world_with_data();
+        (0..fastrand::u8(30..120)).for_each(|_| outrun_once(&mut world));
+        world.flush();
+        let host = fastrand::choice([None, Some(Peer::Standby)]).unwrap();
+        world.crash(host, Fault::PowerCut);
+        world.converge(Peer::Standby);
+    });
+}
+
+/// Returns the limit that the stream to a standby of an empty disk sets, once its first pass is over.
+fn backpressure_limit(is_sync: bool, is_awaited: bool) -> Option<u64> {
+    let copy = |id| {
+        let identity = new_identity(id);
+        Arc::new(Volume::create(Arc::new(Disk::default()), &identity, MIB).unwrap())
+    };
+    let (owner, now) = (copy(CopyId(1)), Instant::now());
+    let standbys = Vec::from_iter(is_sync.then_some(STANDBY));
+    owner.backpressure().grant_to_sync_standbys(standbys);
+    if is_awaited {
+        owner.sync_acks().engage(STANDBY);
+    }
+    let (_, hello) = Inbound::open(&copy(STANDBY), 0).unwrap();
+    let mut outbound = Outbound::open(&owner, STANDBY, true, &hello, now).unwrap();
+    let allowance = SendAllowance {
+        frame_bytes: MIB,
+        may_copy: true,
+        bytes_per_second: Some(50 * MIB),
+        other_moves: 0,
+        is_background: false,
+    };
+    (0..2).for_each(|_| outbound.plan_frames(now, 0, &allowance).unwrap());
+    outbound.backpressure_limit(now, &allowance)
+}
+
+#[test]
+fn only_a_sync_standby_slows_its_guest_while_it_catches_up() {
+    assert!(backpressure_limit(true, false).is_some_and(|limit| limit < 8 * MIB));
+    assert_eq!(backpressure_limit(false, false), None);
+}
+
+#[test]
+fn writes_that_wait_for_a_sync_standby_cannot_overflow_its_queue() {
+    let queue_bytes = Limits::default().mirror_queue_bytes;
+    assert!(backpressure_limit(true, true).is_some_and(|limit| limit <= queue_bytes / 2));
+}
