@@ -39,5 +39,5 @@ attachment in the lineage. A registry that is restored has the lineage of its ba
 A failover that fenced the writer could leave an abandoned migration's attachment alone. A new guest that booted on it without `--force` did not move the lineage, so the fenced guest could still migrate past it.
 Such a fence now moves the lineage as `--force` does. `a_guest_may_come_only_from_attachments_that_no_other_guest_has_followed` has that case, and fails without the change.
 
-A guest that was paused before its disk had a lineage has no mark, and is not told from the disk's present guest until it has run again. That is open as `review 53`, and
+A guest that was paused before its disk had a lineage has no mark, and is not told from the disk's present guest until it has run again. That was [`review 53`](bug-review-53-unmarked-guest-revives-by-migrating.md), and
 `upgrades/guest_paused_without_lineage_migrates.py` reproduces it. The pause need not come before `upgrade finish`, because a disk gets its lineage only when its attachments next change.

@@ -78,3 +78,5 @@ No type changes, but the outputs of `AwaitIdle` and `Survey` say more. If an ope
 
 The next thing to try is libvirt's reason for a domain that is shut off, which tells `destroyed` from `migrated` without a witness. That does not help once the domain is undefined. On vhost-user the source's agent could be the
 witness, because it sees the rings start again. On NBD no agent sees the switch.
+
+It has since been [fixed](bug-review-52-unwatched-source-passes-for-a-success.md), in a way that replaces the note in this section.

@@ -1,6 +1,6 @@
 # After a power cut, `disk attach` printed an export that never worked
 
-Date: 2027-01-05. Finding: promises 9. Status: fixed, but for the seconds before the owner is missed.
+Date: 2027-01-05. Finding: promises 9. Status: fixed.
 
 ## How it showed
 
@@ -24,4 +24,4 @@ Repeating the command now exits 3 while the disk is not served.
 
 ## Attempts to break it
 
-A repeated command that is given just after the power cut believes the owner's last report, and still prints a dead export. That is open as review 51. The command should wait for a report that is newer than itself.
+A repeated command that is given just after the power cut believes the owner's last report, and still prints a dead export. That was [review 51](bug-review-51-repeated-attach-believes-an-old-report.md).

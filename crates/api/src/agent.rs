@@ -132,6 +132,10 @@ pub struct Report {
     /// The disks that have a guest on this host which gets only errors.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub failing_guests: BTreeSet<DiskName>,
+    /// The disks whose hypervisor on this host has connected over vhost-user, and has never set that up.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub mute_guests: BTreeSet<DiskName>,
     /// For each disk that this host owns, the other hosts that are forwarding a guest's requests.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub forwarders: BTreeMap<DiskName, Vec<HostName>>,

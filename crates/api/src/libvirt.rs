@@ -14,15 +14,15 @@ use crate::agent::RegistryMark;
 /// Identifies one task. It is random, so that a result is never taken for that of another task.
 pub type TaskId = u64;
 
-/// The output of [`Task::AwaitIdle`] for a domain that is not stopped where a migration has left it. Its
-/// guest may have run since.
-pub const PAST_THE_SWITCH: &str = "past the switch";
+/// The output of [`Task::AwaitIdle`] for a domain whose guest a migration has paused.
+pub const AT_THE_SWITCH: &str = "at the switch";
 
-/// The output of [`Task::AwaitIdle`] if the guest was last seen to run, with no migration under way, at the
-/// end of `task`. It has outlived that task's migration, whatever has become of its domain since.
-pub fn ran_after(task: TaskId) -> String {
-    format!("{PAST_THE_SWITCH}, and ran after task {task}")
-}
+/// The output of [`Task::AwaitIdle`] for a domain that libvirt has ended because its migration succeeded.
+pub const MIGRATED: &str = "migrated";
+
+/// The output of [`Task::AwaitIdle`] for any other domain, whose guest may have run since a migration's
+/// switch. The service of an earlier version tells none of the three apart, and its output is empty.
+pub const PAST_THE_SWITCH: &str = "past the switch";
 
 /// What libvirt has on one host, and what the service has done.
 ///

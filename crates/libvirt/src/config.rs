@@ -52,6 +52,14 @@ pub struct Config {
     /// Leave a VM's disks where they are when its machine comes to this host
     #[arg(long)]
     pub no_follow: bool,
+    /// Where libvirt keeps its log of each domain, which says whether a migration has succeeded
+    #[arg(
+        long,
+        value_name = "DIR",
+        env = "TIDEWATER_LIBVIRT_LOG_DIR",
+        default_value = "/var/log/libvirt/qemu"
+    )]
+    pub log_dir: PathBuf,
     /// The virsh program
     #[arg(long, value_name = "PATH", default_value = "virsh")]
     pub virsh: PathBuf,

@@ -38,8 +38,6 @@ pub(crate) struct Service {
     pub tasks: watch::Sender<BTreeMap<TaskId, TaskState>>,
     /// The stored XML of the domains that have any of Tidewater's disks.
     pub definitions: watch::Sender<BTreeMap<String, DomainXml>>,
-    /// For each domain, the latest task of a migration at whose end the guest still ran here.
-    pub outlived: watch::Sender<BTreeMap<String, TaskId>>,
     /// Held while a stored definition is read, edited and stored again.
     pub editing: Mutex<()>,
     /// Starts the next survey early.
@@ -81,7 +79,6 @@ impl Service {
             orders: watch::Sender::default(),
             tasks: watch::Sender::default(),
             definitions: watch::Sender::default(),
-            outlived: watch::Sender::default(),
             editing: Mutex::default(),
             survey_due: Notify::new(),
             report: watch::Sender::default(),

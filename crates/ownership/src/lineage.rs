@@ -19,4 +19,15 @@ pub struct Lineage {
     /// How many forced starts may have lost flushed writes. Such a start outdates even a guest that had
     /// flushed all its writes and stopped.
     pub rollbacks: u32,
+    /// The attachment of the disk's guest when the lineage began. That guest's memory may name no attachment.
+    /// There is none if a guest that had been fenced by then may still exist, because its memory would look the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) founder: Option<AttachmentNumber>,
+}
+
+impl Lineage {
+    /// Whether a guest may go on whose memory is from before the lineage began, and so names no attachment.
+    pub fn admits_founder(&self) -> bool {
+        self.rollbacks == 0 && self.founder.is_some_and(|founder| self.first <= founder)
+    }
 }

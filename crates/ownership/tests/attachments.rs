@@ -415,6 +415,20 @@ fn a_guest_may_come_only_from_attachments_that_no_other_guest_has_followed() {
 }
 
 #[test]
+fn a_guest_from_before_the_lineage_is_admitted_only_if_it_cannot_have_been_replaced() {
+    let admits = |changes: &[Change]| after(changes).unwrap().lineage.unwrap().admits_founder();
+    let (keep, detach) = (|| Change::KeepLineage, || Change::Detach(host("ash")));
+    let force = |name| attach(name, AttachMode::Force);
+    let onward = || migrate("cedar");
+    assert!(admits(&[keep(), migrate("birch"), detach(), onward()]));
+    assert!(admits(&[keep(), force("ash"), onward()]));
+    assert!(admits(&[force("birch"), detach(), keep(), onward()]));
+    assert!(!admits(&[keep(), force("birch"), onward()]));
+    assert!(!admits(&[force("birch"), keep(), onward()]));
+    assert!(!admits(&[keep(), migrate("birch"), take_over(2), onward()]));
+}
+
+#[test]
 fn lists_that_a_restore_has_parted_never_leave_the_disk_to_plain_exports() {
     let forgotten = list_after(&[attach("dogwood", AttachMode::Force)]);
     let restored = list_after(&[migrate("cedar")]);

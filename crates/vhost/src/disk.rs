@@ -19,6 +19,8 @@ pub struct Provenance {
     pub rollbacks: u32,
     /// Whether every server that the guest may migrate to understands a ring that names an attachment.
     pub is_carried: bool,
+    /// Whether a guest whose rings name no attachment has been replaced, or may have been.
+    pub needs_attachment: bool,
 }
 
 /// What the guest behind a hypervisor's connection is doing.

@@ -4,7 +4,8 @@
 //! sends a *configuration change* there. The hypervisor then reads the device's configuration again,
 //! and interrupts the guest. QEMU ignores the message while the device is stopped, and does not read the
 //! configuration when it reconnects. So the message is sent each time the device starts, until the
-//! hypervisor has read the present size on this connection.
+//! hypervisor has read the present size on this connection. A read before the device starts does not count
+//! for a guest that has migrated here, because that guest has its size from another hypervisor.
 
 use std::os::fd::OwnedFd;
 
@@ -30,7 +31,9 @@ enum Stage {
     Due,
     /// The hypervisor has been told since the device last started.
     Sent,
-    /// The hypervisor has read the present size.
+    /// The hypervisor has read the present size while the device was stopped. A guest that boots gets that size.
+    Read,
+    /// The hypervisor has read the present size, and its guest has it too.
     Known,
 }
 
@@ -43,14 +46,25 @@ impl SizeNotifier {
         self.stage = Stage::Due;
     }
 
-    pub(crate) fn note_configuration_read(&mut self) {
-        self.stage = Stage::Known;
+    pub(crate) fn note_configuration_read(&mut self, guest_state: GuestState) {
+        self.stage = match (self.stage, guest_state) {
+            (Stage::Due | Stage::Read, GuestState::Stopped) => Stage::Read,
+            _ => Stage::Known,
+        };
     }
 
-    /// Sends a configuration change if one is due. It never blocks.
-    pub(crate) fn notify_if_due(&mut self, guest_state: GuestState) {
+    /// Sends a configuration change if one is due. It never blocks. `has_migrated` is asked only while that matters.
+    pub(crate) fn notify_if_due(
+        &mut self,
+        guest_state: GuestState,
+        has_migrated: impl FnOnce() -> bool,
+    ) {
+        if self.stage == Stage::Read && has_migrated() {
+            self.stage = Stage::Due;
+        }
         match (self.stage, guest_state, &self.channel) {
             (Stage::Sent, GuestState::Stopped, _) => self.stage = Stage::Due,
+            (Stage::Read, GuestState::Running(Some(_)), _) => self.stage = Stage::Known,
             (Stage::Due, GuestState::Running(_), Some(channel)) => {
                 self.stage = Stage::Sent;
                 // The header has the message's type, its flags, and the size of its body.
@@ -61,6 +75,33 @@ impl SizeNotifier {
                 }
             }
             _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    #[test]
+    fn a_read_before_the_device_starts_counts_only_for_a_guest_that_boots() {
+        for has_migrated in [false, true] {
+            let (ours, mut theirs) = UnixStream::pair().unwrap();
+            theirs.set_nonblocking(true).unwrap();
+            let mut is_told = || theirs.read(&mut [0; 12]).is_ok();
+            let mut notifier = SizeNotifier::default();
+            notifier.set_channel(Some(ours.into()));
+            notifier.note_configuration_read(GuestState::Stopped);
+            notifier.notify_if_due(GuestState::Stopped, || false);
+            notifier.notify_if_due(GuestState::Running(None), || has_migrated);
+            assert_eq!(is_told(), has_migrated);
+
+            notifier.note_configuration_read(GuestState::Running(None));
+            notifier.notify_if_due(GuestState::Running(Some([1, 1])), || has_migrated);
+            assert!(!is_told());
         }
     }
 }

@@ -53,6 +53,9 @@ const OLD_CONVERTED: u16 = 1;
 pub(crate) struct WriteSessionCode(u16);
 
 impl WriteSessionCode {
+    /// This stands for a ring that has been used and has no mark. Its guest stopped before rings named
+    /// attachments. It is never stored.
+    pub(crate) const UNMARKED: Self = Self(0);
     /// The guest must get errors on another host, either because it gets them here, or because its
     /// write session is too large to encode.
     pub(crate) const UNUSABLE: Self = Self(1);
@@ -112,6 +115,8 @@ impl WriteSessionCode {
         let (kind, word) = match self.0 {
             Self::STOPPED.. => (Self::STOPPED, provenance.rollbacks.into()),
             Self::RUNNING.. => (Self::RUNNING, word),
+            _ if provenance.needs_attachment => return false,
+            0 => return true,
             _ => return self != Self::UNUSABLE && self == Self::of_session(word),
         };
         (provenance.first_attachment..=provenance.attachment)

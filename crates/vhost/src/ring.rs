@@ -117,7 +117,8 @@ impl Ring {
         let next_used = memory.load_index(used.wrapping_add(INDEX))?;
         self.outstanding = Outstanding::new(used, self.size, next_used);
         self.inherited = match (self.outstanding.load(memory), origin) {
-            (Ok(None), _) | (Ok(_), Origin::ThisHost) => None,
+            (Ok(_), Origin::ThisHost) => None,
+            (Ok(None), _) => (next_used != 0).then_some(WriteSessionCode::UNMARKED),
             (Ok(code), Origin::AnotherHost) => code,
             (Ok(Some(code)), Origin::Unknown) if code.is_stopped() => Some(code),
             (Ok(_), Origin::Unknown) => Some(WriteSessionCode::UNUSABLE),

@@ -118,7 +118,8 @@ impl<'a, D: Disk> Session<'a, D> {
             self.check_memory()?;
             let setup = self.setup;
             self.set_guest_state(lock(setup).guest_state());
-            self.size_notifier.notify_if_due(self.guest_state);
+            self.size_notifier
+                .notify_if_due(self.guest_state, || lock(setup).has_past());
             let unmap_at = lock(setup).memory.unmap_at;
             let kicked = async {
                 if stays_awake {
@@ -144,7 +145,9 @@ impl<'a, D: Disk> Session<'a, D> {
                     self.setup().is_quiesced = is_quiesced;
                     self.setup().is_busy = !self.running.is_empty();
                     match message {
-                        Some(FrontendReq::GET_CONFIG) => self.size_notifier.note_configuration_read(),
+                        Some(FrontendReq::GET_CONFIG) => {
+                            self.size_notifier.note_configuration_read(self.guest_state);
+                        }
                         Some(FrontendReq::SET_BACKEND_REQ_FD) => {
                             self.size_notifier.set_channel(peek_descriptor(watched.get_ref())?);
                         }

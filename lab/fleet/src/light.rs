@@ -215,6 +215,7 @@ impl Agent {
             drives: Vec::new(),
             guests: Default::default(),
             failing_guests: Default::default(),
+            mute_guests: Default::default(),
             used_attachments: Default::default(),
             lost_revocation: None,
             forwarders: Default::default(),

@@ -21,6 +21,8 @@ pub(crate) enum GuestActivity {
     Running(Option<AttachmentNumber>),
     /// The guest gets only errors, because it is fenced or its writes may have been lost.
     Failing,
+    /// The hypervisor has connected to a vhost-user socket, and has sent nothing for a long time.
+    Mute,
 }
 
 /// One connection's entry in [`Guests`], which lasts for as long as the connection holds it.
@@ -62,6 +64,11 @@ impl Guests {
         refused_at.retain(|_, at| at.elapsed() < RETURN_TIMEOUT);
         disks.extend(refused_at.keys().cloned());
         disks
+    }
+
+    /// The disks that have a hypervisor here which does not set its connection up.
+    pub(crate) fn mute(&self) -> BTreeSet<DiskName> {
+        self.disks_where(|activity| activity == GuestActivity::Mute)
     }
 
     fn disks_where(&self, matches: impl Fn(GuestActivity) -> bool) -> BTreeSet<DiskName> {

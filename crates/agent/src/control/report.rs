@@ -251,6 +251,7 @@ impl Reporter {
             drives,
             guests: host.guests(),
             failing_guests: context.guests.failing(),
+            mute_guests: context.guests.mute(),
             used_attachments: host.used_attachments(),
             forwarders: host.sessions.forwarders(),
             sockets: host.sockets.lock().clone(),

@@ -38,6 +38,9 @@ const EXTENSION: &str = "sock";
 const NBD_EXTENSION: &str = "nbd";
 /// The pause after a socket could not be made, or a connection accepted. It is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A hypervisor that has connected and sends nothing for this long is reported. It is a judgement, which allows
+/// for QEMU to allocate a large guest's memory between the two.
+const FIRST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// One disk's listening sockets. Dropping it closes the listeners. The files stay, which tells the
 /// agent's next run that a guest may return.
@@ -183,9 +186,27 @@ fn serve_hypervisor(
             socket: Arc::new(socket.try_clone()?.into()),
             stated_size_bytes: watch::Sender::new(0),
         };
+        let socket = await_first_message(socket, &hypervisor.guest, FIRST_MESSAGE_TIMEOUT).await?;
         tidewater_vhost::serve(socket, &hypervisor).await
     });
     async move { served.await? }
+}
+
+/// Waits until the hypervisor speaks or hangs up, and shows `guest` as mute while that takes longer than `limit`.
+/// QEMU 7.2 never speaks on a connection that it has made again while its guest was stopped, and that guest hangs.
+async fn await_first_message(
+    socket: UnixStream,
+    guest: &GuestEntry,
+    limit: Duration,
+) -> io::Result<UnixStream> {
+    let socket = tokio::net::UnixStream::from_std(socket)?;
+    if timeout(limit, socket.readable()).await.is_err() {
+        tracing::warn!("a hypervisor has connected, and does not set its disk up");
+        *guest.lock() = GuestActivity::Mute;
+        socket.readable().await?;
+        *guest.lock() = GuestActivity::Unknown;
+    }
+    socket.into_std()
 }
 
 /// The disk behind a socket, on whichever host its owner is.
@@ -279,6 +300,7 @@ impl tidewater_vhost::Disk for Hypervisor {
             first_attachment: lineage.unwrap_or_default().first.0,
             rollbacks: lineage.unwrap_or_default().rollbacks,
             is_carried: lineage.is_some(),
+            needs_attachment: lineage.is_some_and(|it| !it.admits_founder()),
         }
     }
 

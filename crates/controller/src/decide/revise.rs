@@ -49,7 +49,11 @@ pub(crate) fn revise_within(
     }) && record.lineage.is_none()
         && cluster.catalog.cluster_version() >= Version::LINEAGES
     {
-        changes.insert(0, Change::KeepLineage);
+        // A fenced host that is being detached has no guest left for the lineage to beware of.
+        let detaches = changes
+            .iter()
+            .take_while(|it| matches!(it, Change::Detach(_)));
+        changes.insert(detaches.count(), Change::KeepLineage);
     }
     let apply = |record: DiskRecord, change| record.apply(change, 0).map(|applied| applied.record);
     let after = changes

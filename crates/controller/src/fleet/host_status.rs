@@ -47,6 +47,7 @@ pub(crate) struct HostStatus {
     pub drives: Vec<DriveReport>,
     pub guests: BTreeMap<DiskName, u32>,
     pub failing_guests: BTreeSet<DiskName>,
+    pub mute_guests: BTreeSet<DiskName>,
     /// For each attached disk that no guest on this host is connected to, when the first report to
     /// say so arrived.
     pub vacant_since: BTreeMap<DiskName, Seconds>,
@@ -111,6 +112,7 @@ impl HostStatus {
             drives: report.drives,
             guests: report.guests,
             failing_guests: report.failing_guests,
+            mute_guests: report.mute_guests,
             used_attachments: report.used_attachments,
             vacant_since,
             forwarders: report.forwarders,

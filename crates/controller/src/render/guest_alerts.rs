@@ -40,6 +40,15 @@ pub(super) fn check_guests(cluster: &Cluster, host: &HostName, firing: &mut Firi
         };
         firing.about_disk(AlertKind::GuestFailing, record, host, message);
     }
+    for record in (status.mute_guests.iter()).filter_map(|disk| cluster.record(disk).ok()) {
+        let message = format!(
+            "a guest on {host} cannot use {}, because its hypervisor has connected and does not set the \
+             disk up. QEMU 7.2 does that for good if the agent restarts while the VM is paused or is arriving. \
+             Unless the VM is still starting, restart it. Only if it is still paused, migrate it instead",
+            record.name
+        );
+        firing.about_disk(AlertKind::VmStuck, record, host, message);
+    }
     let left_behind = (status.vacant_since.iter())
         .filter(|(_, since)| status.received - **since >= VACANT_SECONDS_MAX)
         .filter_map(|(disk, _)| cluster.record(disk).ok())

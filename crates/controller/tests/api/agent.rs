@@ -456,6 +456,7 @@ impl State {
             fillings: BTreeMap::new(),
             forwarded_bytes_per_second: 0,
             failing_guests: Default::default(),
+            mute_guests: Default::default(),
             used_attachments: Default::default(),
             lost_revocation: None,
             forwarders: Default::default(),

@@ -14,6 +14,7 @@ on_both_registries! {
     an_attach_whose_disk_is_deleted_before_its_response_is_not_refused,
     an_attach_does_not_respond_with_a_later_attachment_of_its_host,
     an_attach_waits_for_an_owner_that_serves_and_for_its_standby,
+    a_repeated_attach_does_not_believe_a_report_from_before_it,
     a_restored_registry_gives_an_async_standby_time_to_report_its_fences,
 }
 
@@ -96,6 +97,25 @@ async fn an_attach_waits_for_an_owner_that_serves_and_for_its_standby(cluster: C
         let response = attach(&cluster, "birch", 1).await;
         assert_eq!(response.await.unwrap(), expected, "{state:?}");
     }
+}
+
+async fn a_repeated_attach_does_not_believe_a_report_from_before_it(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let first = attach(&cluster, "birch", 1).await;
+    let record = cluster.record("db").await;
+    cluster.agents["birch"].script(|report| {
+        report.attachments.insert(name("db"), AttachmentNumber(1));
+        report.sockets.insert(name("db"), Ok("/db.sock".into()));
+    });
+    let owner = cluster.agents["ash"].edit(record.owner.copy, |copy| {
+        copy.attachments = record.attachments.clone();
+    });
+    owner.await;
+    assert_eq!(first.await.unwrap(), StatusCode::OK);
+
+    cluster.agent("ash").stop().await;
+    let repeated = attach(&cluster, "birch", 1).await;
+    assert_eq!(repeated.await.unwrap(), StatusCode::SERVICE_UNAVAILABLE);
 }
 
 async fn a_restored_registry_gives_an_async_standby_time_to_report_its_fences(

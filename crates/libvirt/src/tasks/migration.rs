@@ -8,7 +8,7 @@ use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
-use tidewater_api::libvirt::{DomainState, PAST_THE_SWITCH, Task, ran_after};
+use tidewater_api::libvirt::{AT_THE_SWITCH, DomainState, MIGRATED, PAST_THE_SWITCH, Task};
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -78,12 +78,7 @@ pub(super) async fn migrate(
     }
     let seconds_per_pass = xml.memory_bytes / bytes_per_second.unwrap_or(ASSUMED_RATE).max(1);
     let limit = DURATION_MIN + Duration::from_secs(seconds_per_pass.saturating_mul(PASSES_MAX));
-    let outcome = supervise(run, vm, &args, limit).await;
-    match outcome {
-        Ok(_) => (run.service.outlived).send_modify(|tasks| _ = tasks.remove(vm)),
-        Err(_) => note_if_running(run, vm).await,
-    }
-    outcome
+    supervise(run, vm, &args, limit).await
 }
 
 /// Fails if the libvirt at the URI `peer` hangs. A migration cannot be aborted while it is connecting, and
@@ -152,24 +147,49 @@ pub(super) async fn await_idle(virsh: &Virsh, vm: &str) -> Outcome<()> {
     Ok(())
 }
 
-/// Remembers that the guest of `vm` runs here although its migration has ended, if that is so. By the time a
-/// controller can ask, the domain may have been destroyed and undefined, as it is after a success.
-pub(super) async fn note_if_running(run: &Run, vm: &str) {
-    if is_busy(&run.virsh, vm).await == Ok(false)
-        && run.virsh.state(vm).await == Ok(Some(DomainState::Running))
-    {
-        (run.service.outlived).send_modify(|tasks| _ = tasks.insert(vm.to_owned(), run.id));
-    }
+/// Says what libvirt has done with the guest of `vm` at the end of a migration from this host.
+///
+/// A guest that has resumed, and whose domain was then removed, leaves the same list of domains as a success
+/// does. So a success needs libvirt's own word, which does not depend on anybody having watched.
+pub(super) async fn judge_end(run: &Run, vm: &str) -> Outcome {
+    let virsh = &run.virsh;
+    let reason = match virsh.state(vm).await? {
+        Some(_) => virsh.on(vm, "domstate", &["--reason"]).await?,
+        None => logged_end(&run.service.config.log_dir, vm).await,
+    };
+    let end = match reason {
+        reason if is_stopped_for_switch(&reason) => AT_THE_SWITCH,
+        reason if reason.trim() == "shut off (migrated)" => MIGRATED,
+        _ => PAST_THE_SWITCH,
+    };
+    Ok(end.to_owned())
 }
 
-/// Returns nothing if libvirt says that a migration has paused `vm`. Otherwise it returns [`ran_after`] if the
-/// guest has outlived a migration, or else [`PAST_THE_SWITCH`].
-pub(super) async fn judge_end(run: &Run, vm: &str) -> String {
-    let outlived = run.service.outlived.borrow().get(vm).copied();
-    match is_paused_by_migration(&run.virsh, vm).await {
-        true => String::new(),
-        false => outlived.map_or(PAST_THE_SWITCH.to_owned(), ran_after),
+/// What `virsh domstate --reason` would say of `vm`, which libvirt has forgotten, according to its log. That
+/// outlives the domain. The result is empty unless the log ends with the end of a hypervisor.
+async fn logged_end(directory: &Path, vm: &str) -> String {
+    // The log may just have been rotated.
+    for file in [format!("{vm}.log"), format!("{vm}.log.0")] {
+        let path = directory.join(file);
+        let log = match tokio::fs::read(&path).await {
+            Ok(log) => log,
+            Err(error) => {
+                tracing::warn!(%error, path = %path.display(), "cannot find out how a domain has ended");
+                break;
+            }
+        };
+        for line in String::from_utf8_lossy(&log).lines().rev() {
+            // libvirt's own lines begin with the time, and QEMU's have its name after that.
+            let event = line.split_once(": ").filter(|it| it.0.ends_with("+0000"));
+            let event = event.map_or("", |it| it.1);
+            if let Some(reason) = event.strip_prefix("shutting down, reason=") {
+                return format!("shut off ({reason})");
+            } else if event.starts_with("starting up") {
+                return String::new();
+            }
+        }
     }
+    String::new()
 }
 
 /// Returns the domains that are migrating from this host and are stopped for the switch, one on each line.
@@ -188,7 +208,12 @@ pub(super) async fn list_paused(run: &Run) -> String {
 
 async fn is_paused_by_migration(virsh: &Virsh, vm: &str) -> bool {
     let state = virsh.on(vm, "domstate", &["--reason"]).await;
-    state.is_ok_and(|state| state.contains("(migrating)") || state.contains("(post-copy"))
+    state.is_ok_and(|state| is_stopped_for_switch(&state))
+}
+
+/// Whether `state`, as `virsh domstate --reason` prints it, is that of a guest which a migration has paused.
+fn is_stopped_for_switch(state: &str) -> bool {
+    state.contains("(migrating)") || state.contains("(post-copy")
 }
 
 async fn is_busy(virsh: &Virsh, vm: &str) -> Outcome<bool> {
@@ -238,4 +263,30 @@ pub(super) async fn keep(virsh: &Virsh, vm: &str, autostart: bool) -> Outcome<()
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_end_of_the_latest_hypervisor_counts() {
+        const START: &str = "2027-01-05 10:00:00.000+0000: starting up libvirt version: 11.3.0\n";
+        const END: &str = "2027-01-05 10:00:09.000+0000: shutting down, reason=migrated\n";
+        const QEMU: &str = "2027-01-05T10:00:09.1Z qemu-system-x86_64: terminating on signal 15\n";
+        let destroyed = END.replace("migrated", "destroyed");
+        for (rotated, log, expected) in [
+            ("", vec![START, END, QEMU], "shut off (migrated)"),
+            (END, vec![QEMU], "shut off (migrated)"),
+            (END, vec![START, &destroyed], "shut off (destroyed)"),
+            ("", vec![START, END, START], ""),
+            ("", vec![], ""),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            std::fs::write(directory.path().join("web.log.0"), rotated).unwrap();
+            std::fs::write(directory.path().join("web.log"), log.concat()).unwrap();
+            assert_eq!(logged_end(directory.path(), "web").await, expected);
+            assert_eq!(logged_end(directory.path(), "db").await, "");
+        }
+    }
 }

@@ -134,8 +134,7 @@ impl Run {
             } => migration::migrate(self, vm, to, address, *bytes_per_second).await,
             Task::AwaitIdle { vm } => {
                 (self.unless_cancelled(migration::await_idle(virsh, vm))).await?;
-                migration::note_if_running(self, vm).await;
-                Ok(migration::judge_end(self, vm).await)
+                migration::judge_end(self, vm).await
             }
             Task::Receive { vm, autostart } => {
                 (self.unless_cancelled(migration::receive(virsh, vm, *autostart))).await

@@ -4,6 +4,7 @@
 
 use crate::attachments::{ATTACHED_MAX, AttachMode, AttachmentNumber, Attachments, NewcomerStep};
 use crate::ids::{CopyId, HostName};
+use crate::lineage::Lineage;
 use crate::record::DiskRecord;
 use crate::refusal::{Refusal, require};
 
@@ -28,6 +29,15 @@ impl DiskRecord {
         }
         self.give_sockets();
         Ok(())
+    }
+
+    pub(super) fn keep_lineage(&mut self) {
+        let has_fenced_host =
+            (self.attached.iter()).any(|host| self.attachments.on(host).is_none());
+        self.lineage.get_or_insert(Lineage {
+            founder: self.attachments.writer().filter(|_| !has_fenced_host),
+            ..Lineage::default()
+        });
     }
 
     pub(super) fn detach(&mut self, host: &HostName) {

@@ -163,7 +163,7 @@ impl DiskRecord {
             }
             Change::SetIoLimits(limits) => self.io_limits = *limits,
             Change::Attach(host, mode) => self.attach(host, *mode)?,
-            Change::KeepLineage => self.lineage = self.lineage.or(Some(Default::default())),
+            Change::KeepLineage => self.keep_lineage(),
             Change::FenceAttachment(number) => self.attachments.fence(*number),
             Change::Detach(host) => self.detach(host),
             Change::Fence(host) => self.fence(host),

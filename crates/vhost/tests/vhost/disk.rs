@@ -21,6 +21,7 @@ pub(crate) struct State {
     /// The oldest attachment from which a guest may come. The present one is the second word of the session.
     pub first_attachment: u32,
     pub rollbacks: u32,
+    pub has_no_lineage: bool,
     pub executed: Vec<Request>,
     /// How many requests had been executed each time that another task on the server's thread got a turn.
     pub turns: Vec<usize>,
@@ -100,7 +101,8 @@ impl Disk for Ram {
             attachment: attachment.try_into().unwrap(),
             first_attachment: state.first_attachment,
             rollbacks: state.rollbacks,
-            is_carried: true,
+            is_carried: !state.has_no_lineage,
+            needs_attachment: state.first_attachment > 0,
         }
     }
 

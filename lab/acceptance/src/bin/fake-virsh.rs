@@ -10,6 +10,7 @@
 //! | `saved`, `snapshot` | the domain has saved its memory, or has a snapshot |
 //! | `connecting` | a migration has yet to reach its destination, and cannot be aborted |
 //! | `stopped` | a migration has left the guest paused |
+//! | `ended` | why the domain's latest hypervisor has ended |
 //! | `suspended` | an operator has paused the guest |
 //! | `incoming`, `outgoing` | a migration is under way |
 //!
@@ -17,7 +18,7 @@
 //! not end. With `fail` they fail. With `lose-reply` the domain runs on both hosts afterwards, and they fail.
 //! While `stall-early` exists they do not reach the destination.
 //! While `hang` exists, a host without active domains answers no other host, and notes their calls in `called`.
-//! The arguments of each migration are appended to `migrations`.
+//! The arguments of each migration are appended to `migrations`. Each domain's log is in `logs`.
 
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -80,6 +81,10 @@ fn run(args: &[String]) -> Result<()> {
         "dumpxml" => print!("{}", domain.get("stored").or_else(|_| domain.get("live"))?),
         "domstate" if domain.has("stopped") => println!("paused (migrating)"),
         "resume" => domain.remove("stopped"),
+        "domstate" if !domain.has("live") => {
+            let reason = domain.get("ended");
+            println!("shut off ({})", reason.as_deref().unwrap_or("unknown"));
+        }
         "domstate" => println!("{}", domain.state()),
         "domjobinfo" if domain.has("incoming") => bail!("statistics are only on the source"),
         "domjobinfo" if domain.has("outgoing") => {
@@ -91,7 +96,7 @@ fn run(args: &[String]) -> Result<()> {
         "autostart" if has("--disable") => domain.remove("autostart"),
         "autostart" => domain.put("autostart", "")?,
         "managedsave-remove" => domain.remove("saved"),
-        "destroy" => domain.remove("live"),
+        "destroy" => domain.stop("destroyed")?,
         "undefine" if domain.has("snapshot") && !has("--snapshots-metadata") => {
             bail!("cannot delete inactive domain with 1 snapshots")
         }
@@ -119,7 +124,7 @@ fn run(args: &[String]) -> Result<()> {
                 true => define()?,
                 false => migrate_live(&domain, &copy, define)?,
             }
-            domain.remove("live");
+            domain.stop("migrated")?;
             if has("--undefinesource") {
                 domain.undefine();
             }
@@ -279,7 +284,25 @@ impl Domain {
     fn start(&self, xml: &str) -> Result<()> {
         ensure!(!self.has("live"), "Domain is already active");
         self.run_hook("prepare", xml)?;
+        self.log("starting up")?;
         self.put("live", xml)
+    }
+
+    fn stop(&self, reason: &str) -> Result<()> {
+        if self.has("live") {
+            self.log(&format!("shutting down, reason={reason}"))?;
+            self.put("ended", reason)?;
+            self.remove("live");
+        }
+        Ok(())
+    }
+
+    fn log(&self, event: &str) -> Result<()> {
+        let directory = self.host.join("logs");
+        fs::create_dir_all(&directory)?;
+        let path = directory.join(format!("{}.log", self.name));
+        let mut log = fs::File::options().create(true).append(true).open(path)?;
+        Ok(log.write_all(format!("2027-01-05 00:00:00.000+0000: {event}\n").as_bytes())?)
     }
 
     fn run_hook(&self, operation: &str, xml: &str) -> Result<String> {

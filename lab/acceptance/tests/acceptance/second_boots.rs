@@ -131,6 +131,19 @@ fn a_second_boot_on_a_leftover_attachment_is_fenced_and_both_raise_alerts() -> R
     })
 }
 
+/// QEMU 7.2 does this if its agent has restarted while its guest was paused, and that guest hangs.
+#[test]
+fn a_hypervisor_that_connects_and_sets_nothing_up_raises_an_alert() -> Result<()> {
+    with_cluster(|cluster| {
+        first_guest(cluster, "birch")?;
+        let path = cluster.node("birch").data_dir().join("vhost/db.sock");
+        let hypervisor = std::os::unix::net::UnixStream::connect(path)?;
+        await_alerts(cluster, "vm_stuck", &["birch"])?;
+        drop(hypervisor);
+        await_alerts(cluster, "vm_stuck", &[])
+    })
+}
+
 /// Makes `interrupt` happen at each point between a newcomer's read and its first write, on a new
 /// cluster each time. The disk is on ash, and its guests are on birch and cedar.
 fn tells_boots_from_migrations_across(interrupt: fn(&Cluster) -> Result<()>) -> Result<()> {

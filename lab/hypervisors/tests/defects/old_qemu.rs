@@ -6,7 +6,8 @@ use tidewater_hypervisors::Site;
 
 use crate::tools::*;
 
-/// The runbook's upgrade restarts each agent.
+/// The runbook's upgrade restarts each agent. Only QEMU can make its connection again, so a guest that waits must
+/// be named by an alert, and the advice in that alert must end the wait.
 #[test]
 #[ignore = "scripts/defects runs it"]
 fn a_paused_vm_outlives_a_restart_of_its_agent() -> Result<()> {
@@ -16,10 +17,40 @@ fn a_paused_vm_outlives_a_restart_of_its_agent() -> Result<()> {
         ash.shell(
             "virsh suspend web; systemctl restart tidewater-agent; sleep 5; virsh resume web",
         )?;
+        if !writes_within(site, "web", "vda", 45) {
+            let alerts = || Ok::<_, anyhow::Error>(operate(site, "alerts")?.to_string());
+            ensure!(
+                alerts()?.contains("a guest on ash cannot use web"),
+                "DEFECT: the guest has completed no write for 45 s, with the alerts {}",
+                alerts()?
+            );
+            ash.shell("virsh destroy web; virsh start web")?;
+            web.wait_for_boot(2)?;
+            ensure!(within(30, || alerts()
+                .is_ok_and(|it| !it.contains("cannot use web"))));
+            return Ok(());
+        }
+        web.wait_for_boot(1)
+    })
+}
+
+/// The alert comes while the VM is still paused, and a migration then saves its guest.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_vm_that_is_still_paused_is_saved_by_a_migration() -> Result<()> {
+    Site::run(|site| {
+        let web = site.start_vm("web", "ash", &["web"])?;
+        (site.host("ash")).shell("virsh suspend web; systemctl restart tidewater-agent")?;
+        let alerts = || operate(site, "alerts").unwrap_or_default().to_string();
+        ensure!(
+            within(45, || alerts().contains("a guest on ash cannot use web")),
+            "DEFECT: no alert names the guest"
+        );
+        operate(site, "vm move web --to birch --wait")?;
+        site.host("birch").shell("virsh resume web")?;
         ensure!(
             writes_within(site, "web", "vda", 45),
-            "DEFECT: the guest has completed no write for 45 s, with {} alerts",
-            site.cli().alerts()?.len()
+            "DEFECT: the guest still waits"
         );
         web.wait_for_boot(1)
     })

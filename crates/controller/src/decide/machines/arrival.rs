@@ -140,10 +140,17 @@ pub(crate) fn fence_outdated_guest(
         && record.attachments.on(from).is_some()
         && !migration.is_confirmed()
         && fence(cluster, from, migration) != Fence::Won
-        && !has_no_guest(cluster, from, migration)
         && verdict(cluster, vm, entry, migration) != Some(Verdict::Arrived);
     if !may_be_outdated {
         return Ok(None);
+    } else if changes.contains(&Change::Detach(from.clone()))
+        && has_no_guest(cluster, from, migration)
+    {
+        // The migration has probably succeeded, but the old guest may have resumed before it ended.
+        return Err(ApiError::unavailable(format!(
+            "the libvirt service on {from} has yet to say how the migration of {vm} has ended. {from} is \
+             detached as soon as that is known to have succeeded. `tidewater vm show {vm}` says more"
+        )));
     } else if !changes.contains(&Change::Attach(to.clone(), AttachMode::Force)) {
         return Ok(Some(Change::Fence(to.clone())));
     }

@@ -4,7 +4,7 @@
 //! falls silent. The stage is in the registry, so any leader can take the next step.
 
 use jiff::{SignedDuration, Timestamp};
-use tidewater_api::libvirt::{PAST_THE_SWITCH, ran_after};
+use tidewater_api::libvirt::{MIGRATED, PAST_THE_SWITCH};
 use tidewater_ownership::{HostName, NewcomerStage};
 
 use super::verdict::{Evidence, Fence, Seen, Verdict};
@@ -193,12 +193,11 @@ fn evidence(
         (Seen::Paused, Some(Ok(said))) if said.starts_with(PAST_THE_SWITCH) => Seen::Running,
         (source, _) => source,
     };
-    let has_resumed = [Stage::Sending, Stage::Watching, Stage::Confirming]
-        .into_iter()
-        .any(|stage| said == Some(&Ok(ran_after(migration.task(stage)))));
+    // The service of an earlier version says nothing, and is believed as it always was.
+    let has_ended_well = matches!(said, Some(Ok(said)) if said == MIGRATED || said.is_empty());
     Some(Evidence {
         source,
-        has_resumed,
+        may_have_resumed: !has_ended_well && !migration.is_confirmed(),
         destination: seen(to, Stage::Receiving)?,
         fence: fence(cluster, from, migration),
         is_confirmed: migration.is_confirmed(),

@@ -42,8 +42,8 @@ pub(super) struct Evidence {
     /// Whether libvirt has reported a failure, or the source has fallen silent. The source may then have
     /// resumed its guest.
     pub has_failed: bool,
-    /// Whether the source has seen its guest run after the migration had ended.
-    pub has_resumed: bool,
+    /// Whether nothing shows that libvirt has ended the source's guest because the migration succeeded.
+    pub may_have_resumed: bool,
 }
 
 /// Which host keeps the machine. The other is detached from the disks.
@@ -74,11 +74,11 @@ impl Seen {
 impl Evidence {
     /// Whether the source's guest was stopped by something other than the migration, and so may have written
     /// since the switch. A migration that succeeds undefines the source, or else does not count as failed.
-    /// An operator may undefine it too, and only what the source has seen tells that from a success.
+    /// An operator may undefine it too, and only libvirt's word tells that from a success.
     pub(super) fn is_arrival_outdated(self) -> bool {
         let was_stopped = match self.source {
-            Seen::ShutOff => self.has_failed || self.has_resumed,
-            Seen::Absent => self.has_resumed,
+            Seen::ShutOff => self.has_failed || self.may_have_resumed,
+            Seen::Absent => self.may_have_resumed,
             _ => false,
         };
         was_stopped
@@ -128,7 +128,7 @@ mod tests {
             is_confirmed: case / 75 % 2 == 1,
             is_overdue: case / 150 % 2 == 1,
             has_failed: case / 300 % 2 == 1,
-            has_resumed: case / 600 == 1,
+            may_have_resumed: case / 600 == 1,
         })
     }
 
@@ -138,7 +138,7 @@ mod tests {
         for case in cases.filter(|it| it.fence == Fence::Open && !it.is_confirmed) {
             let may_have_resumed = matches!(case.source, Running | Unknown)
                 || (case.source == ShutOff && case.has_failed)
-                || (matches!(case.source, ShutOff | Absent) && case.has_resumed);
+                || (matches!(case.source, ShutOff | Absent) && case.may_have_resumed);
             let has_arrived = case.verdict() == Some(Verdict::Arrived);
             assert!(!(may_have_resumed && has_arrived), "{case:?}");
         }

@@ -63,12 +63,23 @@ async fn attach_disk(
         let made = made.expect("a host that is attached has an attachment");
         Ok((edit, (record.id, made.number)))
     });
+    let before = controller.read(|cluster| Some(cluster.record(&disk).ok()?.attachments.clone()));
     let made = decision.await?;
     // The change may have fenced a guest, so no failure from here on is a refusal.
     let ready = |cluster: &Cluster| {
         let attachment = ready_attachment(cluster, &disk, &host, made);
         let attachment = attachment.map_err(ApiError::unavailable)?;
-        expect_current_session(cluster, cluster.record(&disk)?).map(|()| attachment)
+        let record = cluster.record(&disk)?;
+        // An owner that has stored an attachment which this request made has outlived the request's start.
+        let is_new = before.as_ref().is_some_and(|it| !it.has_issued(made.1));
+        let owner = &record.owner.host;
+        if !is_new && !cluster.has_reported_since(owner, asked_at) {
+            return Err(ApiError::unavailable(format!(
+                "{disk} is attached, but its owner {owner} does not answer, so its export is not known. \
+                 Run this command again once {owner} is back"
+            )));
+        }
+        expect_current_session(cluster, record).map(|()| attachment)
     };
     controller
         .wait_at_most(REPORT_TIMEOUT, |cluster| ready(cluster).is_ok())

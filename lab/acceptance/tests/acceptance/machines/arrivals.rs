@@ -158,6 +158,36 @@ fn a_resumed_source_that_was_undefined_is_not_taken_for_a_migration_that_succeed
 }
 
 #[test]
+fn a_source_that_resumed_and_was_undefined_while_its_service_was_down_is_no_success() -> Result<()>
+{
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        drop(resume_a_silent_source(cluster, libvirt)?);
+        let new = libvirt.connect("web", "birch")?;
+        libvirt.virsh("ash", "destroy --domain web")?;
+        libvirt.virsh("ash", "undefine --domain web")?;
+        let (code, _) = finish(cluster.begin("disk attach web --host birch --force")?)?;
+        ensure!(code == Some(1), "the outdated guest was given the disk");
+        libvirt.start_service("ash", "--memory 4G")?;
+        ensure!(new[0].write(8192, &[9; 512]).is_err());
+        Ok(())
+    })
+}
+
+#[test]
+fn a_migration_that_succeeded_while_its_sources_service_was_down_keeps_its_guest() -> Result<()> {
+    with_libvirt(|_, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.kill_service("ash");
+        libvirt.migrate("web", "ash", "birch")?;
+        let new = libvirt.connect("web", "birch")?;
+        libvirt.start_service("ash", "--memory 4G")?;
+        libvirt.await_only_on("web", "birch", "running")?;
+        new[0].write(8192, &[2; 512])
+    })
+}
+
+#[test]
 fn a_failover_does_not_keep_a_guest_whose_source_may_have_resumed() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
         libvirt.boot("web", "ash", &["web"], "cedar")?;

@@ -90,6 +90,7 @@ impl Libvirt<'_> {
             .args(words(options)))
         .args(["--virsh", VIRSH, "--connect"])
         .arg(directory)
+        .env("TIDEWATER_LIBVIRT_LOG_DIR", self.path(host, "logs"))
         .arg("--peer-uri")
         .arg(self.path("{host}", ""));
         let process = self.cluster.sandbox().spawn(&name, &mut command)?;

@@ -45,6 +45,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         fillings: Default::default(),
         forwarded_bytes_per_second: u64::MAX,
         failing_guests: Default::default(),
+        mute_guests: Default::default(),
         used_attachments: Default::default(),
         lost_revocation: None,
         forwarders: Default::default(),
