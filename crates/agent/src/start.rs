@@ -11,7 +11,9 @@ use tidewater_api::drives::DriveList;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
 use tidewater_transport::{Role, Security};
-use tidewater_volume::storage::{LocalDirectory, Reserve, Slot};
+use tidewater_volume::storage::{
+    LocalDirectory, Reserve, Slot, forget_earlier_flushes, record_flushes, sync_plain,
+};
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
 
@@ -23,6 +25,7 @@ use crate::control::{orders, report};
 use crate::drives::drive::{HOST_FILE, copies_root, read_label, sync_parents};
 use crate::export::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
+use crate::host::disk::Disk;
 use crate::host::{drive_watch, reserve};
 use crate::{copy, metrics, peer};
 
@@ -115,6 +118,7 @@ pub async fn run(
         .map(std::path::absolute)
         .transpose()
         .map_err(unusable)?;
+    record_flushes(&config.data);
     // This comes before any other file is touched, because it refuses a directory that is too new.
     let owner = open_host_file(&config).map_err(unusable)?;
     if owner != config.name {
@@ -158,6 +162,7 @@ pub async fn run(
             registration.clone(),
         ));
     }
+    services.spawn(forget_flushes_once_opened(opening.clone()));
     services.spawn(keep_sockets(Arc::clone(&host)));
     services.spawn(crate::host::cuts::keep_cutting(Arc::clone(&host)));
     for mount in 0..host.context.drives.paths().len() {
@@ -188,6 +193,14 @@ pub async fn run(
         tracing::warn!(%error, "a copy was closed uncleanly; the next start will recover it");
     }
     result
+}
+
+/// Keeps the last agent's failed flushes on record until each of `disks` has stored what they may have cost it.
+async fn forget_flushes_once_opened(disks: Vec<Arc<Disk>>) {
+    for disk in disks {
+        disk.opened.cancelled().await;
+    }
+    forget_earlier_flushes();
 }
 
 fn lock(data: &Path) -> Result<fs::File, Error> {
@@ -262,8 +275,8 @@ fn identify(data: &Path, reserve: &Reserve) -> AgentId {
         let id = fastrand::u64(..);
         let store = || {
             fs::write(&path, format!("{id}\n"))?;
-            fs::File::open(&path)?.sync_all()?;
-            fs::File::open(data)?.sync_all()
+            sync_plain(&fs::File::open(&path)?)?;
+            sync_plain(&fs::File::open(data)?)
         };
         if let Err(error) = reserve.spend(4096, store) {
             tracing::warn!(%error, "cannot store the data directory's id");

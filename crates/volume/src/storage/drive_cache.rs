@@ -73,7 +73,7 @@ impl DriveCache {
         watchers.push(watcher);
     }
 
-    fn note_failure(self: &Arc<Self>) {
+    pub(crate) fn note_failure(self: &Arc<Self>) {
         let mut caches = Vec::from_iter(self.neighbours.lock().iter().filter_map(Weak::upgrade));
         caches.push(Arc::clone(self));
         for cache in &caches {

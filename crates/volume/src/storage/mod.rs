@@ -36,6 +36,7 @@ pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes}
 pub(crate) use drive_cache::{Flush, FlushWatcher};
 pub use limits::Limits;
 pub use local::{ImportedFile, LocalDirectory, OtherUsers, sync_plain};
+pub use local::{forget_earlier_flushes, record_flushes};
 pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ring, unblock};
 pub(crate) use queue::{Worker, on_blocking_thread};
 pub(crate) use range_lock::Access;

@@ -3,40 +3,96 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
 use parking_lot::Mutex;
 use rustix::fs::{major, minor};
 
+use super::{Flusher, Receipt};
 use crate::storage::DriveCache;
 
 /// Each file system that this process has used, by its device.
 static KNOWN: Mutex<BTreeMap<u64, FileSystem>> = Mutex::new(BTreeMap::new());
 
+/// Says of a file system's device and drives whether an earlier process may have left a flush to fail there.
+type Inherited = Box<dyn Fn(u64, &BTreeSet<PathBuf>) -> bool + Send + Sync>;
+static INHERITED: OnceLock<Inherited> = OnceLock::new();
+
 struct FileSystem {
     cache: Arc<DriveCache>,
     drives: BTreeSet<PathBuf>,
+    /// Whether a durable write is followed by a flush, because some drive has a cache and no FUA.
+    flushes_for_writes: bool,
 }
 
-/// Returns the cache of the file system that holds `file`.
-pub(super) fn cache_under(file: &fs::File) -> io::Result<Arc<DriveCache>> {
+/// How the files of one file system reach their drive.
+#[derive(Debug)]
+pub(super) struct Drive {
+    pub cache: Arc<DriveCache>,
+    pub flusher: Flusher,
+    /// Whether durable writes must go through `flusher` too.
+    pub records_writes: bool,
+}
+
+/// Counts a failed flush for each of `devices`, or with `None` for every device. No file may be open yet.
+pub(super) fn inherit_failures(devices: Option<&BTreeSet<u64>>) {
+    let failed = devices.map(|devices| {
+        let drives = BTreeSet::from_iter(devices.iter().flat_map(|device| drives_of(*device)));
+        (devices.clone(), drives)
+    });
+    INHERITED.get_or_init(|| {
+        Box::new(move |device, under| {
+            (failed.as_ref()).is_none_or(|(devices, drives)| {
+                devices.contains(&device) || !drives.is_disjoint(under)
+            })
+        })
+    });
+}
+
+/// Returns the drive under the file system that holds `file`.
+pub(super) fn drive_under(file: &fs::File) -> io::Result<Drive> {
     let device = file.metadata()?.dev();
+    // A device's number is used again after an unmount, so this is not remembered.
+    let is_in_memory = major(device) == 0
+        && rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type == libc::TMPFS_MAGIC);
     let mut known = KNOWN.lock();
-    if let Some(system) = known.get(&device) {
-        return Ok(Arc::clone(&system.cache));
-    }
-    let entry = format!("/sys/dev/block/{}:{}", major(device), minor(device));
-    let system = FileSystem {
-        cache: Arc::default(),
-        drives: drives_under(Path::new(&entry)),
-    };
-    for other in known.values() {
-        if !other.drives.is_disjoint(&system.drives) {
-            system.cache.share_with(&other.cache);
+    if !known.contains_key(&device) {
+        let drives = drives_of(device);
+        let system = FileSystem {
+            cache: Arc::default(),
+            flushes_for_writes: drives.is_empty() || !drives.iter().all(|it| writes_through(it)),
+            drives,
+        };
+        if !is_in_memory && INHERITED.get().is_some_and(|it| it(device, &system.drives)) {
+            system.cache.note_failure();
         }
+        for other in known.values() {
+            if !other.drives.is_disjoint(&system.drives) {
+                system.cache.share_with(&other.cache);
+            }
+        }
+        known.insert(device, system);
     }
-    Ok(Arc::clone(&known.entry(device).or_insert(system).cache))
+    let system = &known[&device];
+    let flusher = Flusher::new(device, !is_in_memory);
+    Ok(Drive {
+        cache: Arc::clone(&system.cache),
+        records_writes: system.flushes_for_writes && flusher.is_recording(),
+        flusher,
+    })
+}
+
+fn drives_of(device: u64) -> BTreeSet<PathBuf> {
+    let entry = format!("/sys/dev/block/{}:{}", major(device), minor(device));
+    drives_under(Path::new(&entry))
+}
+
+/// Whether `drive` makes one write durable without flushing its cache.
+fn writes_through(drive: &Path) -> bool {
+    let says =
+        |name, value| fs::read_to_string(drive.join(name)).is_ok_and(|it| it.trim() == value);
+    says("queue/fua", "1") || says("queue/write_cache", "write through")
 }
 
 /// Follows a block device's entry in sysfs through partitions, logical volumes and arrays, down to
@@ -59,7 +115,9 @@ fn drives_under(entry: &Path) -> BTreeSet<PathBuf> {
 /// Syncs a file or a directory that is not opened through a [`LocalDirectory`](super::LocalDirectory),
 /// so that the other files on its drive learn of a failure.
 pub fn sync_plain(file: &fs::File) -> io::Result<()> {
-    cache_under(file)?.flush(|| file.sync_all())
+    let Drive { cache, flusher, .. } = drive_under(file)?;
+    let mut receipt = Receipt::default();
+    cache.flush(|| flusher.sync(file, false, &mut receipt))
 }
 
 #[cfg(test)]

@@ -15,7 +15,7 @@ use tidewater_device::Buffer;
 use tidewater_ownership::DiskId;
 
 use super::direct::Direct;
-use super::{drives, extent_map, imported};
+use super::{Flusher, Receipt, drives, extent_map, imported};
 use crate::storage::queue::{self, Attempt, Helpers, Transfer, block_on, read_all, write_all};
 use crate::storage::range_lock::Access;
 use crate::storage::{Completion, File, Operation, UnsyncedWrites, data_in, is_out_of_space};
@@ -40,12 +40,17 @@ pub(super) struct LocalFile {
     /// Set once a write has failed that was synced too. The kernel tells no later sync of that.
     has_failed_sync: AtomicBool,
     unsynced: Arc<UnsyncedWrites>,
+    flusher: Flusher,
+    records_writes: bool,
 }
 
 impl LocalFile {
     pub(super) fn new(file: fs::File) -> io::Result<Self> {
+        let drive = drives::drive_under(&file)?;
         Ok(Self {
-            unsynced: UnsyncedWrites::new(drives::cache_under(&file)?),
+            unsynced: UnsyncedWrites::new(drive.cache),
+            flusher: drive.flusher,
+            records_writes: drive.records_writes,
             plain: Arc::new(file),
             direct: OnceLock::new(),
             is_huge_on_ext4: OnceLock::new(),
@@ -106,7 +111,11 @@ impl LocalFile {
                 true => transfer.flush = Some(cache.begin_flush()),
                 false => transfer.write = Some(self.unsynced.begin_write()),
             }
-            let mut result = if self.is_huge_on_ext4() {
+            // Without direct I/O no image has unsynced writes that a flush could cost it.
+            let mut result = if is_synced && self.records_writes && direct.is_direct {
+                let flusher = self.flusher;
+                (direct.helpers.run(move || transfer.run_through(flusher))).await
+            } else if self.is_huge_on_ext4() {
                 Box::pin(self.write_to_huge(transfer, bytes, direct.helpers)).await
             } else {
                 queue::run(transfer, direct.helpers).await
@@ -195,6 +204,12 @@ impl LocalFile {
         }
     }
 
+    fn write_out_and_flush(&self, data_only: bool) -> io::Result<()> {
+        let mut receipt = Receipt::default();
+        let flush = || self.flusher.sync(&self.plain, data_only, &mut receipt);
+        self.unsynced.sync(|| self.write_out(), flush)
+    }
+
     /// Zeroes `bytes` on a file system that cannot punch holes. What reads as zeroes already is left
     /// alone, because it may be a hole that the file system does not report, for which there is no room.
     fn overwrite_with_zeroes(&self, bytes: ByteRange) -> io::Result<()> {
@@ -210,8 +225,12 @@ impl LocalFile {
                     WriteOp::sparse(piece.start, &old.into()).filter(|run| run.data().is_some())
                 {
                     let zeroes = &zeroes[..run.payload().len()];
-                    let write = || write_all(&self.plain, &[zeroes], run.bytes().start, true);
-                    self.unsynced.cache().flush(write)?;
+                    let (file, offset) = (&self.plain, run.bytes().start);
+                    let write = || write_all(file, &[zeroes], offset, true);
+                    let mut receipt = Receipt::default();
+                    let flush =
+                        || (self.flusher).write(file, &[zeroes], offset, &mut receipt, write);
+                    self.unsynced.cache().flush(flush)?;
                 }
             }
         }
@@ -305,7 +324,7 @@ impl File for LocalFile {
         if self.has_failed_sync.load(Ordering::Acquire) {
             return Err(io::Error::other("the sync of an earlier write failed"));
         }
-        (self.unsynced).sync(|| self.write_out(), || self.plain.sync_data())
+        self.write_out_and_flush(true)
     }
 
     fn unsynced_writes(&self) -> Option<&Arc<UnsyncedWrites>> {
@@ -365,7 +384,7 @@ impl File for LocalFile {
     }
 
     fn sync_with_attributes(&self) -> io::Result<()> {
-        (self.unsynced).sync(|| self.write_out(), || self.plain.sync_all())
+        self.write_out_and_flush(false)
     }
 
     /// This does not wait for the writes, so it leaves any failure of theirs for the next sync to report.

@@ -5,6 +5,7 @@ mod direct;
 mod drives;
 mod extent_map;
 mod file;
+mod flush_record;
 mod imported;
 
 use std::fs;
@@ -18,6 +19,8 @@ use rustix::fs::{AtFlags, StatxFlags};
 
 pub use self::drives::sync_plain;
 use self::file::LocalFile;
+pub(super) use self::flush_record::{Flusher, Receipt};
+pub use self::flush_record::{forget_earlier_flushes, record_flushes};
 pub use self::imported::{ImportedFile, OtherUsers};
 use super::{Allocation, Directory, File, Metadata};
 

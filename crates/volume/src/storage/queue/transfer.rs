@@ -9,6 +9,7 @@ use bytes::Bytes;
 use rustix::io::ReadWriteFlags;
 use tidewater_device::Buffer;
 
+use crate::storage::local::{Flusher, Receipt};
 use crate::storage::range_lock::RangeGuard;
 use crate::storage::{Flush, WriteInFlight};
 
@@ -77,6 +78,19 @@ impl Transfer {
             Direction::Read(buffer) => buffer,
             Direction::Write { .. } => Buffer::new(0),
         }
+    }
+
+    /// Makes a durable write on this thread, so that its result outlives the process.
+    pub(crate) fn run_through(mut self, flusher: Flusher) -> io::Result<Buffer> {
+        let Direction::Write { parts, .. } = &self.direction else {
+            return self.run_with_plain_calls();
+        };
+        let parts: Vec<_> = parts.iter().map(|part| &part[..]).collect();
+        let plainly = || write_all(&self.file, &parts, self.offset, true);
+        let mut receipt = Receipt::default();
+        let result = flusher.write(&self.file, &parts, self.offset, &mut receipt, plainly);
+        self.end(&result);
+        result.map(|()| self.into_buffer())
     }
 
     /// Makes the whole transfer on this thread. What lies past the end of the file reads as zeroes.
