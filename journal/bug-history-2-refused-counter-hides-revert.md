@@ -16,7 +16,7 @@ A refusal counted as success, and nothing was stored.
 While the counter is refused, each raise makes the time of the image's last write durable, and stores it in the file `counter`. An image with an earlier time was
 rolled back. A clock that is set back just before a crash can cause a false alarm, but no wrong answer.
 
-Suspicions 8 stays open for a file system that does not keep that time either.
+On a file system that does not keep that time either, [samples of the last writes](bug-history-3-overwritten-image-is-served.md) show the revert.
 
 ## Test
 

@@ -27,5 +27,5 @@ Replicas are compared by hash, and the next backup is a full one, in each of tho
 
 ## Attempts to break it
 
-The case that is left was reproduced, and is open as review 40. The guest can read such a write and flush it, and a promotion then loses it. To close it, every power cut
+The case that is left was reproduced, and has since been fixed as [review 40](bug-review-40-rollback-before-the-counter-rises.md). The guest can read such a write and flush it, and a promotion then loses it. To close it, every power cut
 would have to cost an imported image its backlogs, or every batch would have to raise the counter.

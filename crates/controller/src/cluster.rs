@@ -9,7 +9,7 @@ use tidewater_api::Filling;
 use tidewater_api::Waiting;
 use tidewater_api::agent::{CopyReport, CopyState, MoveReport};
 use tidewater_ownership as ownership;
-use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, HostName, MoveId, Position};
+use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, Epoch, HostName, MoveId, Position};
 
 use crate::failure::{ApiError, ApiResult};
 use crate::fleet::{Fleet, HostStatus, LIBVIRT_UP_SECONDS, LibvirtStatus, Seconds, UP_SECONDS};
@@ -251,6 +251,25 @@ impl Cluster<'_> {
             || self.is_owner_unfinished(record)
             || (self.waiting(record).is_some() && !self.is_serving(record))
             || matches!(state, Some(CopyState::Missing | CopyState::Quarantined))
+    }
+
+    /// Whether the record's owner never existed, and only holds the place of a copy on its host that a
+    /// roll call has kept because its image was rolled back.
+    pub(crate) fn is_owner_placeholder(&self, record: &DiskRecord) -> bool {
+        // A copy becomes stale once it is kept. If its image was rolled back, it still has no position.
+        let is_rolled_back = |copy: &CopyReport| {
+            let has_no_position =
+                copy.epochs.won > Epoch::UNINITIALIZED && copy.durable == Position::default();
+            copy.state == CopyState::Quarantined
+                || (copy.state == CopyState::Stale && has_no_position)
+        };
+        let mut kept = record.kept_copies().map(|(kept, _)| &kept.location);
+        record.is_written_off()
+            && record.rebuilding.is_none()
+            && self.is_missing(&record.owner)
+            && kept.any(|kept| {
+                kept.host == record.owner.host && self.copy_report(kept).is_some_and(is_rolled_back)
+            })
     }
 
     /// The space that the copy takes on its host, or zero if it has not been reported.

@@ -37,6 +37,8 @@ pub(crate) struct DoubtFile {
     slot: Mutex<LazySlot<Contents>>,
     /// What had happened to the files when the copy was opened.
     evidence: FileEvidence,
+    /// See [`DoubtFile::was_only_image_replaced`].
+    was_only_image_replaced: bool,
     /// [`Contents::ends_at`], once the stored fingerprint is known to be that of the open files.
     /// Reading this never waits for a sync.
     ends_at: Mutex<Option<Position>>,
@@ -63,12 +65,16 @@ impl DoubtFile {
             slot.store(&**directory, Path::new(DOUBT_FILE), erased)?;
         }
         let evidence = compare(stored);
+        let was_only_image_replaced = evidence == FileEvidence::Replaced
+            && stored.is_some_and(|stored| stored.fingerprint.has_same_identity(&fingerprint))
+            && !was_state_restored_in_place(&**directory);
         let trusted = stored.filter(|_| evidence == FileEvidence::Untouched);
         Ok(Self {
             directory: Arc::clone(directory),
             fingerprint,
             slot: Mutex::new(slot),
             evidence,
+            was_only_image_replaced,
             ends_at: Mutex::new(trusted.map(|stored| stored.ends_at)),
         })
     }
@@ -76,6 +82,11 @@ impl DoubtFile {
     /// Returns what had happened to the copy's files when it was opened.
     pub(crate) fn evidence(&self) -> FileEvidence {
         self.evidence
+    }
+
+    /// Returns whether another file had been put in the image's place, and the others had been left alone.
+    pub(crate) fn was_only_image_replaced(&self) -> bool {
+        self.was_only_image_replaced
     }
 
     /// Returns whether a copy at `position` is in doubt.

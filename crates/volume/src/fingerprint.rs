@@ -85,6 +85,12 @@ impl Fingerprint {
         }
     }
 
+    /// Whether the identity file is the same `now`, whatever has happened to the image.
+    pub(crate) fn has_same_identity(&self, now: &Self) -> bool {
+        let identity = |files: Files| (files.identity_inode, files.identity_changed);
+        self.files.map(identity) == now.files.map(identity)
+    }
+
     /// What has happened to the files since this fingerprint was taken, given the one of `now`.
     pub(crate) fn compare(&self, now: &Self) -> FileEvidence {
         if self.files != now.files {

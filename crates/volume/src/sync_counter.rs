@@ -29,6 +29,9 @@ use crate::storage::{
 };
 
 const COUNTER_FILE: &str = "counter";
+/// The stored counter of an image that was found in some other way to have been rolled back. No image
+/// reaches it, so that finding lasts for as long as the copy does.
+pub(crate) const ROLLED_BACK: u64 = u64::MAX;
 
 /// Raises the sync counter of one image.
 #[derive(Debug)]
@@ -74,6 +77,9 @@ impl SyncCounter {
         state: &Arc<StateFile>,
     ) -> io::Result<Option<Self>> {
         let stored = state.get().sync_counter;
+        if stored == ROLLED_BACK {
+            return Ok(None);
+        }
         let value = match file.sync_counter() {
             Err(error) if stored == 0 && is_refusal(&error) => 0,
             found => found?.min(COUNT_MAX),

@@ -183,7 +183,9 @@ fn an_image_whose_time_was_rounded_down_keeps_its_backlog() {
 #[test]
 fn an_imported_file_that_was_edited_serves_without_its_backlog() {
     let (files, volume) = Files::create(true);
-    write_and_flush(&volume, 1);
+    // The edit leaves the guest's last write alone.
+    let data = vec![1; 4096].into();
+    (volume.write_blocking(&WriteOp::Data { offset: 4096, data })).unwrap();
     volume.close().unwrap();
     let position = volume.sent_position();
     drop(volume);
@@ -208,6 +210,35 @@ fn an_overwritten_image_or_an_older_imported_file_is_quarantined_for_good() {
             assert_eq!(volume.epochs().validity, Validity::Quarantined);
             assert_eq!(volume.durable_position(), Position::default());
             volume.close().unwrap();
+        }
+    }
+}
+
+/// `cp` leaves a later time, as an edit does, and a kill leaves no time to compare it with.
+#[test]
+fn an_image_that_lacks_a_durable_write_is_quarantined_for_good() {
+    for (is_imported, is_killed) in [(false, true), (true, true), (true, false)] {
+        for is_renamed in [false, true] {
+            let (files, mut volume) = Files::create(is_imported);
+            (1..9).for_each(|value| write_and_flush(&volume, value));
+            let older = files.image.with_extension("older");
+            volume.apply_staged().unwrap();
+            fs::copy(&files.image, &older).unwrap();
+            write_and_flush(&volume, 9);
+            volume.tracker().unwrap().record_sync().unwrap();
+            if !is_killed {
+                volume.close().unwrap();
+            }
+            files.edit(8, later());
+            if is_renamed {
+                fs::rename(&older, &files.image).unwrap();
+            }
+            for _ in 0..2 {
+                drop(volume);
+                volume = files.open();
+                assert_eq!(volume.epochs().validity, Validity::Quarantined);
+                assert_eq!(volume.durable_position(), Position::default());
+            }
         }
     }
 }

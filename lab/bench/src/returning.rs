@@ -37,7 +37,7 @@ pub(crate) struct Options {
     /// Give each disk an asynchronous standby on one of the other hosts
     #[arg(long)]
     protected: bool,
-    /// Change each image's time while the disks are away, so that the return must compare hashes
+    /// Change each image's time while the disks are away, so that the return fills a new image from it
     #[arg(long)]
     touch: bool,
     /// Give each host a drive of this size in memory

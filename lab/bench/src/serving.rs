@@ -54,7 +54,7 @@ struct Pattern {
 enum Mirrored {
     Not,
     HeldMove,
-    /// The disk has been evacuated to its host, which keeps a change record for the return.
+    /// The disk has been evacuated to its host.
     Evacuated,
     Standby(&'static [&'static str]),
 }

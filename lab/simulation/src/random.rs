@@ -128,7 +128,7 @@ pub fn explore_early_writes() {
     world.borrow_mut().finish();
 }
 
-/// Like [`explore`], where every move leaves a change record, and retired images are taken over.
+/// Like [`explore`], where every move is part of an evacuation, and retired images are taken over.
 pub fn explore_returns() {
     let more = [
         [Action::ReturnStandby, Action::ReturnAgain].repeat(3),

@@ -29,7 +29,7 @@ fn a_disk_that_grows_amid_faults_keeps_every_promise() {
 }
 
 #[test]
-fn replicas_that_resume_from_retired_images_keep_every_promise() {
+fn replicas_that_take_over_retired_images_keep_every_promise() {
     seeds(0..1500, explore_returns);
 }
 

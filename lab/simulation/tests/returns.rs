@@ -1,14 +1,12 @@
-//! Disks and standbys that return to an image which they left, with only the recorded changes.
-
-use std::collections::BTreeSet;
+//! Disks and standbys that return to an image which they left, and which may have changed on its drive.
 
 use tidewater_simulation::{Fault, Peer, World, seeds};
-use tidewater_volume::BlockRange;
+use tidewater_volume::WriteOp;
 use tidewater_volume::storage::Limits;
 
 const SECTORS: u64 = 160;
 
-/// Returns a world whose disk is full of data, and whose moves leave change records.
+/// Returns a world whose disk is full of data, and whose moves are part of an evacuation.
 fn full_world() -> World {
     let mut world = World::new(SECTORS, 0..0, Limits::default());
     world.record_changes();
@@ -16,16 +14,19 @@ fn full_world() -> World {
     world
 }
 
-/// Brings `peer` up to date, and returns the blocks that were sent to it as data or as hashes.
-fn blocks_copied_to(world: &mut World, peer: Peer) -> Vec<u64> {
+/// Changes a block of the old image on `peer` that the guest has not written since, and checks that the
+/// peer equals the disk once it has caught up.
+fn damage_and_converge(world: &mut World, peer: Peer) {
+    let damage = WriteOp::Data {
+        offset: 5 * 4096,
+        data: vec![0xee; 512].into(),
+    };
+    world.volume(Some(peer)).replica().apply(damage).unwrap();
     world.converge(peer);
-    let copied = world.take_copied(peer).into_iter();
-    let blocks = copied.flat_map(|bytes| BlockRange::covering(bytes).numbers());
-    Vec::from_iter(BTreeSet::from_iter(blocks))
 }
 
 #[test]
-fn a_disk_returns_with_only_its_changes_although_its_new_owner_lost_power() {
+fn a_disk_returns_whole_to_a_damaged_image_although_its_new_owner_lost_power() {
     seeds(0..20, || {
         let mut world = full_world();
         world.hand_over(Peer::Destination);
@@ -33,36 +34,36 @@ fn a_disk_returns_with_only_its_changes_although_its_new_owner_lost_power() {
         assert!(world.flush());
         world.crash(None, Fault::PowerCut);
         world.write(80..88);
-        assert_eq!(blocks_copied_to(&mut world, Peer::Destination), [2, 10]);
+        damage_and_converge(&mut world, Peer::Destination);
     });
 }
 
 #[test]
-fn a_change_record_follows_the_disk_to_a_third_host() {
+fn a_disk_returns_whole_to_a_damaged_image_from_a_third_host() {
     seeds(0..20, || {
         let mut world = full_world();
         world.hand_over(Peer::Destination);
         world.write(8..16);
         world.hand_over(Peer::Standby);
         world.write(80..88);
-        assert_eq!(blocks_copied_to(&mut world, Peer::Destination), [1, 10]);
+        damage_and_converge(&mut world, Peer::Destination);
     });
 }
 
 #[test]
-fn a_standby_returns_with_only_its_changes() {
+fn a_standby_returns_whole_to_a_damaged_image() {
     seeds(0..20, || {
         let mut world = full_world();
         world.converge(Peer::Standby);
         world.return_standby();
         world.write(24..32);
-        assert_eq!(blocks_copied_to(&mut world, Peer::Standby), [3]);
+        damage_and_converge(&mut world, Peer::Standby);
     });
 }
 
 /// A standby can take the disk by a failover, which brings no new backlogs.
 #[test]
-fn a_standby_drops_the_change_records_of_a_failed_handoff_before_it_is_written_again() {
+fn a_standby_drops_the_backlogs_of_a_failed_handoff_before_it_is_written_again() {
     seeds(0..20, || {
         let mut world = full_world();
         world.hand_over(Peer::Destination);
@@ -81,6 +82,6 @@ fn a_standby_drops_the_change_records_of_a_failed_handoff_before_it_is_written_a
         world.write(8..16);
         world.connect(Peer::Standby);
         world.exchange(Peer::Standby);
-        assert!(!has_backlogs(&world), "no change record misses a write");
+        assert!(!has_backlogs(&world), "no backlog misses a write");
     });
 }

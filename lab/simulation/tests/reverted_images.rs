@@ -5,9 +5,9 @@ use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tidewater_ownership::{CopyId, Position, Validity};
+use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position, Validity};
 use tidewater_simulation::{Disk, Fault, ImageSnapshot, interleaved, new_identity, seeds};
-use tidewater_volume::{Volume, WriteOp};
+use tidewater_volume::{PackedBlocks, ResumeState, Volume, WriteOp};
 
 const SIZE_BYTES: u64 = 1 << 16;
 
@@ -213,4 +213,39 @@ fn a_file_system_that_refuses_the_counter_still_takes_flushes() {
     disk.make_room();
     volume.close().unwrap();
     assert!(is_quarantined(&revert(&disk, snapshot)));
+}
+
+/// Makes an owner that tracks its writes for a peer.
+fn create_with_backlog() -> (Disk, Arc<Volume>) {
+    let (disk, volume) = create();
+    let epochs = DurableEpochs {
+        won: Epoch(1),
+        asked: Epoch(1),
+        ..DurableEpochs::default()
+    };
+    volume.persist_epochs(epochs).unwrap();
+    let (peer, blocks) = (
+        ResumeState::new(CopyId(2), 1, false),
+        PackedBlocks::default(),
+    );
+    (volume.track(|tracker| tracker.reset_peer_tracker(peer, blocks))).unwrap();
+    (disk, volume)
+}
+
+fn has_backlog(volume: &Volume) -> bool {
+    (volume.tracker()).is_some_and(|tracker| !tracker.peer_trackers().is_empty())
+}
+
+#[test]
+fn no_backlog_is_trusted_that_was_rolled_back_before_the_counter_had_risen() {
+    seeds(0..20, || {
+        let (disk, volume) = create_with_backlog();
+        let snapshot = disk.snapshot_beside_image();
+        write(&volume, 1).unwrap();
+        volume.apply_staged().unwrap();
+
+        disk.revert_beside_image(snapshot);
+        disk.restart();
+        assert!(!has_backlog(&open(&disk).unwrap()));
+    });
 }

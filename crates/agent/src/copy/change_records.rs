@@ -1,39 +1,27 @@
-//! What a copy does so that a disk or a standby can later return to a host with only its changes.
+//! Which backlogs an owner keeps, and what a copy stores when an evacuation has retired it.
 //!
-//! The owner keeps a *change record* for each retired copy that the disk's record marks as tracked, and
-//! that copy stores the *final checkpoint* from which the record counts. See
-//! [`tidewater_volume::Volume::store_final_checkpoint`]. If either is missing, the return compares hashes.
+//! See [`tidewater_volume::Volume::store_final_checkpoint`].
 
 use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DiskRecord, Epoch, Validity};
-use tidewater_volume::{Tracker, unblock};
+use tidewater_volume::unblock;
 
 use super::handle::{LocalCopy, LocalRole};
 use super::task::CopyTask;
 
 /// Returns the peers whose backlogs an owner must keep.
-pub(super) fn backlogs_to_keep(record: &DiskRecord, tracker: &Tracker) -> Vec<CopyId> {
+pub(super) fn backlogs_to_keep(record: &DiskRecord) -> Vec<CopyId> {
     let mut kept = Vec::from_iter(record.replicas().map(|replica| replica.copy));
-    // A retired copy is discarded as soon as a new replica is to take over its image. Its change record
-    // is needed until that replica's first stream has opened.
-    if kept
-        .iter()
-        .any(|copy| tracker.peer_tracker(*copy).is_none())
-    {
-        kept.extend(tracker.peer_trackers().iter().map(|other| other.peer()));
-    }
-    kept.extend(record.tracked_retired_copies());
     kept.extend(record.backups.iter().map(|backup| backup.id.as_peer()));
     kept
 }
 
 impl LocalCopy {
-    /// Starts to track writes ahead of a handoff that brings a change record. The syncs that this takes
+    /// Starts to track writes ahead of a handoff that brings backups' change records. The syncs that this takes
     /// would otherwise lengthen the guest's pause.
     pub(super) async fn prepare_change_record(&self, record: &DiskRecord) {
-        let leaves_record = (record.moving.as_ref()).is_some_and(|job| job.leaves_change_record());
-        if !leaves_record && record.backups.is_empty() {
+        if record.backups.is_empty() {
             return;
         }
         let volume = Arc::clone(&self.volume);
@@ -56,7 +44,7 @@ impl CopyTask {
             let handed_over = self.copy.standby_seed().map(|seed| seed.checkpoint);
             let volume = Arc::clone(&self.copy.volume);
             if let Err(error) = unblock(move || volume.store_final_checkpoint(handed_over)).await {
-                tracing::warn!(%error, "cannot store a final checkpoint, so a return will compare hashes");
+                tracing::warn!(%error, "cannot store a final checkpoint");
             }
         }
         if self.copy.volume.epochs().validity == Validity::Stale {

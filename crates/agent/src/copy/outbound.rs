@@ -113,7 +113,7 @@ impl Streams {
         let Some(tracker) = self.copy.volume.tracker() else {
             return;
         };
-        let kept = backlogs_to_keep(record, &tracker);
+        let kept = backlogs_to_keep(record);
         let mut peers = tracker.peer_trackers().into_iter();
         if needs_cleanup || peers.any(|peer_tracker| !kept.contains(&peer_tracker.peer())) {
             self.cleanup

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use tidewater_api::agent::{IMAGE_FILE, copy_directory};
-use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName, Role};
+use tidewater_ownership::{CopyId, DiskRecord, Epoch, HostName};
 use tidewater_volume::storage::LocalDirectory;
 use tidewater_volume::{
-    FinalCheckpoint, Identity, NewImage, SnapshotReader, Succession, Volume, WriteOp, crash, pieces,
+    Identity, NewImage, SnapshotReader, Succession, Volume, WriteOp, crash, pieces,
 };
 
 use crate::context::Context;
@@ -102,47 +102,39 @@ impl CopyStore {
     }
 
     /// Makes a replica that takes over the image of `seed`, a copy that is closed and discarded.
-    /// The sender compares the image by hash, unless it has a `final_checkpoint` from which the sender
-    /// can resume.
+    /// The sender compares the image by hash, because it may have changed on its drive.
     pub(crate) fn create_from_seed(
         &self,
         record: &DiskRecord,
         copy: CopyId,
         seed: CopyId,
-        final_checkpoint: Option<FinalCheckpoint>,
     ) -> io::Result<Volume> {
         let directory = self.clear_all_but_image(copy)?;
         let old = LocalDirectory(self.path(seed));
         Volume::erase_identity(&old)?;
         // Without the old image the replica starts empty, which only costs time.
-        let is_seeded = fs::rename(old.0.join(IMAGE_FILE), directory.0.join(IMAGE_FILE)).is_ok();
-        let volume = self.create(directory, record, copy)?;
-        if let Some(checkpoint) = final_checkpoint.filter(|_| is_seeded) {
-            volume.resume_from(&checkpoint, record.role(copy) == Some(Role::Standby))?;
-        }
-        Ok(volume)
+        fs::rename(old.0.join(IMAGE_FILE), directory.0.join(IMAGE_FILE)).ok();
+        self.create(directory, record, copy)
     }
 
-    /// Makes a replica that uses the imported file of `old` in place, and resumes from its final
-    /// checkpoint. That copy must be closed and discarded. Returns `None` if it has no such checkpoint.
+    /// Makes a replica that uses the imported file of `old` in place, and that the sender compares by
+    /// hash. That copy must be closed and discarded. Returns `None` if it has no final checkpoint.
     pub(crate) fn create_in_import(
         &self,
         record: &DiskRecord,
         copy: CopyId,
         old: &Volume,
     ) -> io::Result<Option<Volume>> {
-        let Some(held) = old.final_checkpoint() else {
+        if old.final_checkpoint().is_none() {
             return Ok(None);
-        };
+        }
         let directory = self.clear(copy)?;
         Volume::erase_identity(&LocalDirectory(self.path(old.identity().copy)))?;
         let identity = Identity {
             copy,
             ..old.identity().clone()
         };
-        let volume = self.create_as(directory, &identity, record.size_bytes)?;
-        volume.resume_from(&held, record.role(copy) == Some(Role::Standby))?;
-        Ok(Some(volume))
+        (self.create_as(directory, &identity, record.size_bytes)).map(Some)
     }
 
     /// Stores what the standby `copy` is to be made from. [`CopyStore::create_successor`] follows.

@@ -405,11 +405,8 @@ impl Disk {
             let make = move |store: CopyStore| Ok(store.create_replica(&record, id)?);
             return self.make(drive, make).await;
         };
-        let may_resume = self.close(seed.id()).await && !record.is_rebuilding(id);
-        let make = move |store: CopyStore| {
-            let checkpoint = seed.volume.final_checkpoint().filter(|_| may_resume);
-            Ok(store.create_from_seed(&record, id, seed.id(), checkpoint)?)
-        };
+        self.close(seed.id()).await;
+        let make = move |store: CopyStore| Ok(store.create_from_seed(&record, id, seed.id())?);
         self.make(drive, make).await
     }
 

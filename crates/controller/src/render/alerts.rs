@@ -449,7 +449,11 @@ fn check_copy(cluster: &Cluster, host: &HostName, copy: &CopyReport, firing: &mu
         }
         _ => return,
     };
-    let (kind, what) = match (copy.state, &copy.error) {
+    let state = match record.owner.copy == copy.copy && cluster.is_owner_placeholder(record) {
+        true => CopyState::Quarantined,
+        false => copy.state,
+    };
+    let (kind, what) = match (state, &copy.error) {
         (CopyState::Quarantined, _) => (
             AlertKind::CopyQuarantined,
             "came back older than it was".to_owned(),

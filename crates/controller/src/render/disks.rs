@@ -93,6 +93,16 @@ fn copy(
         Role::Retired => (CopyRole::Stale, record.retired_copy(location.copy)?.owned?),
         Role::Discarded => return None,
     };
+    if *location == record.owner && cluster.is_owner_placeholder(record) {
+        return Some(DiskCopy {
+            host: location.host.clone(),
+            role,
+            epoch,
+            uri: uri(cluster, &location.host, &record.name),
+            path: Default::default(),
+            problem: Some("it came back older than it was, and is now listed as stale".to_owned()),
+        });
+    }
     // A copy that was offered an imported file may have made an image of its own instead.
     let imported = match cluster.copy_report(location) {
         Some(copy) if !matches!(copy.state, CopyState::Missing | CopyState::Closed) => {

@@ -9,27 +9,23 @@ use crate::protocol::wire::FRAME_BYTES_MAX;
 /// blocks of a 2 TiB disk. A standby that lacks more is compared by hash after the move, and a backup
 /// whose changes do not fit is followed by a full one.
 const EXPORTED_BYTES_MAX: usize = FRAME_BYTES_MAX - (64 << 10);
-/// How much all change records together may take, which is about 350,000 scattered blocks. The guest is
-/// paused while they are packed and sent, and they only make a possible return cheaper.
-const CHANGE_RECORDS_BYTES_MAX: usize = 1 << 20;
-/// The most change records that are passed on. The value is a judgement.
-const CHANGE_RECORDS_MAX: usize = 4;
 
 /// The copies, besides the destination, that a new owner should know about.
 #[derive(Clone, Debug, Default)]
 pub struct OtherCopies {
     /// The disk's standby and its replacement.
     pub standbys: Vec<CopyId>,
-    /// The change records of the disk's backups, newest first. Any other backlog is a retired copy's
-    /// change record.
+    /// The change records of the disk's backups, newest first.
     pub backups: Vec<CopyId>,
-    /// The id under which the new owner tracks the source's image, if it does.
+    /// The id that the source's image has after the handoff, if the source is to keep a [`StandbySeed`].
     pub successor: Option<CopyId>,
+    /// Whether that image becomes the standby, so that the new owner needs a backlog for it.
+    pub is_promotion: bool,
 }
 
 impl OtherCopies {
     /// Returns the copies for the handoff that completes `job`. In a promotion the source's image
-    /// becomes the standby. Otherwise the source may get a change record under its own id.
+    /// becomes the standby. In an evacuation it keeps its id, and the seed is only its final checkpoint.
     pub fn of(record: &DiskRecord, job: &Move) -> Self {
         let standbys = record.standby_locations();
         let backups = record.backups.iter().rev();
@@ -38,8 +34,9 @@ impl OtherCopies {
             backups: backups.map(|backup| backup.id.as_peer()).collect(),
             successor: match record.is_promotion(job) {
                 true => Some(job.successor),
-                false => job.leaves_change_record().then_some(record.owner.copy),
+                false => job.may_be_returned().then_some(record.owner.copy),
             },
+            is_promotion: record.is_promotion(job),
         }
     }
 }
@@ -74,7 +71,7 @@ pub struct Cutover {
 
 /// Returns the backlogs of all peers but `destination`, for the cutover message.
 ///
-/// The successor, if there is one, gets an empty backlog and a matching [`StandbySeed`].
+/// The successor, if there is one, gets a [`StandbySeed`], and in a promotion a matching empty backlog.
 ///
 /// The gate must be drained, and all staged writes applied. Returns `None` if the volume tracks no
 /// writes.
@@ -88,10 +85,9 @@ pub fn export_standby_state(
     let blocks = block_count(volume.size_bytes());
     let mut standbys = Vec::new();
     let mut bytes_left = EXPORTED_BYTES_MAX;
-    let (live, change_records): (Vec<_>, Vec<_>) = (tracker.peer_trackers().into_iter())
+    let live = (tracker.peer_trackers().into_iter())
         .filter(|peer_tracker| peer_tracker.peer() != destination)
-        .filter(|peer_tracker| !others.backups.contains(&peer_tracker.peer()))
-        .partition(|peer_tracker| others.standbys.contains(&peer_tracker.peer()));
+        .filter(|peer_tracker| others.standbys.contains(&peer_tracker.peer()));
     for peer_tracker in live {
         let backlog = peer_tracker.backlog();
         if let Some(unreplicated) = backlog.unreplicated(bytes_left) {
@@ -114,18 +110,6 @@ pub fn export_standby_state(
         bytes_left -= changed.len_bytes();
         standbys.push((backlog.resume_state(), changed));
     }
-    bytes_left = bytes_left.min(CHANGE_RECORDS_BYTES_MAX);
-    for peer_tracker in change_records.iter().take(CHANGE_RECORDS_MAX) {
-        let backlog = peer_tracker.backlog();
-        let Some(changed) = backlog.unreplicated(bytes_left) else {
-            tracing::info!(
-                "a change record is too large to pass on, so a return will compare hashes"
-            );
-            break;
-        };
-        bytes_left -= changed.len_bytes();
-        standbys.push((backlog.resume_state(), changed));
-    }
     let standby_seed = others.successor.map(|copy| {
         let lineage = fastrand::u64(..);
         let position = tracker.position(tracker.applied_sequence());
@@ -134,7 +118,11 @@ pub fn export_standby_state(
             durable_cursor: blocks,
             ..ResumeState::new(copy, lineage, false)
         };
-        standbys.push((resume_state, PackedBlocks::default()));
+        standbys.extend(
+            others
+                .is_promotion
+                .then(|| (resume_state, PackedBlocks::default())),
+        );
         let point = RecoveryPoint {
             position,
             taken_at: unix_millis,

@@ -339,7 +339,7 @@ impl DiskRecord {
         ) || self.moving.as_ref().is_some_and(|job| job.to.copy == copy)
     }
 
-    /// Returns the retired copies whose change records the owner should keep.
+    /// Returns the retired copies whose images a return is likely to take over.
     pub fn tracked_retired_copies(&self) -> impl Iterator<Item = CopyId> {
         let tracked = |retired: &&Retired| retired.is_tracked && retired.is_expendable();
         (self.retired.iter().filter(tracked)).map(|retired| retired.location.copy)

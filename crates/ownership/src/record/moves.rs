@@ -50,9 +50,8 @@ pub struct Move {
 }
 
 impl Move {
-    /// Returns whether the new owner is to record what changes after the handoff. That costs its
-    /// guest a little, so it is done only if the disk is likely to go back.
-    pub fn leaves_change_record(&self) -> bool {
+    /// Returns whether the disk is likely to go back to the copy that this move retires.
+    pub fn may_be_returned(&self) -> bool {
         self.evacuation.is_some() && !self.is_return
     }
 }

@@ -27,8 +27,8 @@ pub struct Retired {
     /// Whether this record saw the copy stop serving before another copy took the disk from it.
     /// Any other former owner may have been overtaken by a failover.
     pub stopped_first: bool,
-    /// Whether the owner records the blocks in which the disk differs from this copy, so that a new
-    /// replica on its host needs only those. It is a wish: the owner may have no such record.
+    /// Whether a return is likely to take over this copy's image, so that the copy should store its final
+    /// checkpoint. An owner of version 8 also records which blocks change meanwhile.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_tracked: bool,
     /// Set if the copy handed the disk over to its standby. The value is the new standby on the same

@@ -167,7 +167,7 @@ impl DiskRecord {
         } else {
             let retired = self.retire(old, Some(from), now);
             retired.stopped_first = true;
-            retired.is_tracked = job.leaves_change_record();
+            retired.is_tracked = job.may_be_returned();
         }
         self.moving = None;
         Ok((job, Outcome::Completed(move_stats)))

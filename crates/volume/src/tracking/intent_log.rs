@@ -19,6 +19,7 @@ use tidewater_ownership::{CopyId, Sequence};
 
 use super::backlog::{CheckpointDelta, ResumeState};
 use super::peer_tracker::PeerTracker;
+use super::samples::{Sample, Sampler};
 use crate::crash;
 use crate::error::VolumeError;
 use crate::state::StateFile;
@@ -57,9 +58,13 @@ pub(crate) enum Entry {
     /// The copy has been recovered, and goes on with this log. The batches since the last sync may have
     /// been lost, and the image is now durable.
     Reopened { staging_salt: u64 },
-    /// The copy `to` has taken over the image of the peer `from`, and now has its backlog.
+    /// The copy `to` has taken over the image of the peer `from`, and now has its backlog. Only earlier
+    /// versions wrote this.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Transferred { from: CopyId, to: CopyId },
+    /// The image durably holds these writes, until a later batch lists their blocks.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Samples(Vec<Sample>),
 }
 
 impl Entry {
@@ -87,6 +92,7 @@ pub(crate) struct IntentLog {
     /// Where the current log's tail starts.
     snapshot_bytes: u64,
     successor: Option<Arc<Successor>>,
+    pub(super) sampler: Sampler,
 }
 
 /// A shorter log that is being written. It is shared, so that it can be written without the lock that
@@ -148,6 +154,7 @@ impl IntentLog {
             current: None,
             snapshot_bytes: 0,
             successor: None,
+            sampler: Sampler::default(),
         }
     }
 
@@ -233,6 +240,7 @@ impl IntentLog {
         draft
             .head
             .extend(synced.then_some(Entry::Synced { sequence }));
+        draft.head.extend(self.sampler.entry());
         for peer_tracker in peer_trackers {
             let resume_state = peer_tracker.backlog().resume_state();
             draft.head.push(Entry::PeerTracker {

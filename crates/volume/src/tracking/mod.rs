@@ -35,14 +35,16 @@ mod peer_tracker;
 mod recovery;
 mod replayed_bitmap;
 mod rewrites;
+mod samples;
 mod staging_log;
 mod tracker;
 
 pub use backlog::{Backlog, Front, ResumeState};
 pub use backpressure::Backpressure;
 pub use cut::take_cut;
-pub use peer_tracker::{CopyBatch, PeerTracker, StreamGuard};
+pub use peer_tracker::{CopyBatch, PeerTracker};
 pub(crate) use recovery::discard_logs;
+pub(crate) use samples::lacks_durable_write;
 pub use staging_log::Staged;
 pub(crate) use staging_log::{PIECE_BYTES_MAX, Patience};
 pub use tracker::{Tracker, TrackerTask};

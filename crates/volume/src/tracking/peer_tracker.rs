@@ -41,9 +41,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(1);
 #[derive(Debug)]
 pub struct PeerTracker {
     /// This is also in the backlog, whose lock may be held during I/O.
-    peer: Mutex<CopyId>,
-    /// Each stream that uses the backlog holds a clone, as a [`StreamGuard`].
-    streams: Arc<()>,
+    peer: CopyId,
     image: Arc<Image>,
     backlog: Mutex<Backlog>,
     /// This too is shared with the backlog.
@@ -55,12 +53,6 @@ pub struct PeerTracker {
     /// What [`PeerTracker::map`] last returned.
     last_map: Mutex<Vec<u8>>,
     changed: Notify,
-}
-
-/// See [`PeerTracker::begin_stream`].
-#[derive(Debug)]
-pub struct StreamGuard {
-    _streams: Arc<()>,
 }
 
 /// Blocks that have been taken from a backlog, and must be read with [`PeerTracker::read`].
@@ -105,8 +97,7 @@ impl CopyBatch {
 impl PeerTracker {
     pub(crate) fn new(backlog: Backlog, image: &Arc<Image>) -> Arc<Self> {
         Arc::new(Self {
-            peer: backlog.resume_state().peer.into(),
-            streams: Arc::default(),
+            peer: backlog.resume_state().peer,
             image: Arc::clone(image),
             cut_inbox: backlog.cut_inbox(),
             backlog: backlog.into(),
@@ -119,23 +110,7 @@ impl PeerTracker {
 
     /// Returns the copy whose backlog this is.
     pub fn peer(&self) -> CopyId {
-        *self.peer.lock()
-    }
-
-    /// Keeps the backlog from being transferred to another copy, until the guard is dropped.
-    pub fn begin_stream(&self) -> StreamGuard {
-        StreamGuard {
-            _streams: Arc::clone(&self.streams),
-        }
-    }
-
-    pub(crate) fn has_stream(&self) -> bool {
-        Arc::strong_count(&self.streams) > 1
-    }
-
-    pub(crate) fn transfer_to(&self, peer: CopyId) {
-        self.backlog().transfer_to(peer);
-        *self.peer.lock() = peer;
+        self.peer
     }
 
     /// Locks the backlog. A stream holds this lock while it looks for holes in the image, so taking

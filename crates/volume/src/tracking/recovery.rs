@@ -227,7 +227,7 @@ impl Replay {
 
     fn step(&mut self, entry: Entry) {
         match entry {
-            Entry::Begin { .. } => {}
+            Entry::Begin { .. } | Entry::Samples(_) => {}
 
             Entry::Batch { sequence, runs } => {
                 self.peer_trackers

@@ -27,6 +27,8 @@ struct ClosedImage {
 /// How an image differs from what its copy left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Edit {
+    /// It does not.
+    Unchanged,
     /// It has been written since.
     Written,
     /// It has the time of an earlier write, so an older image has been put back.
@@ -71,13 +73,14 @@ pub(super) fn find_edit(
         return Ok(None);
     };
     let is_alone = then.identity == now.identity && then.position == now.position;
-    let is_edited = is_alone && !is_same_time(now.modified, then.modified);
-    Ok(
-        is_edited.then_some(match is_earlier(now.modified, then.modified) {
-            true => Edit::Older,
-            false => Edit::Written,
-        }),
-    )
+    let edit = if is_same_time(now.modified, then.modified) {
+        Edit::Unchanged
+    } else if is_earlier(now.modified, then.modified) {
+        Edit::Older
+    } else {
+        Edit::Written
+    };
+    Ok(is_alone.then_some(edit))
 }
 
 /// Durably removes the description, which must happen before the image is written.

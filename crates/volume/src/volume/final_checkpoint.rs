@@ -1,12 +1,9 @@
-//! Lets a new replica resume from the image of a retired copy, without comparing it by hash.
+//! Lets a return tell whether an imported file has been touched since its disk left it.
 //!
-//! An owner can keep a backlog for a copy that has been retired, which is then a *change record*. The
-//! record lists every block in which the disk may differ from that copy's image at one checkpoint. The
-//! retired copy stores the same checkpoint as its *final checkpoint*. A new replica that takes over the
-//! image starts from that checkpoint, and the owner's stream resumes as it would after a disconnection.
-//!
-//! A final checkpoint says only what the image contains. It stays true whoever owns the disk, and
-//! whatever happens to the owner's record. These rules keep it true:
+//! A copy that an evacuation has retired stores its *final checkpoint*, which describes its image. A return
+//! writes to an imported file only if that description still fits. It is no proof of the image's contents,
+//! which the drive may have changed, and a power cut can undo a file's times while it keeps the write. So
+//! a replica that takes over a retired copy's image is always compared by hash. The final checkpoint has these rules:
 //!
 //! - It is stored only after the image is durable, and after the logs that recovery would apply to the
 //!   image are gone. A snapshot of the device that has the checkpoint therefore has the data too.
@@ -33,8 +30,7 @@ pub struct FinalCheckpoint {
     /// It has no position, because a replica that starts from it holds no point of the disk that it
     /// could offer to anyone.
     checkpoint: Checkpoint,
-    /// The blocks that a sync standby was sent before its owner had logged them. The change record may
-    /// lack those, so they must be sent again in any case.
+    /// The blocks that a sync standby was sent before its owner had logged them.
     early_blocks: Runs,
 }
 
@@ -81,7 +77,7 @@ impl Volume {
         let state = self.state.get();
         // A standby's checkpoint may cover a catch-up that is staged beside the image.
         if !state.staging.is_empty() {
-            tracing::info!("a catch-up is unfinished, so a return will compare hashes");
+            tracing::info!("a catch-up is unfinished, so there is no final checkpoint");
             return Ok(());
         }
         let own = state.checkpoint.filter(|_| state.point.is_some());
@@ -116,8 +112,8 @@ impl Volume {
         .map(drop)
     }
 
-    /// Returns the checkpoint from which a replica that takes over this copy's image may resume, if the
-    /// image is provably as it was when that checkpoint was stored. The copy may be closed. It blocks.
+    /// Returns the final checkpoint, unless the image is known to have been touched since that was stored.
+    /// The copy may be closed. It blocks.
     pub fn final_checkpoint(&self) -> Option<FinalCheckpoint> {
         let (_, stored) =
             Slot::<Contents>::open(&*self.directory, Path::new(FINAL_CHECKPOINT_FILE))
@@ -127,19 +123,9 @@ impl Volume {
             && Some(stored.image) == self.image_version()
             && !self.is_image_rolled_back;
         if !is_intact {
-            tracing::info!("the retired image may have changed, so it will be compared by hash");
+            tracing::info!("the retired image may have changed, so it will only be read");
         }
         is_intact.then_some(stored.held)
-    }
-
-    /// Lets this new replica's first stream resume from what the image that it has taken over `held`.
-    pub fn resume_from(&self, held: &FinalCheckpoint, is_standby: bool) -> io::Result<()> {
-        // Only a recovery point ends a list of early writes, and a move's destination gets none.
-        if !is_standby && !held.early_blocks.is_empty() {
-            return Ok(());
-        }
-        self.replica.inherit_early_blocks(&held.early_blocks)?;
-        (self.state).update(|state| state.checkpoint = Some(held.checkpoint))
     }
 
     fn image_version(&self) -> Option<ImageVersion> {

@@ -12,19 +12,23 @@ use tidewater_ownership::{Epoch, Validity};
 
 use super::closed_image::{self, Edit};
 use super::succession::may_be_out_of_step;
+use crate::doubt::DoubtFile;
 use crate::error::VolumeError;
 use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::state::{Cache, IDENTITY_FILE, Identity, Staging, State, StateFile};
 use crate::storage::{Directory, File};
-use crate::sync_counter::SyncCounter;
-use crate::tracking::discard_logs;
+use crate::sync_counter::{ROLLED_BACK, SyncCounter};
+use crate::tracking::{discard_logs, lacks_durable_write};
 
 /// Whether an image fits the copy's other files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fit {
     /// Nothing speaks against it.
     Matches,
+    /// It may hold unflushed writes of which they know nothing. The logs may be replayed, because that
+    /// undoes no flushed write, but the backlogs may be incomplete.
+    Unproven,
     /// It may hold writes of which they know nothing.
     Parted,
     /// It may lack writes that they say it has.
@@ -37,8 +41,9 @@ pub(super) fn open(
     shared_directory: &Arc<dyn Directory>,
     identity: &Identity,
     state: &Arc<StateFile>,
-    files: FileEvidence,
+    doubt: &DoubtFile,
 ) -> io::Result<(Arc<Image>, Fit)> {
+    let files = doubt.evidence();
     let directory = &**shared_directory;
     let is_imported = identity.image.is_absolute();
     let stored = state.get();
@@ -60,22 +65,36 @@ pub(super) fn open(
         None
     };
     let edit = closed_image::find_edit(directory, identity, &stored)?;
+    let is_as_closed = edit == Some(Edit::Unchanged);
+    let edit = edit.filter(|_| !is_as_closed);
+    let is_counter_ahead = (sync_counter.as_ref()).is_some_and(SyncCounter::is_image_ahead);
     // A replica is simply compared with its owner. An operator may edit the imported file of an owner.
     let may_edit = is_imported && stored.epochs.validity == Validity::Live;
     let is_overwritten = stored.epochs.won > Epoch::UNINITIALIZED
         && edit.is_some_and(|edit| edit == Edit::Older || !may_edit);
-    let is_rolled_back = is_overwritten || (needs_counter && sync_counter.is_none());
+    // Logs that were put back themselves say nothing about the image.
+    let are_logs_current =
+        !is_counter_ahead && (files != FileEvidence::Replaced || doubt.was_only_image_replaced());
+    let is_live_owner =
+        stored.epochs.won > Epoch::UNINITIALIZED && stored.epochs.validity == Validity::Live;
+    let lacks_write = is_live_owner && are_logs_current && {
+        let image = Image::new(Arc::clone(&file), stored.size_bytes, None);
+        lacks_durable_write(directory, &state.get(), &image)?
+    };
+    let is_rolled_back = is_overwritten || lacks_write || (needs_counter && sync_counter.is_none());
     if is_rolled_back {
         tracing::error!(image = %identity.image.display(), "the image was rolled back or overwritten");
-        state.update(quarantine)?;
+        state.update(|state| {
+            quarantine(state);
+            if lacks_write {
+                state.sync_counter = ROLLED_BACK;
+            }
+        })?;
     } else if !file.length().is_ok_and(|bytes| bytes >= stored.size_bytes) {
         return Err(missing().into());
     }
 
-    let is_ahead = edit.is_some()
-        || sync_counter
-            .as_ref()
-            .is_some_and(SyncCounter::is_image_ahead);
+    let is_ahead = edit.is_some() || is_counter_ahead;
     let cache = cache_of(directory, identity);
     let kept = match stored.cache {
         _ if is_ahead => false,
@@ -94,19 +113,24 @@ pub(super) fn open(
         file.evict(0..stored.size_bytes);
     }
 
-    // Without a counter, a power cut cannot be told from a rollback of the other files.
-    let may_be_ahead = matches!((stored.cache, cache), (Cache::Held(then), Cache::Held(now)) if then != now)
+    // A power cut cannot be told from a rollback of the other files to just before the image's last
+    // writes, because the counter rises only once those are synced.
+    let may_be_ahead = sync_counter.is_some() && files != FileEvidence::Untouched && !is_as_closed;
+    // Without a counter those writes may have been flushed too, so nothing is replayed over them.
+    let may_have_flushes = matches!((stored.cache, cache), (Cache::Held(then), Cache::Held(now)) if then != now)
         && stored.intents.is_some()
         && sync_counter.as_ref().is_some_and(SyncCounter::was_refused);
     let fit = if is_rolled_back {
         Fit::RolledBack
-    } else if is_ahead || may_be_ahead || may_be_out_of_step(identity, files) {
+    } else if is_ahead || may_have_flushes || may_be_out_of_step(identity, files) {
         tracing::warn!(
             image = %identity.image.display(),
             "the image may be newer than the copy's other files, so it will be compared by hash"
         );
         part(directory, state)?;
         Fit::Parted
+    } else if may_be_ahead && is_live_owner {
+        Fit::Unproven
     } else {
         Fit::Matches
     };

@@ -179,7 +179,7 @@ impl Volume {
         directory.sync()?;
         let doubt = DoubtFile::open(&directory, &identity)?;
         let state = Arc::new(StateFile::open(&directory)?);
-        let (image, fit) = image_file::open(&directory, &identity, &state, doubt.evidence())?;
+        let (image, fit) = image_file::open(&directory, &identity, &state, &doubt)?;
         let replica = Replica::recover(&directory, &state, &image)?;
         if doubt.evidence() == FileEvidence::Replaced || fit != Fit::Matches {
             replica.discard_change_records()?;
@@ -196,9 +196,9 @@ impl Volume {
             Tracker::recover(&directory, &state, &image, &backpressure, doubt.evidence())?;
         let notes = NotesFile::open(&directory)?;
         if let Some(tracker) = &tracker
-            && doubt.evidence() == FileEvidence::Replaced
+            && (doubt.evidence() == FileEvidence::Replaced || fit == Fit::Unproven)
         {
-            // Files that were copied while in use may not fit together, so no backlog is trusted.
+            // Files that were copied while in use may not fit together either, so no backlog is trusted.
             tracker.retain_peer_trackers(&[])?;
         }
         Ok(Some(Self {

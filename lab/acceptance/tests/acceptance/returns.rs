@@ -1,7 +1,6 @@
 //! Evacuations that are returned, and what their hosts may go through in between.
 //!
-//! A return that can trust its change record sends a few blocks. Any other compares hashes, which
-//! are a 256th of the data. The agents' logs say which it was.
+//! A return compares hashes, which are a 256th of the data, and sends the blocks that differ.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -74,19 +73,10 @@ fn return_and_wait(cluster: &Cluster, id: &str) -> Result<Evacuation> {
         .json(&["evacuation", "return", id, "--wait"])?)
 }
 
-/// Counts the streams that have resumed from a change record.
-fn resumptions(cluster: &Cluster) -> Result<usize> {
-    let logs = cluster.with_role(Role::Agent).map(|agent| agent.log());
-    let count = |log: String| log.matches("resuming from the changes").count();
-    logs.map(|log| log.map(count)).sum()
-}
-
-/// Checks that ash owns the disk and has every byte right, and how many change records were used.
-fn ensure_returned(cluster: &Cluster, guest: &Guest, records_used: usize) -> Result<()> {
+/// Checks that ash owns the disk and has every byte right.
+fn ensure_returned(cluster: &Cluster, guest: &Guest) -> Result<()> {
     cluster.ensure_owner("db", "ash", guest)?;
-    guest.verify_whole_disk(&cluster.node("ash").copy_uri("db"))?;
-    assert_eq!(resumptions(cluster)?, records_used, "change records used");
-    Ok(())
+    guest.verify_whole_disk(&cluster.node("ash").copy_uri("db"))
 }
 
 /// Kills ash, and waits until it is shown as down.
@@ -137,11 +127,11 @@ fn a_vm_returns_under_its_guests_with_only_its_changes(cluster: &Cluster) -> Res
     assert_eq!(returned.moves.len(), 2);
     let idle = returned.moves.iter().find(|job| job.disk == "log");
     let hashes_bytes = layout().filled_bytes() / 256;
-    assert!(idle.context("log has no move")?.bytes_sent < hashes_bytes / 4);
+    assert!(idle.context("log has no move")?.bytes_sent < hashes_bytes * 2);
     for (disk, guest) in &guests {
         cluster.ensure_owner(disk, "ash", guest)?;
     }
-    ensure_returned(cluster, &guests[0].1, 2)?;
+    ensure_returned(cluster, &guests[0].1)?;
     wait_until("tracking to end", TIMEOUT, || Ok(!is_tracked(cluster)?))
 }
 
@@ -167,7 +157,7 @@ fn a_return_is_refused_until_its_evacuation_ends_and_happens_only_once() -> Resu
                 (Some(0), Some(&*returned.id))
             );
         }
-        ensure_returned(cluster, &guest, 1)?;
+        ensure_returned(cluster, &guest)?;
         cluster.refusal(&format!("evacuation return {}", returned.id))?;
 
         cluster.move_to("db", "cedar")?;
@@ -203,7 +193,7 @@ fn a_return_waits_for_its_host_and_gives_way_to_another_evacuation_of_it() -> Re
         );
         cluster.node("ash").start()?;
         return_and_wait(cluster, &id)?;
-        ensure_returned(cluster, &guest, 2)
+        ensure_returned(cluster, &guest)
     })
 }
 
@@ -228,8 +218,28 @@ fn both_hosts_may_lose_power_and_the_return_still_sends_only_changes() -> Result
         return_and_wait(cluster, &id)?;
         cluster.ensure_owner("db", "ash", &guest)?;
         ensure!(fs::read(stale)? == fs::read(cluster.image("db", "ash")?)?);
-        assert_eq!(resumptions(cluster)?, 1);
         Ok(())
+    })
+}
+
+/// The write is durable and the file's times are not, so the image looks as it did when it was retired.
+#[test]
+fn a_return_repairs_an_image_whose_change_a_power_cut_has_hidden() -> Result<()> {
+    with_devices(|cluster| {
+        let guest = cluster.disk_with("db", "ash", layout())?;
+        let path = cluster.image("db", "ash")?;
+        let id = cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id;
+        cluster.node("ash").stop()?;
+        let data = fs::read(&path)?.iter().position(|byte| *byte != 0);
+        let file = File::options().write(true).open(&path)?;
+        file.write_all_at(b"damaged", data.context("the image is empty")? as u64)?;
+        file.sync_data()?;
+        drop(file);
+        cluster.node("ash").cut_power(PowerLoss::Total)?;
+        cluster.node("ash").start()?;
+
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest)
     })
 }
 
@@ -247,7 +257,7 @@ fn a_host_that_loses_power_before_its_image_is_final_is_compared_by_hash() -> Re
         cluster.operate(&format!("evacuation show {id} --wait"))?;
         ash.start()?;
         return_and_wait(cluster, &id)?;
-        ensure_returned(cluster, &guest, 0)
+        ensure_returned(cluster, &guest)
     })
 }
 
@@ -261,13 +271,13 @@ fn a_host_that_is_reverted_to_before_the_handoff_or_emptied_gets_every_byte() ->
         ash.roll_back_device(&as_owner)?;
         ash.start()?;
         return_and_wait(cluster, &id)?;
-        ensure_returned(cluster, &guest, 0)?;
+        ensure_returned(cluster, &guest)?;
 
         let id = evacuate(cluster, &guest)?;
         ash.erase_device()?;
         ash.start()?;
         return_and_wait(cluster, &id)?;
-        ensure_returned(cluster, &guest, 0)
+        ensure_returned(cluster, &guest)
     })
 }
 
@@ -285,7 +295,7 @@ fn a_host_that_is_reverted_to_an_earlier_absence_is_not_given_the_later_record()
         ash.roll_back_device(&first_absence)?;
         ash.start()?;
         return_and_wait(cluster, &id)?;
-        ensure_returned(cluster, &guest, 1)
+        ensure_returned(cluster, &guest)
     })
 }
 
@@ -301,7 +311,7 @@ fn a_new_owner_whose_directory_was_copied_while_in_use_forgets_its_record() -> R
         away.roll_back(&copied)?;
         away.start()?;
         return_and_wait(cluster, &id)?;
-        ensure_returned(cluster, &guest, 0)
+        ensure_returned(cluster, &guest)
     })
 }
 
@@ -326,7 +336,7 @@ fn a_disk_that_has_grown_moved_on_and_been_recovered_from_returns_by_a_plain_mov
         cluster.move_to("db", "ash")?;
         let grown = Connection::open(&cluster.node("ash").copy_uri("db"))?;
         assert_eq!(grown.read(100 * MIB, 512)?[..], [9; 512]);
-        ensure_returned(cluster, &guest, 1)
+        ensure_returned(cluster, &guest)
     })
 }
 
@@ -339,7 +349,7 @@ fn an_expired_stale_copy_costs_the_guest_nothing_more() -> Result<()> {
         wait_until("tracking to end", TIMEOUT, || Ok(!is_tracked(cluster)?))?;
         change(cluster, &guest)?;
         return_and_wait(cluster, &id)?;
-        ensure_returned(cluster, &guest, 0)
+        ensure_returned(cluster, &guest)
     })
 }
 
@@ -351,7 +361,7 @@ fn an_imported_disk_returns_into_its_file_unless_that_was_changed() -> Result<()
         cluster.node("ash").restart()?;
         change(cluster, &guest)?;
         return_and_wait(cluster, &id)?;
-        ensure_returned(cluster, &guest, 1)?;
+        ensure_returned(cluster, &guest)?;
         assert_eq!(cluster.image("db", "ash")?, path);
 
         let id = evacuate(cluster, &guest)?;
@@ -362,7 +372,7 @@ fn an_imported_disk_returns_into_its_file_unless_that_was_changed() -> Result<()
         let edited = fs::read(&path)?;
         change(cluster, &guest)?;
         return_and_wait(cluster, &id)?;
-        ensure_returned(cluster, &guest, 1)?;
+        ensure_returned(cluster, &guest)?;
         assert_ne!(cluster.image("db", "ash")?, path);
         ensure!(fs::read(&path)? == edited, "the changed file was written");
         Ok(())
@@ -380,7 +390,7 @@ fn an_imported_image_whose_volume_was_reverted_is_compared_by_hash() -> Result<(
         let id = evacuate(cluster, &guest)?;
         cluster.reboot_machine("ash")?;
         return_and_wait(cluster, &id)?;
-        ensure_returned(cluster, &guest, 1)?;
+        ensure_returned(cluster, &guest)?;
 
         let snapshot = ash.snapshot_import_volume()?;
         let id = evacuate(cluster, &guest)?;
@@ -388,7 +398,7 @@ fn an_imported_image_whose_volume_was_reverted_is_compared_by_hash() -> Result<(
         ash.roll_back_import_volume(&snapshot)?;
         ash.start()?;
         return_and_wait(cluster, &id)?;
-        ensure_returned(cluster, &guest, 1)
+        ensure_returned(cluster, &guest)
     })
 }
 
@@ -408,7 +418,7 @@ fn a_standby_returns_with_only_its_changes() -> Result<()> {
             assert!(return_and_wait(cluster, &id)?.moves.is_empty());
             assert_eq!(standby_host(cluster)?, "ash");
             cluster.operate("standby promote db")?;
-            ensure_returned(cluster, &guest, 1)
+            ensure_returned(cluster, &guest)
         })?;
     }
     Ok(())
@@ -425,9 +435,6 @@ fn a_protected_disk_and_its_standby_end_where_they_began() -> Result<()> {
                 true => evacuate(cluster, &guest)?,
                 false => cluster.cli().evacuate(&["--host", "ash", "--wait"])?.id,
             };
-            // The standby on ash is replaced so soon that it may still be catching up with the guest.
-            let log = cluster.node("ash").log()?;
-            let has_record = !(is_guest_busy && log.contains("a catch-up is unfinished"));
             cluster.node("ash").restart()?;
             change(cluster, &guest)?;
 
@@ -435,7 +442,7 @@ fn a_protected_disk_and_its_standby_end_where_they_began() -> Result<()> {
             assert_eq!(standby_host(cluster)?, "cedar");
             (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
             cluster.operate("disk verify db")?;
-            ensure_returned(cluster, &guest, usize::from(has_record))
+            ensure_returned(cluster, &guest)
         })?;
     }
     Ok(())
@@ -458,7 +465,7 @@ fn a_standby_that_takes_over_from_a_dead_owner_has_no_record() -> Result<()> {
         cluster
             .cli()
             .json::<Evacuation>(&["evacuation", "return", &id, "--wait"])?;
-        ensure_returned(cluster, &guest, 0)
+        ensure_returned(cluster, &guest)
     })
 }
 
@@ -483,7 +490,7 @@ fn a_return_goes_ahead_of_a_preparation_of_the_host_that_it_leaves() -> Result<(
             if is_standby {
                 cluster.operate("standby promote db")?;
             }
-            ensure_returned(cluster, &guest, 1)
+            ensure_returned(cluster, &guest)
         })?;
     }
     Ok(())
@@ -542,6 +549,6 @@ fn a_return_that_waits_for_its_host_holds_up_no_evacuation_of_the_disks_owner() 
 
         cluster.node("ash").start()?;
         return_and_wait(cluster, &id)?;
-        ensure_returned(cluster, &guest, 1)
+        ensure_returned(cluster, &guest)
     })
 }

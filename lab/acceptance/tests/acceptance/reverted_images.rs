@@ -122,6 +122,14 @@ fn a_reverted_image_with_no_replica_does_not_serve_even_after_another_restart() 
     with_imported_disk(FileSystem::Ext4, |cluster| {
         revert_while_stopped(cluster)?;
         ensure_quarantined(cluster)?;
+        // A roll call keeps the copy, and gives the record an owner that never existed.
+        alert(cluster, "copy_kept")?;
+        wait_for("the owner's problem", TIMEOUT, || {
+            let shown = cluster.operate("disk show db")?.to_string();
+            ensure!(shown.contains("came back older"), "{shown}");
+            Ok(())
+        })?;
+        ensure_quarantined(cluster)?;
         cluster.node("ash").restart()?;
         ensure_quarantined(cluster)?;
         cluster.operate("disk recover db --as older --from ash")?;

@@ -1,4 +1,4 @@
-//! New replicas that take over a retired copy's image, and resume from the owner's change record.
+//! New replicas that take over a retired copy's image.
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use crate::registry::location;
 use crate::tolerate;
 
 impl World {
-    /// Makes every later move part of an evacuation, so that it leaves a change record.
+    /// Makes every later move part of an evacuation, so that its source stores a final checkpoint.
     pub fn record_changes(&mut self) {
         self.registry.is_evacuating = true;
     }
@@ -96,10 +96,6 @@ impl World {
         let when_retired = host.when_retired.take();
         *host = Host::install(host.disk.clone(), successor, self.owner.size_bytes, false);
         host.when_retired = when_retired;
-        if let Some(checkpoint) = checkpoint {
-            let resumed = host.volume.resume_from(&checkpoint, peer == Peer::Standby);
-            resumed.expect("the disk is sound");
-        }
     }
 
     /// Returns whether `peer` is part of a move or a handoff, and so cannot be replaced now.

@@ -31,8 +31,8 @@ use std::time::{Duration, Instant};
 
 use tidewater_ownership::{CopyId, Cut, Sequence};
 use tidewater_volume::{
-    Backlog, Checkpoint, CopyBatch, PeerTracker, ResumeState, Runs, StandbyProgress, StreamGuard,
-    Tracker, Volume,
+    Backlog, Checkpoint, CopyBatch, PeerTracker, ResumeState, Runs, StandbyProgress, Tracker,
+    Volume,
 };
 
 use self::checkpoints::{Checkpoints, highest_used_number};
@@ -114,7 +114,6 @@ pub struct Outbound {
     volume: Arc<Volume>,
     tracker: Arc<Tracker>,
     peer_tracker: Arc<PeerTracker>,
-    _stream_guard: StreamGuard,
     reader: Arc<Reader>,
     /// The frames that have been planned, and that the caller has not yet taken.
     items: VecDeque<Item>,
@@ -193,11 +192,11 @@ impl Outbound {
             .as_ref()
             .map(|peer_tracker| peer_tracker.backlog().resume_state());
         let mut shared = None;
-        let (tracker, stream_guard, peer_tracker) = volume.track(|tracker| {
-            let resumable = match &hello.checkpoint {
-                Some(theirs) => tracker.resumable_peer_tracker(peer, theirs)?,
-                None => None,
-            };
+        let (tracker, peer_tracker) = volume.track(|tracker| {
+            let resumable = tracker.peer_tracker(peer).filter(|own| {
+                let ours = own.backlog().resume_state();
+                hello.checkpoint.is_some_and(|theirs| ours.covers(&theirs))
+            });
             shared = hello.checkpoint.filter(|_| resumable.is_some());
             let peer_tracker = match resumable {
                 Some(peer_tracker) => peer_tracker,
@@ -214,11 +213,7 @@ impl Outbound {
                     )?
                 }
             };
-            Ok((
-                Arc::clone(tracker),
-                peer_tracker.begin_stream(),
-                peer_tracker,
-            ))
+            Ok((Arc::clone(tracker), peer_tracker))
         })?;
 
         // The first recovery point must have every write that an earlier stream has sent early.
@@ -265,7 +260,6 @@ impl Outbound {
                 repair_id: OnceLock::new(),
             }),
             peer_tracker,
-            _stream_guard: stream_guard,
             items: VecDeque::new(),
             in_flight: InFlight::new(now),
             convergence: Convergence::default(),

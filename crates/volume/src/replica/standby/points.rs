@@ -110,15 +110,6 @@ impl Replica {
         early::write(&*self.directory, &blocks)
     }
 
-    /// Starts a new replica's list with `blocks`, which were in the list of its image's last user.
-    pub(crate) fn inherit_early_blocks(&self, blocks: &Runs) -> io::Result<()> {
-        if blocks.is_empty() {
-            return Ok(());
-        }
-        self.has_early_file.store(true, SeqCst);
-        early::write(&*self.directory, blocks)
-    }
-
     fn early_blocks_with(&self, journal: Option<&Journal>) -> io::Result<Runs> {
         let mut blocks = BlockSet::default();
         if self.has_early_file.load(SeqCst) {

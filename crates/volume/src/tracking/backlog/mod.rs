@@ -211,10 +211,6 @@ impl Backlog {
         self.resume_state
     }
 
-    pub(crate) fn transfer_to(&mut self, peer: CopyId) {
-        self.resume_state = self.resume_state.transferred_to(peer);
-    }
-
     /// Returns the blocks that the first pass has yet to reach. They extend to the end of the disk.
     pub fn unscanned(&self) -> BlockRange {
         BlockRange::new(self.scan_cursor, self.blocks)

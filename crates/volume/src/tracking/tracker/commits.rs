@@ -87,6 +87,7 @@ impl Tracker {
     pub(super) async fn commit(&self, logs: &mut Logs, batch: &Batch) -> io::Result<bool> {
         self.check_running()?;
         self.image.check()?;
+        logs.intents.sampler.note_batch(batch);
         let log = logs.commits.log.as_mut().expect("an open log has a file");
         // A durable write that fails is a failed sync, which may have cost the image earlier commits.
         // They are put back when the copy is opened anew.

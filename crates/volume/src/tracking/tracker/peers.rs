@@ -8,7 +8,6 @@ use tidewater_ownership::CopyId;
 
 use super::Tracker;
 use crate::crash;
-use crate::state::Checkpoint;
 use crate::storage::block_on;
 use crate::tracking::backlog::{AppliedBatch, Backlog, ResumeState};
 use crate::tracking::intent_log::Entry;
@@ -43,36 +42,6 @@ impl Tracker {
         peer_trackers.retain(|old| old.peer() != resume_state.peer);
         peer_trackers.push(Arc::clone(&peer_tracker));
         Ok(peer_tracker)
-    }
-
-    /// Returns a backlog from which a stream to `peer` can resume, if the peer is at `checkpoint`.
-    ///
-    /// That is the peer's own, or else the change record of the retired copy whose image the peer has
-    /// taken over. Such a record durably becomes the peer's backlog. Call this inside
-    /// [`crate::Volume::track`].
-    pub fn resumable_peer_tracker(
-        &self,
-        peer: CopyId,
-        checkpoint: &Checkpoint,
-    ) -> io::Result<Option<Arc<PeerTracker>>> {
-        let fits = |found: &Arc<PeerTracker>| found.backlog().resume_state().covers(checkpoint);
-        if let Some(own) = self.peer_tracker(peer) {
-            return Ok(Some(own).filter(fits));
-        }
-        let mut unused = (self.peer_trackers().into_iter()).filter(|other| !other.has_stream());
-        // The previous file format has no entry for a transfer.
-        let can_transfer = !cfg!(feature = "previous-version");
-        let Some(record) = unused.find(fits).filter(|_| can_transfer) else {
-            return Ok(None);
-        };
-        let mut logs = block_on(self.lock_logs_between_batches())?;
-        // A successor would name the record's old peer in some parts, and the new one in others.
-        logs.intents.abandon_successor();
-        let from = record.peer();
-        self.record(&mut logs, [Entry::Transferred { from, to: peer }])?;
-        record.transfer_to(peer);
-        tracing::info!(retired = %from, "resuming from the changes since that copy was retired");
-        Ok(Some(record))
     }
 
     /// Durably adds `blocks` to every backlog, although nobody has written them. No stream may be running.

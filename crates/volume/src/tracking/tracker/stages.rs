@@ -145,6 +145,7 @@ impl Tracker {
     /// Makes `batch` durable in the commit log if that is worthwhile, and otherwise records its intent.
     async fn log(self: &Arc<Self>, mut logs: LogsGuard, batch: Arc<Batch>) -> io::Result<()> {
         crash::point("batch-before-intent");
+        logs.intents.sampler.note_batch(&batch);
         let wants_commit = self.wants_commit(&mut logs, &batch);
         if wants_commit && logs.commits.is_open() && self.commit(&mut logs, &batch).await? {
             return Ok(());
@@ -278,7 +279,8 @@ impl Tracker {
             .filter(|_| synced > logs.synced)
             .map(|sequence| Entry::Synced { sequence });
         let committed = logs.commits.intents.drain(..);
-        let entries: Vec<_> = committed.chain(newly_synced).chain(entries).collect();
+        let samples = synced.and_then(|synced| logs.intents.sampler.note_synced(synced));
+        let entries = Vec::from_iter(committed.chain(newly_synced).chain(samples).chain(entries));
         logs.intents.record(&entries)?;
         logs.synced = synced;
         Ok(())

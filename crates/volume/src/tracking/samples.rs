@@ -1,0 +1,130 @@
+//! Checksums of a few of the image's latest writes, which show whether an older image was put in its place.
+//!
+//! Nothing reaches a tracked image before a log lists its blocks. So once a write is durable there, the
+//! image must hold it until a later batch lists one of its blocks. That depends on no clock and on no
+//! attribute of the file, and stays true through any crash.
+
+use std::io;
+
+use crc_fast::crc32_iscsi as crc;
+use serde::{Deserialize, Serialize};
+use tidewater_ownership::Sequence;
+
+use super::commit_log;
+use super::intent_log::{Entry, file_name};
+use super::staging_log::Batch;
+use crate::image::Image;
+use crate::state::State;
+use crate::storage::{Directory, Reader};
+use crate::units::{BLOCK_BYTES, BlockRange, ByteRange, in_memory};
+use crate::write_op::WriteOp;
+
+/// How many durable writes are sampled. One is too few, because the guest may be rewriting it, or may
+/// have written what was there before. The value is a judgement.
+const SAMPLES_MAX: usize = 4;
+
+/// The start of one write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    bytes: ByteRange,
+    checksum: u32,
+}
+
+impl Sample {
+    fn of(write: &WriteOp) -> Option<Self> {
+        let data = write.data().filter(|data| !data.is_empty())?;
+        let data = &data[..data.len().min(in_memory(BLOCK_BYTES))];
+        let offset = write.bytes().start;
+        Some(Self {
+            bytes: offset..offset + data.len() as u64,
+            checksum: crc(data),
+        })
+    }
+
+    fn touches(&self, blocks: BlockRange) -> bool {
+        let own = BlockRange::covering(self.bytes.clone());
+        own.start < blocks.end && blocks.start < own.end
+    }
+}
+
+/// Chooses the samples while batches are logged. Both lists have the oldest first.
+#[derive(Debug, Default)]
+pub(super) struct Sampler {
+    durable: Vec<Sample>,
+    unsynced: Vec<(Sequence, Sample)>,
+}
+
+impl Sampler {
+    /// Call before `batch` is put into either log.
+    pub(super) fn note_batch(&mut self, batch: &Batch) {
+        for blocks in batch.writes.iter().map(WriteOp::blocks) {
+            self.durable.retain(|sample| !sample.touches(blocks));
+            self.unsynced.retain(|(_, sample)| !sample.touches(blocks));
+        }
+        if let Some(sample) = batch.writes.last().and_then(Sample::of) {
+            // The oldest stay, or a busy guest would replace them all during each sync.
+            self.unsynced.truncate(SAMPLES_MAX - 1);
+            self.unsynced.push((batch.sequence, sample));
+        }
+    }
+
+    /// Takes the image for durable up to batch `synced`. Returns the entry to log, if that adds a sample.
+    pub(super) fn note_synced(&mut self, synced: Sequence) -> Option<Entry> {
+        let count = self.unsynced.partition_point(|(batch, _)| *batch <= synced);
+        let newly_durable = self.unsynced.drain(..count).map(|(_, sample)| sample);
+        self.durable.extend(newly_durable);
+        (self.durable).drain(..self.durable.len().saturating_sub(SAMPLES_MAX));
+        (count > 0).then(|| self.entry()).flatten()
+    }
+
+    /// Returns the entry that lists the durable samples. The previous file format has none.
+    pub(super) fn entry(&self) -> Option<Entry> {
+        (!self.durable.is_empty() && !cfg!(feature = "previous-version"))
+            .then(|| Entry::Samples(self.durable.clone()))
+    }
+}
+
+/// Whether `image` lacks a write that the logs know it to have held durably. Call this before recovery.
+/// What cannot be read proves nothing, and is left for recovery to deal with.
+pub(crate) fn lacks_durable_write(
+    directory: &dyn Directory,
+    state: &State,
+    image: &Image,
+) -> io::Result<bool> {
+    let mut samples = read(directory, state).unwrap_or_default();
+    samples.retain(|sample| {
+        let ByteRange { start, end } = sample.bytes;
+        let is_possible = start < end && end <= image.size_bytes() && end - start <= BLOCK_BYTES;
+        is_possible && (image.read(start..end)).is_ok_and(|data| crc(&data) != sample.checksum)
+    });
+    if let Some(salt) = state.commits.filter(|_| !samples.is_empty()) {
+        // Reading this log syncs it, and a failed sync must not be passed over.
+        let batches = commit_log::read(directory, salt)?;
+        for write in batches.iter().flat_map(|(_, writes)| writes) {
+            samples.retain(|sample| !sample.touches(write.blocks()));
+        }
+    }
+    Ok(!samples.is_empty())
+}
+
+/// Returns the last samples in the intent log, but for those that a later batch in it may have overwritten.
+fn read(directory: &dyn Directory, state: &State) -> io::Result<Vec<Sample>> {
+    let mut samples = Vec::new();
+    if let Some(salt) = state.intents
+        && let Some(file) = directory.open(&file_name(salt))?
+    {
+        let mut reader = Reader::new(file, salt);
+        while let Some((entry, _)) = reader.read()? {
+            match entry {
+                Entry::Samples(latest) => samples = latest,
+                Entry::Batch { runs, .. } => {
+                    samples.retain(|sample| !runs.iter().any(|run| sample.touches(*run)));
+                }
+                _ => {}
+            }
+        }
+        // A log that is damaged lacks the later batches.
+        reader.finish()?;
+    }
+    Ok(samples)
+}

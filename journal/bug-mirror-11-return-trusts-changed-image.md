@@ -1,0 +1,36 @@
+# A return completed onto an image that had changed
+
+Date: 2027-01-05. Findings: mirror 11 and durability 1. Status: fixed. Review 140 is open.
+
+## How it showed
+
+A block of a retired image changed while its host was away. Either the drive damaged it, or a program wrote it and a power cut undid the file's times. The return sent only the guest's
+changes, said `completed`, and served the wrong block.
+
+## Cause
+
+The image was judged by its inode and its time of change, and was never read.
+
+## Fix
+
+A replica that takes over a retired copy's image starts with no checkpoint, so its first pass compares every block by hash. Only the blocks that differ are sent. The guest runs at the
+source meanwhile, and `evacuation return --hold` does the reading ahead of the handoff. A comparison while the image waits would not do, because it can change afterwards.
+
+A change record cannot shorten that comparison, so owners no longer keep one for a retired copy. The final checkpoint now only decides whether an imported file may be written again.
+
+## Test
+
+`a_return_repairs_an_image_whose_change_a_power_cut_has_hidden`, in `lab/acceptance/tests/acceptance/returns.rs`, fails on 19d6aebb. Three tests in `lab/simulation/tests/returns.rs` required
+that only the recorded blocks be read. They now damage another block, and require an equal copy. The acceptance tests no longer count the change records that were used, and their idle disk may be
+sent its hashes. The mutants `any-change-record`, `unsynced-final-checkpoint` and `final-checkpoint-in-catch-up` broke rules on which no data depends any more, and are gone.
+
+## Cost
+
+A return reads all of the disk's data at both ends, and sends a 256th of it as hashes. In earlier runs at 1 Gb/s such a return took 0.27 of the time of a whole copy, where one with a change
+record took 0.025. That misses the target of 0.1, and has not been measured again. In exchange, an evacuated guest no longer has its writes tracked for a day. No format has changed.
+
+## What is left
+
+After that power cut the return still takes the imported file for untouched, and so overwrites the other program's bytes with the disk's (review 140). Only a digest of the whole file
+could show such a write. It would have to be read before the host is called safe, which a prepared evacuation exists to avoid. Never writing to the file after a reboot would also do, but
+then no imported disk would return into its file after its host had been patched. Neither has been tried.
