@@ -42,7 +42,7 @@ it is turned away once the registered agent has been heard since its own first t
 `a_machine_that_was_replaced_does_not_get_the_name_back_while_its_successor_is_down` and the two after it. To give a name back on purpose, an operator must now delete the file `id`.
 
 The old machine can still take the name if its agent starts while its successor is down and both have one address, because that looks just like a drive that is mounted again. A restore from
-before the replacement forgets the former directory too, and so does `host remove`. Those two cases are the open defect "review 30". The list of former directories would have to outlast the host's entry, and agents would have to remember it for a restored registry.
+before the replacement forgets the former directory too, and so does `host remove`. Those two cases were [review 30](bug-review-30-replaced-machine-takes-name-after-restore.md).
 
 By reading, a restore or a rollback does not otherwise stop the rightful agent: a leader that loads the registry again forgets who was up, and the agent registers again after 5 s. A refused compare-and-swap is only repeated. A host can
 report under no other name than its own.

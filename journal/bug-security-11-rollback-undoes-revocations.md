@@ -25,4 +25,4 @@ A report has the new field `lost_revocation`, and there is a new kind of alert. 
 
 ## Attempts to break it
 
-A revocation only ever grows in the registry, and orders carry all of them, so a registry that has lost nothing raises no alert. The controllers' own API remains open to the certificate until it is revoked again. That is the open defect "review 31".
+A revocation only ever grows in the registry, and orders carry all of them, so a registry that has lost nothing raises no alert. The controllers' own API remained open to the certificate until it was revoked again, which was [review 31](bug-review-31-controllers-forget-a-revocation.md).

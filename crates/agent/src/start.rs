@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
 use tidewater_api::agent::{AgentId, AgentKey, Registration, this_boot};
@@ -18,11 +19,12 @@ use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
 
 use crate::config::Config;
-use crate::context::Context;
+use crate::context::{Backoff, Context};
 use crate::control::arrivals::Arrivals;
+use crate::control::remembered::Remembered;
 use crate::control::revocations::Revocations;
 use crate::control::{orders, report};
-use crate::drives::drive::{HOST_FILE, copies_root, read_label, sync_parents};
+use crate::drives::drive::{HOST_FILE, copies_root, has_older_format, read_label, sync_parents};
 use crate::export::{Exports, keep_sockets, listen_unix};
 use crate::host::Host;
 use crate::host::disk::Disk;
@@ -31,6 +33,10 @@ use crate::{copy, metrics, peer};
 
 /// The file in the data directory that holds its id.
 const ID_FILE: &str = "id";
+/// The file there that holds the agent's [`tidewater_api::agent::Standing`].
+const STANDING_FILE: &str = "standing.json";
+/// The longest pause between two attempts to ask whether the cluster admits this version.
+const ADMISSION_RETRY_MAX: Duration = Duration::from_millis(500);
 
 /// Why the agent could not start. Each message tells the operator what to do.
 #[derive(Debug, thiserror::Error)]
@@ -124,6 +130,20 @@ pub async fn run(
     if owner != config.name {
         return Err(Error::OtherHost { path, owner });
     }
+    let revocations = Revocations::load(&config.data, &security);
+    let client = Client::for_host(controllers, &security);
+    let mut shutdown = std::pin::pin!(shutdown);
+    if config
+        .drives
+        .iter()
+        .chain([&config.data])
+        .any(|it| has_older_format(it))
+    {
+        tokio::select! {
+            () = &mut shutdown => return Ok(()),
+            admitted = await_admission(&client, &config.name) => admitted?,
+        }
+    }
     let reserve = Reserve::open(Arc::new(LocalDirectory(config.data.clone()))).map_err(unusable)?;
     let unix_listener = config
         .nbd_socket
@@ -132,10 +152,9 @@ pub async fn run(
         .transpose()?;
 
     let registration = register(&config, peer_address, nbd_address);
-    let revocations = Revocations::load(&config.data, &security);
     let agent = identify(&config.data, &reserve);
     let key = AgentKey::new(agent.directory, &registration);
-    let client = Client::for_host(controllers, &security).with_key(key);
+    let client = client.with_key(key);
     let context = Arc::new(Context::new(config, security.clone(), client, reserve));
     let found = drive_watch::attach_all(&context).await.map_err(unusable)?;
     let host = Host::new(context);
@@ -175,9 +194,11 @@ pub async fn run(
     services.spawn(orders::follow(Arc::clone(&host), revocations));
     let arrivals = Arrivals::load(&host.context.config.data);
     services.spawn(arrivals.keep_stored(&host.context.config.data));
+    let standing = Remembered::load(host.context.config.data.join(STANDING_FILE));
+    services.spawn(standing.keep_stored());
     let reporting = async {
         drive_watch::await_opened(&host.context, &opening).await;
-        report::keep_reporting(Arc::clone(&host), registration, agent, &arrivals).await
+        report::keep_reporting(Arc::clone(&host), registration, agent, &arrivals, &standing).await
     };
     let result = tokio::select! {
         () = shutdown => Ok(()),
@@ -201,6 +222,24 @@ async fn forget_flushes_once_opened(disks: Vec<Arc<Disk>>) {
         disk.opened.cancelled().await;
     }
     forget_earlier_flushes();
+}
+
+/// Waits until a controller has said that the cluster admits this version. Opening a drive converts its files, so
+/// an agent that was refused only afterwards would leave them to no version at all.
+async fn await_admission(client: &Client, host: &HostName) -> Result<(), Error> {
+    let mut backoff = Backoff::up_to(ADMISSION_RETRY_MAX);
+    let mut has_warned = false;
+    loop {
+        match client.ask_for_admission(host).await {
+            Ok(()) => return Ok(()),
+            Err(refusal @ ClientError::Refused { .. }) => return Err(Error::Refused(refusal)),
+            Err(error) if !std::mem::replace(&mut has_warned, true) => {
+                tracing::warn!(%error, "this version converts the host's files, so it waits until a controller admits it");
+            }
+            Err(_) => {}
+        }
+        backoff.pause().await;
+    }
 }
 
 fn lock(data: &Path) -> Result<fs::File, Error> {

@@ -115,6 +115,14 @@ pub struct Report {
     pub seen: RegistryMark,
     /// When the agent's certificate expires, in seconds of Unix time.
     pub certificate_expires_at: Option<u64>,
+    /// The generation of the latest orders, which `lost_revocation` is about.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub orders_generation: Option<u64>,
+    /// The last [`Receipt::standing`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub standing: Option<Standing>,
     /// One revocation that the agent enforces and that its latest orders lacked, if there is any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
@@ -210,6 +218,18 @@ impl Arrival {
     }
 }
 
+/// What an agent keeps for a registry that may forget it: that the cluster has been upgraded, and since when
+/// the agent's data directory has had the host's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The cluster's version.
+    pub cluster_version: Version,
+    /// Is higher for a data directory that was given the name later.
+    pub tenure: u64,
+    /// A keyed hash of these, the host's name and the directory's id, which no host can forge.
+    pub proof: u64,
+}
+
 /// A moment on one controller's monotonic clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MonotonicTimestamp {
@@ -254,6 +274,10 @@ pub struct Receipt {
     /// The fleet is so large that a host whose standbys are idle is to report only once a second.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_fewer_reports: bool,
+    /// The agent's standing, if the report has another or none. The host stores it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub standing: Option<Standing>,
     /// The latest arrivals that the report lacks. The host stores them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
@@ -513,10 +537,25 @@ pub struct Orders {
 /// One host's share of the cap on its rack's uplink.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RackGrant {
-    /// How fast the host may send to all of `other_racks` together.
+    /// How fast the host may send to all other racks together.
     pub bytes_per_second: u64,
     /// The host's peers that are in other racks.
     pub other_racks: Vec<HostName>,
+    /// Every host in the same rack, in order. A controller of version 8 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub own_rack: Option<Vec<HostName>>,
+}
+
+impl RackGrant {
+    /// Whether what is sent to `peer` counts against this grant. A peer need not be in the host's orders: it
+    /// may be copying a template, for example.
+    pub fn applies_to(&self, peer: &HostName) -> bool {
+        match &self.own_rack {
+            Some(own_rack) => own_rack.binary_search(peer).is_err(),
+            None => self.other_racks.contains(peer),
+        }
+    }
 }
 
 /// Something that an agent is to do once, on behalf of an operator's request. The result comes back

@@ -72,6 +72,26 @@ impl Client {
         .await
     }
 
+    /// Fails unless the cluster admits an agent of this version. It registers nothing.
+    ///
+    /// It sends a report that has nothing but its version. Every controller, however old, checks that first,
+    /// and only then finds the report invalid.
+    pub async fn ask_for_admission(&self, host: &HostName) -> ClientResult<()> {
+        let path = format!("/v1/agents/{host}/report");
+        let report = serde_json::json!({ "protocol_version": tidewater_version::Version::CURRENT });
+        let answer = self.call::<Receipt>(RetryPolicy::Brief, Method::POST, &path, |request| {
+            request.json(&report)
+        });
+        match answer.await {
+            Ok(_)
+            | Err(ClientError::Refused {
+                kind: ProblemKind::Invalid,
+                ..
+            }) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Waits up to about 20 seconds for orders that differ from those with `token`.
     pub async fn orders(&self, host: &HostName, token: Option<u64>) -> ClientResult<Orders> {
         let path = format!("/v1/agents/{host}/orders");

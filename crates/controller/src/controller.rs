@@ -76,7 +76,7 @@ pub(crate) struct Controller {
     /// The revision of the registry that the catalog has reached. It is `None` before the first
     /// load, and from when the store has started cold until the catalog has been loaded again.
     pub cached_revision: watch::Sender<Option<Revision>>,
-    /// When the registry last answered.
+    /// When the registry last answered, and was not full.
     pub confirmed_at: Mutex<Option<Instant>>,
     /// What is wrong with the store, as this controller last found while it led.
     pub registry_troubles: Mutex<Vec<String>>,

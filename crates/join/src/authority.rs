@@ -147,7 +147,8 @@ impl Authority {
     /// Exchanges a token for certificates. `source` is the address that the request came from.
     ///
     /// The redemption is durable before it is answered. A machine whose answer was lost may ask again
-    /// with the same keys, and gets the same certificates. New ones would escape a revocation.
+    /// with the same keys, and gets the same certificates. New ones would escape a revocation. They count as
+    /// issued only once the redemption is stored, so a failure before that leaves no trace.
     pub(crate) fn redeem(&mut self, request: Request, source: IpAddr) -> Result<Grant> {
         let host = &request.host;
         // Hashes are compared, so the time that the comparison takes reveals nothing of the secret.
@@ -163,13 +164,13 @@ impl Authority {
         {
             let is_repeat = earlier.signing_requests == request.signing_requests;
             ensure!(is_repeat, Refusal::Used(earlier.grant.address));
-            return Ok(earlier.grant);
+            return self.record(earlier.grant);
         }
         // QEMU and browsers know a server by the address in its certificate, so a machine gets only the
         // address that it has shown that it can use.
         let (expected, seen) = (request.address, source);
         ensure!(expected == seen, Refusal::Address { expected, seen });
-        let grant = self.grant(
+        let grant = self.sign(
             host,
             source,
             &request.signing_requests,
@@ -181,12 +182,31 @@ impl Authority {
             grant,
         };
         write(&used, &redemption)?;
-        Ok(redemption.grant)
+        self.record(redemption.grant)
     }
 
     /// Certifies the keys of `host`. The roles depend only on whether it is one of the controllers, and
     /// requests for other roles are ignored.
     pub fn grant(
+        &self,
+        host: &HostName,
+        address: IpAddr,
+        signing_requests: &BTreeMap<Role, String>,
+        may_replace: bool,
+    ) -> Result<Grant> {
+        self.record(self.sign(host, address, signing_requests, may_replace)?)
+    }
+
+    /// Lists the certificates of `grant` as issued.
+    fn record(&self, grant: Grant) -> Result<Grant> {
+        for certificate in grant.certificates.values() {
+            authority::record(&self.0, certificate)?;
+        }
+        Ok(grant)
+    }
+
+    /// Like [`Authority::grant`], but it stores nothing.
+    fn sign(
         &self,
         host: &HostName,
         address: IpAddr,

@@ -193,3 +193,30 @@ async fn a_host_of_the_cluster_cannot_pose_as_the_authority() -> Result<()> {
     assert!(connected.is_err_and(|error| error.to_string().contains("not valid for name")));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_join_can_be_repeated_after_the_authority_has_failed_in_the_middle() -> Result<()> {
+    let cluster = Cluster::start().await?;
+    let directory = cluster.directory.path();
+    let (token, keys) = (cluster.token("birch")?, keys());
+    let mut too_few = keys.clone();
+    too_few.remove(&Role::Libvirt);
+    redeem(&token, None, &too_few)
+        .await
+        .expect_err("a key is missing");
+
+    // The certificates cannot be recorded while this link leads nowhere.
+    let issued = directory.join("issued");
+    assert!(authority::issued(directory)?.is_empty());
+    std::fs::remove_dir(&issued).ok();
+    std::os::unix::fs::symlink("nowhere/issued", &issued)?;
+    redeem(&token, None, &keys)
+        .await
+        .expect_err("nothing can be recorded");
+    std::fs::remove_file(&issued)?;
+
+    let grant = redeem(&token, None, &keys).await?;
+    assert!(!grant.is_replacement);
+    assert_eq!(authority::issued(directory)?.len(), 2);
+    Ok(())
+}

@@ -67,6 +67,22 @@ pub trait Registry: fmt::Debug + Send + Sync {
     /// Describes, for an operator, each part of the store that does not work now. The store as a
     /// whole may still be available.
     async fn troubles(&self) -> Vec<String>;
+
+    /// Whether the store is known to refuse every commit although it answers reads, as a full etcd does.
+    async fn refuses_changes(&self) -> bool {
+        false
+    }
+
+    /// Tells the leader that this candidate cannot reach it. A store that only one process can open
+    /// has no use for that.
+    async fn complain(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// Returns a value that changes with each call of [`complain`](Self::complain), by any client.
+    async fn last_complaint(&self) -> Result<Option<Revision>, Error> {
+        Ok(None)
+    }
 }
 
 /// A key with its current value.

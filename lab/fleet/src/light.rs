@@ -217,6 +217,8 @@ impl Agent {
             failing_guests: Default::default(),
             mute_guests: Default::default(),
             used_attachments: Default::default(),
+            orders_generation: None,
+            standing: None,
             lost_revocation: None,
             forwarders: Default::default(),
             sockets: Default::default(),

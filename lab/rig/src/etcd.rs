@@ -236,6 +236,13 @@ impl Etcd {
         .expect("compact etcd's history");
     }
 
+    /// Raises the alarm with which a full etcd refuses every put. It does not work on a cluster with TLS.
+    pub fn declare_full(&self) {
+        let body = r#"{"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"}"#;
+        let call = "POST /v3/maintenance/alarm";
+        http(self.address(self.leader()), call, body, TIMEOUT).expect("raise etcd's alarm");
+    }
+
     fn launch(
         members: u16,
         layout: Layout,

@@ -14,8 +14,8 @@ pub(crate) struct Links {
     /// The rate that the uplink was configured with.
     uplink_rate: Option<u64>,
     rack: Arc<PriorityTokenBucket>,
-    /// The peers that are in other racks. Only traffic to them is charged to the rack's bucket.
-    other_racks: Mutex<Vec<HostName>>,
+    /// Says which peers' traffic is charged to the rack's bucket.
+    grant: Mutex<Option<RackGrant>>,
 }
 
 impl Links {
@@ -24,7 +24,7 @@ impl Links {
             uplink_rate: uplink.rate(),
             uplink: Arc::new(uplink),
             rack: Arc::default(),
-            other_racks: Mutex::default(),
+            grant: Mutex::default(),
         }
     }
 
@@ -32,7 +32,7 @@ impl Links {
     pub(crate) fn set_rack_grant(&self, grant: Option<RackGrant>) {
         self.rack
             .set_rate(grant.as_ref().map(|grant| grant.bytes_per_second));
-        *self.other_racks.lock() = grant.map(|grant| grant.other_racks).unwrap_or_default();
+        *self.grant.lock() = grant;
     }
 
     /// Leaves `bytes_per_second` of the uplink to the hypervisor's migrations. The agent always keeps a
@@ -47,7 +47,8 @@ impl Links {
 
     /// Returns the buckets that traffic to `host` must be charged to.
     pub(super) fn toward(&self, host: &HostName) -> Vec<Arc<PriorityTokenBucket>> {
-        let rack = self.other_racks.lock().contains(host).then_some(&self.rack);
+        let is_capped = (self.grant.lock().as_ref()).is_some_and(|grant| grant.applies_to(host));
+        let rack = is_capped.then_some(&self.rack);
         [&self.uplink].into_iter().chain(rack).cloned().collect()
     }
 }

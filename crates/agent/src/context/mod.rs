@@ -54,8 +54,8 @@ pub(crate) struct Context {
     pub report_due: Notify,
     /// When a controller last accepted a report.
     pub reported_at: Mutex<Option<Instant>>,
-    /// One revocation that this agent enforces and that its latest orders lacked.
-    pub lost_revocation: Mutex<Option<tidewater_api::Revocation>>,
+    /// The generation of the latest orders, and the revocations that this agent enforces and that they lacked.
+    pub lost_revocations: Mutex<(Option<u64>, Vec<tidewater_api::Revocation>)>,
     /// The generation of the registry that last accepted a report.
     pub reports_to: Mutex<u64>,
     /// The newest state of the registry that this host has seen.
@@ -109,7 +109,7 @@ impl Context {
             runtime: Handle::current(),
             report_due: Notify::new(),
             reported_at: None.into(),
-            lost_revocation: None.into(),
+            lost_revocations: Mutex::default(),
             reports_to: 0.into(),
             seen: Mutex::default(),
             cas_queue: CasQueue::default(),

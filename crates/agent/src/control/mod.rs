@@ -8,5 +8,6 @@ mod host_task;
 mod lag_bounds;
 pub(crate) mod orders;
 mod positions;
+pub(crate) mod remembered;
 pub(crate) mod report;
 pub(crate) mod revocations;

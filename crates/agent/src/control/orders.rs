@@ -28,7 +28,11 @@ pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
             Ok(mut orders) => {
                 backoff = Backoff::up_to(RETRY_MAX);
                 token = Some(orders.token);
-                revocations.add(context, std::mem::take(&mut orders.revoked));
+                revocations.add(
+                    context,
+                    orders.mark.generation,
+                    std::mem::take(&mut orders.revoked),
+                );
                 apply_orders(&host, orders);
             }
             // Reports fail too, and they log the warning.

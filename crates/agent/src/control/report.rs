@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
     AgentId, CopyReport, CopyState, MonotonicTimestamp, Phase, Registration, Report, StandbyReport,
+    Standing,
 };
 use tidewater_api::{ClientError, ProblemKind};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Position, ReplicaNotes};
@@ -19,6 +20,7 @@ use tokio::time::{sleep, sleep_until};
 use crate::control::arrivals::Arrivals;
 use crate::control::lag_bounds::LagBounds;
 use crate::control::positions::Positions;
+use crate::control::remembered::Remembered;
 use crate::copy::Meters;
 use crate::host::Host;
 use crate::host::copy_store::StoreError;
@@ -64,6 +66,7 @@ pub(crate) async fn keep_reporting(
     registration: Registration,
     agent: AgentId,
     arrivals: &Arrivals,
+    standing: &Remembered<Option<Standing>>,
 ) -> ClientError {
     let context = Arc::clone(&host.context);
     let mut reporter = Reporter::new(host, registration);
@@ -80,6 +83,7 @@ pub(crate) async fn keep_reporting(
         };
         let copies = reporter.omit_unchanged(&mut report);
         report.arrivals = arrivals.to_report(report.changed_since.is_none());
+        report.standing = *standing.borrow();
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
             Ok(receipt) => {
@@ -95,6 +99,9 @@ pub(crate) async fn keep_reporting(
                     context.report_due.notify_one();
                 }
                 arrivals.learn(receipt.arrivals);
+                if receipt.standing.is_some() {
+                    standing.change(|known| *known = receipt.standing);
+                }
                 wants_fewer_reports = receipt.wants_fewer_reports;
                 for bound in receipt.lag_bounds.values() {
                     context.downlink.observe_lag(bound.seconds, Instant::now());
@@ -232,6 +239,12 @@ impl Reporter {
         };
         let ended = |(id, result): (&u64, &Option<_>)| Some((*id, result.clone()?));
         self.number += 1;
+        // One is picked at random, because one that the registry will not take back must not hide the others.
+        let (orders_generation, lost_revocation) = {
+            let (generation, lost) = &*context.lost_revocations.lock();
+            let turn = (!lost.is_empty()).then(|| fastrand::usize(..lost.len()));
+            (*generation, turn.map(|turn| lost[turn].clone()))
+        };
         let mut report = Report {
             differing: Vec::new(),
             protocol_version: Version::CURRENT,
@@ -245,7 +258,9 @@ impl Reporter {
                 .security
                 .expires_at()
                 .and_then(|at| at.as_second().try_into().ok()),
-            lost_revocation: context.lost_revocation.lock().clone(),
+            orders_generation,
+            standing: None,
+            lost_revocation,
             capacity_bytes,
             free_bytes,
             drives,

@@ -4,7 +4,7 @@
 //! It could even take those orders from a revoked controller.
 //!
 //! A revocation cannot be undone, so the list only grows. If the registry has gone back to a time before one,
-//! the agent reports that. The registry does not simply take it back, because a host could then revoke anyone.
+//! the agent reports that. The registry takes it back only with its proof, because a host could otherwise revoke anyone.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -42,11 +42,14 @@ impl Revocations {
         Self(watch::Sender::new(stored))
     }
 
-    /// Enforces the revocations that came with new orders, as well as the earlier ones.
-    pub(crate) fn add(&self, context: &Context, mut revocations: Vec<Revocation>) {
+    /// Enforces the revocations that came with new orders of this `generation`, as well as the earlier ones.
+    pub(crate) fn add(&self, context: &Context, generation: u64, mut revocations: Vec<Revocation>) {
         self.0.send_if_modified(|current| {
             let lost = lacking(&revocations, current);
-            *context.lost_revocation.lock() = lost.first().cloned();
+            let news = (Some(generation), lost.clone());
+            if mem::replace(&mut *context.lost_revocations.lock(), news.clone()) != news {
+                context.report_due.notify_one();
+            }
             revocations.extend(lost);
             if *current == revocations {
                 return false;

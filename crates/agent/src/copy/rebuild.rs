@@ -26,7 +26,9 @@ use super::standby::is_current;
 use super::task::{Command, CopyTask};
 use crate::context::Backoff;
 use crate::export::snapshot::SnapshotDevice;
+use crate::peer::forwarding::{PacedReads, Pacer};
 use crate::peer::handshake::{DialError, PeerRequest, PeerResponse, dial, send_response};
+use crate::peer::socket_route::overhead;
 use crate::threads;
 
 /// The size of one read from the standby. The constants of a rebuild are judgements, and were not
@@ -36,7 +38,8 @@ const PIECE_BYTES: u64 = 1 << 20;
 const EXTENTS_SPAN_BYTES: u64 = 1 << 30;
 /// How many reads are outstanding at once, which bounds a rebuild's memory at 16 MiB.
 const PIECES_IN_FLIGHT: usize = 16;
-/// How long the standby has to reply to one request before the attempt starts over.
+/// How long the standby may give no reply before the attempt starts over. It delays each read by up to 4 s
+/// for its link.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Why one attempt to rebuild the owner's copy failed.
@@ -95,9 +98,13 @@ impl CopyTask {
             size_bytes: snapshot.size_bytes(),
         };
         let revoked = self.copy.context.security.revoked(connection.peer());
+        let context = &self.copy.context;
+        let record = self.copy.record_cache.record();
+        let owner = record.as_ref().map_or(context.name(), |it| &it.owner.host);
+        let pacer = Pacer::new(context, owner, overhead(&connection));
         let serve = async move |mut connection, stop: CancellationToken, _in_use| {
             send_response(&mut connection, &offer).await?;
-            let device = SnapshotDevice(snapshot);
+            let device = PacedReads::new(SnapshotDevice(snapshot), pacer);
             let served = tidewater_nbd::transmit(connection, &device, revoked);
             stop.run_until_cancelled(served).await.unwrap_or(Ok(()))
         };
@@ -214,9 +221,9 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
             .flat_map(|bytes| pieces(bytes, PIECE_BYTES));
         let mut reads = stream::iter(pieces)
             .map(|piece| read(&client, piece))
-            .buffered(PIECES_IN_FLIGHT);
+            .buffer_unordered(PIECES_IN_FLIGHT);
         // One write at a time, so that none is still under way when an error ends this try.
-        while let Some(writes) = reads.try_next().await? {
+        while let Some(writes) = timeout(REPLY_TIMEOUT, reads.try_next()).await?? {
             on_blocking_thread(volume, |volume| {
                 writes
                     .into_iter()
@@ -242,7 +249,7 @@ async fn read(client: &Client, bytes: ByteRange) -> Result<Vec<WriteOp>, Rebuild
             .try_into()
             .expect("a piece is at most PIECE_BYTES long"),
     };
-    let Reply::Data(data) = execute(client, request).await? else {
+    let Reply::Data(data) = client.execute(request).await? else {
         return Err(RebuildError::UnexpectedResponse);
     };
     Ok(WriteOp::sparse(offset, &data).collect())

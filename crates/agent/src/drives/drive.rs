@@ -143,6 +143,15 @@ pub(crate) fn read_label(directory: &Path) -> io::Result<Option<Label>> {
     read(directory, LABEL_FILE)
 }
 
+/// Whether opening the drive at `directory` would convert its files. One that cannot be read is not opened.
+pub(crate) fn has_older_format(directory: &Path) -> bool {
+    let directory = LocalDirectory(directory.to_owned());
+    let host = Slot::<HostName>::open(&directory, Path::new(HOST_FILE));
+    let label = Slot::<Label>::open(&directory, Path::new(LABEL_FILE));
+    matches!(host, Ok(Some((slot, _))) if slot.has_older_format())
+        || matches!(label, Ok(Some((slot, _))) if slot.has_older_format())
+}
+
 impl Candidate {
     /// Finds out whose the directory at `path` is. It is locked too, unless it `is_locked_already`.
     pub(crate) fn inspect(

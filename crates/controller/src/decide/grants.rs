@@ -9,11 +9,7 @@ use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Move};
 
 use crate::assess;
 use crate::cluster::Cluster;
-use crate::planner::{Demand, share_uplink};
-
-/// A host that has no grant, because it sends nothing out of its rack, may use this fraction of the
-/// cap until it gets one. The value is a judgement, and was not measured.
-const IDLE_GRANT_DIVISOR: u64 = 100;
+use crate::planner::{Demand, IDLE_GRANT_DIVISOR, share_uplink};
 
 /// An idle forwarded guest keeps this small part of the cap, so that its next burst need not wait
 /// for a new grant. Forty such hosts in a rack cost its moves 4%.
@@ -140,9 +136,12 @@ pub(crate) fn rack_grant<'a>(
     let other_racks = peers
         .into_iter()
         .filter(|peer| cluster.catalog.rack_of(peer) != Some(rack));
+    let hosts = cluster.catalog.hosts.iter();
+    let neighbours = hosts.filter(|(_, entry)| entry.registration.rack == rack);
     Some(RackGrant {
         bytes_per_second: granted.min(cap).max(1),
         other_racks: other_racks.cloned().collect(),
+        own_rack: Some(Vec::from_iter(neighbours.map(|(name, _)| name.clone()))),
     })
 }
 

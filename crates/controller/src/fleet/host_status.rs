@@ -41,6 +41,7 @@ pub(crate) struct HostStatus {
     /// The agent's previous run, whose delayed reports must not replace this one.
     former_incarnation: Option<u64>,
     pub certificate_expires_at: Option<u64>,
+    pub orders_generation: Option<u64>,
     pub lost_revocation: Option<tidewater_api::Revocation>,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
@@ -106,6 +107,7 @@ impl HostStatus {
             number: report.number,
             former_incarnation,
             certificate_expires_at: report.certificate_expires_at,
+            orders_generation: report.orders_generation,
             lost_revocation: report.lost_revocation,
             capacity_bytes: report.capacity_bytes,
             free_bytes: report.free_bytes,

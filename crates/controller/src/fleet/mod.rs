@@ -155,7 +155,7 @@ pub(crate) struct PendingHostTask {
 
 /// Whether a new leader should still accept statistics for a move with this ending. It has only the
 /// wall clock to go by.
-fn is_recent(ending: &Ending) -> bool {
+pub(crate) fn is_recent(ending: &Ending) -> bool {
     clock::age(ending.at) < FINAL_STATS_TIMEOUT
 }
 

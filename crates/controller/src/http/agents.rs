@@ -146,6 +146,9 @@ async fn parse(controller: &Controller, host: &HostName, body: &[u8]) -> ApiResu
 /// Decides the update that registers `host`, or changes its registration. A different agent may
 /// take the name only once the previous one is known to be down.
 fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<RegistryUpdate> {
+    if let Some(forgotten) = roll_call::recall(cluster, host, report) {
+        return Ok(forgotten);
+    }
     let new = &report.registration;
     let texts = [&new.rack, &new.peer_address, &new.nbd_address];
     let bytes =
@@ -156,8 +159,13 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         ));
     }
     let known = cluster.catalog.hosts.get(host);
-    if let Some(old) = known.filter(|old| !is_same_agent(cluster, host, old, report)) {
-        expect_succession(cluster, host, old, report)?;
+    let proven = roll_call::proven_standing(cluster.catalog, host, report).map(|it| it.tenure);
+    let registered = known.map(|entry| entry.tenure.unwrap_or(0));
+    // The registry has forgotten that this agent has replaced the one that it knows.
+    let is_successor = proven > registered;
+    if let Some(old) = known.filter(|it| !is_successor && !is_same_agent(cluster, host, it, report))
+    {
+        expect_succession(cluster, host, old, report, proven.is_some())?;
     }
     let mut drives = new.drives.clone();
     if let Some(known) = known {
@@ -167,7 +175,18 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         return Err(ApiError::invalid("a host's list of drives is far too long"));
     }
     let directory = cluster.catalog.directory_to_store(report);
+    let tenure = match known {
+        _ if is_successor && !was_just_removed(cluster, host) => proven,
+        Some(known)
+            if known.directory == directory
+                || (known.directory.is_none() && is_same_place(&known.registration, new)) =>
+        {
+            known.tenure
+        }
+        _ => Some(next_tenure(cluster, host, registered.max(proven))),
+    };
     let entry = HostEntry {
+        tenure: directory.and(tenure),
         drives,
         registration: new.clone(),
         directory,
@@ -195,12 +214,29 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
     ))
 }
 
+/// Whether `host` was removed in this generation. Nobody can then have had its name since.
+fn was_just_removed(cluster: &Cluster, host: &HostName) -> bool {
+    let catalog = cluster.catalog;
+    let began = catalog.generation.as_ref().map(|it| it.version);
+    catalog.is_removed(host) && catalog.waivers.get(host).map(|it| it.version) > began
+}
+
+/// Returns the tenure for a directory that is given the name of `host` now. The clock helps to find one above
+/// those that a rollback or a removal has lost.
+fn next_tenure(cluster: &Cluster, host: &HostName, last: Option<u64>) -> u64 {
+    let now = jiff::Timestamp::now().as_millisecond().unsigned_abs();
+    let arrived = cluster.catalog.arrivals.get(host).map(|arrival| arrival.0);
+    now.max(last.max(arrived).map_or(0, |earlier| earlier + 1))
+}
+
 /// Refuses `report`, unless its agent may take the name of `host` from the other agent that `entry` has.
+/// `has_had_name` says whether it has proved an earlier tenure.
 fn expect_succession(
     cluster: &Cluster,
     host: &HostName,
     entry: &HostEntry,
     report: &Report,
+    has_had_name: bool,
 ) -> ApiResult<()> {
     let (old, new) = (&entry.registration, &report.registration);
     let at = &old.peer_address;
@@ -213,8 +249,8 @@ fn expect_succession(
         cluster.is_up(host) && (*at != new.peer_address || report.echo.is_some() || is_outlived);
     // A machine that has been replaced must not get the name back whenever its successor is silent. But a
     // directory may return to the registered machine, as it does when its drive is mounted again.
-    let is_former =
-        (report.agent).is_some_and(|agent| entry.former_directories.contains(&agent.directory));
+    let is_former = has_had_name
+        || (report.agent).is_some_and(|agent| entry.former_directories.contains(&agent.directory));
     let was_accepted = is_former || (report.agent.is_some() && report.echo.is_some());
     if (is_former && !is_same_place(old, new)) || (is_rival && was_accepted) {
         Err(ApiError::superseded(format!(
@@ -251,7 +287,7 @@ fn is_same_agent(cluster: &Cluster, host: &HostName, entry: &HostEntry, report: 
         // emptied, or the entry has been rolled back.
         Some((registered, agent)) if registered != agent.directory => {
             last_heard.is_some_and(|last| {
-                last == agent
+                (last == agent && !entry.former_directories.contains(&agent.directory))
                     || (agent.boot != 0
                         && last.boot == agent.boot
                         && old.peer_address == new.peer_address)

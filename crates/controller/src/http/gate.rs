@@ -22,8 +22,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::access::{self, RouteTo};
 use super::relayed_reports::{self, Outbox};
 use super::server::Peer;
+use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller, Leader};
 use crate::failure::{ApiError, ApiResult};
+use crate::roll_call;
 
 /// Carries the `ROLE NAME` of the caller for whom a controller forwards a request. It is trusted
 /// only if a controller sent it.
@@ -120,8 +122,14 @@ pub(super) async fn admit(
         }
     }
 
-    refuse_if_revoked(&controller, &parts, &caller).await?;
     let is_change = access::is_operator_change(&parts.method, parts.uri.path());
+    // A backup has the key of every proof, so it is as good as a change.
+    if caller.certificate.is_some() && (is_change || parts.uri.path() == "/v1/registry/backup") {
+        controller.reach(Default::default()).await?;
+        let is_complete = |cluster: &Cluster| !roll_call::may_lack_revocations(cluster);
+        (controller.until(|cluster| is_complete(cluster).then_some(()))).await;
+    }
+    refuse_if_revoked(&controller, &parts, &caller).await?;
     let is_retried_change = caller.is_retry && is_change;
     let first_mark = caller.first_mark;
     let decided_at = caller.decided_at.clone();

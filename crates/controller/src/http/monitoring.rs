@@ -132,6 +132,12 @@ async fn whoami(Extension(caller): Extension<Caller>) -> Json<Whoami> {
 /// The whole registry at one revision.
 #[utoipa::path(get, path = "/v1/registry/backup", tag = "registry", responses((status = OK, body = Object)))]
 async fn backup_registry(State(controller): Shared) -> Reply<Backup> {
+    // A backup leaves out the moves whose figures may still rise. It must not fail for their sake.
+    if controller.read_briefly(|cluster| cluster.leading)
+        && let Err(error) = controller.read_moves(None, |_| Ok(())).await
+    {
+        tracing::debug!(%error, "cannot make the figures of ended moves final");
+    }
     Ok(Json(Backup::take(&*controller.store.registry).await?))
 }
 

@@ -15,7 +15,7 @@ use crate::clock;
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
-use crate::store::{Catalog, RegistryUpdate};
+use crate::store::{Catalog, RegistryUpdate, revocation_id};
 
 /// X.509 allows a common name 64 characters, and a disk's name may be longer than that.
 const NAME_BYTES_MAX: usize = 256;
@@ -40,7 +40,7 @@ async fn list_revocations(
         let entries = cluster.catalog.revocations.range(range);
         let revocations = entries.map(|(_, entry)| entry.value.clone());
         Ok(page(&paging, revocations, |revocation| {
-            entry_id(revocation.role, &revocation.name)
+            revocation_id(revocation.role, &revocation.name)
         }))
     });
     revocations.await.map(Json)
@@ -127,7 +127,7 @@ fn decide(
     if *role == Role::Libvirt {
         crate::decide::expect_version(cluster, Version::VMS, "the role libvirt")?;
     }
-    let id = entry_id(*role, name);
+    let id = revocation_id(*role, name);
     let earlier = cluster.catalog.revocations.get(&id);
     let needs_no_known_name = request.allow_unknown_name || !request.serials.is_empty();
     let is_in_use = [caller, leader]
@@ -151,6 +151,7 @@ fn decide(
             name: name.clone(),
             at_unix_seconds: 0,
             serials: Default::default(),
+            proof: None,
         },
         |entry| entry.value.clone(),
     );
@@ -181,7 +182,7 @@ fn decide(
         .replace(id.as_str(), earlier, &revocation);
     if let Some(caller) = caller {
         // Of two operators who revoke each other at the same moment, only one may succeed.
-        let caller_id = entry_id(caller.role, &caller.name);
+        let caller_id = revocation_id(caller.role, &caller.name);
         let about_caller = cluster.catalog.revocations.get(&caller_id);
         if about_caller.is_some_and(|entry| covers(entry, caller)) {
             return Err(ApiError::forbidden(format!(
@@ -218,14 +219,5 @@ fn knows(catalog: &Catalog, role: Role, name: &str) -> bool {
             .parse::<DiskName>()
             .is_ok_and(|disk| catalog.names.contains_key(&disk)),
         Role::Controller | Role::Operator | Role::Viewer => false,
-    }
-}
-
-/// The id of a revocation in the registry. A host's id is its bare name, as it was when only hosts
-/// could be revoked. No host's name has a colon, so the two forms cannot collide.
-fn entry_id(role: Role, name: &str) -> String {
-    match role {
-        Role::Host if name.parse::<HostName>().is_ok() => name.to_owned(),
-        _ => format!("{role}:{name}"),
     }
 }

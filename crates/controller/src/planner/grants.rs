@@ -14,9 +14,29 @@ pub struct Demand {
 /// Moves keep a fifth of the uplink, whatever standbys want. The share is a judgement.
 const MOVES_SHARE_DIVISOR: u64 = 5;
 
+/// A host that has no grant, because it sends nothing out of its rack, may use this fraction of the
+/// cap until it gets one. The value is a judgement, and was not measured.
+pub const IDLE_GRANT_DIVISOR: u64 = 100;
+/// The least grants of all hosts together take no more than this fraction of the uplink.
+const FLOORS_DIVISOR: u64 = 10;
+
 /// One grant for each demand, which together never exceed `uplink`. Standbys are served first,
 /// then moves, then background streams, and what is left is headroom for all.
+///
+/// No host is left with next to nothing. A guest there may begin to use a disk in another rack while the
+/// controllers are down, and this grant is then all that it has.
 pub fn share_uplink(uplink: u64, demands: &[Demand]) -> Vec<u64> {
+    let hosts = demands.len() as u64;
+    let floor = uplink / IDLE_GRANT_DIVISOR.max(hosts * FLOORS_DIVISOR);
+    let grants = share_by_priority(uplink, demands);
+    if grants.iter().all(|grant| *grant >= floor) {
+        return grants;
+    }
+    let rest = share_by_priority(uplink - floor * hosts, demands);
+    rest.into_iter().map(|grant| floor + grant).collect()
+}
+
+fn share_by_priority(uplink: u64, demands: &[Demand]) -> Vec<u64> {
     let wanted_by_moves = demands
         .iter()
         .map(|demand| demand.moves)
@@ -110,6 +130,19 @@ mod tests {
             share_uplink(1000, &[demand(700, 0), demand(0, 1000)]),
             [700, 300]
         );
+    }
+
+    #[test]
+    fn a_host_with_only_background_streams_keeps_a_share_beside_a_move_that_fills_the_uplink() {
+        let demand = |moves, background| Demand {
+            standbys: 0,
+            moves,
+            background,
+        };
+        let mut demands = vec![demand(u64::MAX, 0), demand(0, u64::MAX)];
+        assert_eq!(share_uplink(10_000, &demands), [9900, 100]);
+        demands.resize(40, demands[1]);
+        assert_eq!(share_uplink(10_000, &demands)[..2], [9025, 25]);
     }
 
     #[test]

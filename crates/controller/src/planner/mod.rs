@@ -21,7 +21,7 @@ mod transfers;
 pub use drives::{Drives, Holding, Need};
 pub use estimate::seconds_left;
 pub use evacuation::plan;
-pub use grants::{Demand, share_uplink};
+pub use grants::{Demand, IDLE_GRANT_DIVISOR, share_uplink};
 pub use machines::{Departure, Machine, MachineWait, Memory, Transit, plan_migrations};
 pub use mending::StandbyPlacer;
 pub use model::{Decision, Disk, Job, MoveStage, Order, Plan, Site, Sites, Step, Wait};

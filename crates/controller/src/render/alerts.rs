@@ -426,7 +426,7 @@ fn check_revocation(cluster: &Cluster, host: &HostName, lost: &Revocation, firin
     // A host chooses this name, so it is cut short and quoted.
     let name = String::from_iter(lost.name.chars().take(NAME_CHARACTERS_MAX));
     let message = format!(
-        "the registry has lost a revocation of {} {name:?}, which {host} still enforces. The \
+        "the registry has lost a revocation of {} {name:?}, which {host} still enforces but cannot prove. The \
          controllers accept that certificate until you revoke it again. That host's \
          revocations.json has the details",
         lost.role

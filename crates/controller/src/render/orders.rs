@@ -8,7 +8,7 @@ use tidewater_api::agent::{CopyReport, Orders};
 use tidewater_ownership::{CopyId, HostName, Position};
 
 use crate::cluster::Cluster;
-use crate::{assess, decide};
+use crate::{assess, decide, roll_call};
 
 /// The current orders of `host`.
 ///
@@ -68,12 +68,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         host_tasks: host_tasks
             .map(|(id, pending)| (*id, pending.host_task.clone()))
             .collect(),
-        revoked: cluster
-            .catalog
-            .revocations
-            .values()
-            .map(|revocation| revocation.value.clone())
-            .collect(),
+        revoked: roll_call::proven_revocations(cluster.catalog),
         deleted: deleted.collect(),
         records,
         peers,
@@ -91,7 +86,7 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         .hash(&mut hasher);
     let grant = orders.rack_grant.as_ref();
     grant
-        .map(|grant| (grant.bytes_per_second, &grant.other_racks))
+        .map(|grant| (grant.bytes_per_second, &grant.other_racks, &grant.own_rack))
         .hash(&mut hasher);
     orders
         .host_tasks

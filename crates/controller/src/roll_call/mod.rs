@@ -8,11 +8,15 @@
 //! Nothing in this module does I/O.
 
 mod arrivals;
+mod reminders;
 mod updates;
 
 use std::collections::BTreeSet;
 
 pub(crate) use arrivals::{arrivals_for, forgotten_arrivals, store_arrivals};
+pub(crate) use reminders::{
+    may_lack_revocations, proven_revocations, proven_standing, recall, standing_for,
+};
 use tidewater_api::agent::{CopyReport, CopyState, Report};
 use tidewater_ownership::{
     Answer, Attendance, CopyId, CopyLocation, DiskId, DiskName, DiskRecord, DriveId, Epoch,

@@ -9,7 +9,7 @@ use tidewater_registry::{Outcome, Registry, Transaction};
 use tidewater_transport::Security;
 
 use super::compatibility::{self, DecodeError, Incompatible};
-use super::entries::{Entry, Generation, HEAD};
+use super::entries::{Entry, Generation, HEAD, MoveEntry};
 
 /// The version of the backup document.
 const FORMAT: u32 = 2;
@@ -44,15 +44,29 @@ pub enum RestoreError {
 impl Backup {
     /// Reads the whole registry. Values that are not JSON are left out. The only such value that a
     /// controller writes is that of [`HEAD`], which a restore writes anew.
+    ///
+    /// A move that has only just ended is left out too, if its figures may still rise. A restore may forget a
+    /// move, but must not show other figures than were shown before.
     pub(crate) async fn take(registry: &dyn Registry) -> Result<Self, tidewater_registry::Error> {
         let listing = registry.list("").await?.entries.into_iter();
         let entries = listing
+            .filter(|entry| !has_open_figures(entry))
             .filter_map(|entry| Some((entry.key, serde_json::from_slice(&entry.value).ok()?)));
         Ok(Self {
             format: FORMAT,
             entries: entries.collect(),
         })
     }
+}
+
+fn has_open_figures(entry: &tidewater_registry::Entry) -> bool {
+    let is_move = entry.key.split('/').next() == Some(MoveEntry::PREFIX);
+    let ending = || {
+        serde_json::from_slice::<MoveEntry>(&entry.value)
+            .ok()?
+            .ending
+    };
+    is_move && ending().is_some_and(|it| !it.are_stats_final && crate::fleet::is_recent(&it))
 }
 
 /// Fills the empty store at `location` from the JSON of a backup. The first controller to start

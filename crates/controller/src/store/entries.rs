@@ -12,7 +12,7 @@ use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_api::agent::AgentKey;
-use tidewater_api::agent::{CopyReport, Registration};
+use tidewater_api::agent::{CopyReport, Registration, Standing};
 use tidewater_api::drives::DriveList;
 use tidewater_api::libvirt::Definition;
 use tidewater_api::{EvacuationState, Problem, Revocation};
@@ -21,6 +21,7 @@ use tidewater_ownership::{
     MoveStats, Position,
 };
 use tidewater_registry::Revision;
+use tidewater_transport::Role;
 use tidewater_version::Version;
 
 use super::machines::VmEntry;
@@ -288,6 +289,11 @@ pub(crate) struct HostEntry {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub former_directories: Vec<u64>,
+    /// The [`tidewater_api::agent::Standing::tenure`] of the registered directory. It is `None` for one that had
+    /// the name before version 9.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub tenure: Option<u64>,
 }
 
 impl HostEntry {
@@ -378,10 +384,50 @@ impl Generation {
         short_hash(&grant)
     }
 
+    /// The standing of the data `directory` that has had the name of `host` since `tenure`.
+    pub(crate) fn standing(
+        &self,
+        host: &HostName,
+        directory: u64,
+        tenure: u64,
+        cluster_version: Version,
+    ) -> Standing {
+        let [first, second] = self.secret;
+        let facts = format!("{host} {directory} {tenure} {cluster_version}");
+        Standing {
+            cluster_version,
+            tenure,
+            proof: short_hash(&format!("{first} {second} standing {facts}")),
+        }
+    }
+
+    /// The proof that this registry has stored `revocation`.
+    pub(crate) fn proof_of_revocation(&self, revocation: &Revocation) -> u64 {
+        let [first, second] = self.secret;
+        let Revocation {
+            role,
+            name,
+            at_unix_seconds,
+            serials,
+            proof: _,
+        } = revocation;
+        let facts = serde_json::json!([role, name, at_unix_seconds, serials]);
+        short_hash(&format!("{first} {second} revocation {facts}"))
+    }
+
     /// The proof that this registry stored the arrival of `host` under this `number`.
     pub(crate) fn proof_of_arrival(&self, host: &HostName, number: u64) -> u64 {
         let [first, second] = self.secret;
         short_hash(&format!("{first} {second} arrival {host} {number}"))
+    }
+}
+
+/// The id of a revocation in the registry. A host's id is its bare name, as it was when only hosts
+/// could be revoked. No host's name has a colon, so the two forms cannot collide.
+pub(crate) fn revocation_id(role: Role, name: &str) -> String {
+    match role {
+        Role::Host if name.parse::<HostName>().is_ok() => name.to_owned(),
+        _ => format!("{role}:{name}"),
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_api::wire::base_url;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::controller::{Controller, Leader};
 use crate::followers::FOLLOWER_HEADER;
@@ -14,6 +14,12 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the registry or the leader may take to answer before the leader counts as unknown. The
 /// value is a judgement, and was not measured.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long a leader must have had nobody up before it looks for complaints, and how long a follower
+/// must have failed to reach it before each complaint. The value is a judgement.
+const ISOLATION: Duration = Duration::from_secs(2);
+/// How long a leader that has resigned lets the others stand alone. They poll four times a second.
+const ABSTENTION: Duration = Duration::from_secs(3);
 
 /// Runs `lead` each time that this controller is elected, and drops it when the leadership is lost.
 pub(super) async fn run<Term: Future<Output = ()>>(
@@ -85,18 +91,49 @@ async fn stand_for_election<Term: Future<Output = ()>>(
     controller: &Controller,
     lead: impl Fn() -> Term,
 ) {
-    let campaign = controller.store.registry.campaign(&controller.address);
+    let mut campaign = controller.store.registry.campaign(&controller.address);
     loop {
         tokio::select! {
             () = campaign.won() => {}
             () = track_leader(controller) => {}
         }
         set_leading(controller, true);
-        tokio::select! {
-            () = campaign.lost() => {}
-            () = lead() => {}
-        }
+        let is_out_of_reach = tokio::select! {
+            () = campaign.lost() => false,
+            () = lead() => false,
+            () = until_out_of_reach(controller) => true,
+        };
         set_leading(controller, false);
+        if is_out_of_reach {
+            tracing::warn!("no host or controller can reach this one, so it has resigned");
+            drop(campaign);
+            timeout(ABSTENTION, track_leader(controller)).await.ok();
+            campaign = controller.store.registry.campaign(&controller.address);
+        }
+    }
+}
+
+/// Returns once this leader hears from nobody, while another controller says through the registry that
+/// it has been trying. Silence alone would not do, because there may be nobody to hear from.
+async fn until_out_of_reach(controller: &Controller) {
+    let is_alone = || {
+        controller.followers.versions().is_empty()
+            && controller.read_briefly(|cluster| {
+                let mut hosts = cluster.catalog.hosts.keys();
+                cluster.fleet.has_long_listened() && !hosts.any(|host| cluster.is_up(host))
+            })
+    };
+    let mut earlier = None;
+    loop {
+        sleep(ISOLATION).await;
+        if !is_alone() {
+            earlier = None;
+        } else if let Ok(latest) = controller.store.registry.last_complaint().await
+            && *earlier.get_or_insert(latest) != latest
+            && is_alone()
+        {
+            return;
+        }
     }
 }
 
@@ -118,19 +155,32 @@ fn set_leading(controller: &Controller, leading: bool) {
 
 /// Keeps [`Controller::leader`] current while another controller leads. It never returns.
 async fn track_leader(controller: &Controller) {
+    let mut waiting_since = Instant::now();
     loop {
+        let mut is_unreachable = false;
         let elected = timeout(PROBE_TIMEOUT, controller.store.registry.leader()).await;
         let leader = match elected {
-            Ok(Ok(Some(other)))
-                if other != controller.address && is_reachable(controller, &other).await =>
-            {
-                Leader::Other(other)
+            Ok(Ok(Some(other))) if other != controller.address => {
+                is_unreachable = !is_reachable(controller, &other).await;
+                match is_unreachable {
+                    true => Leader::Unknown,
+                    false => Leader::Other(other),
+                }
             }
             _ => Leader::Unknown,
         };
         controller
             .leader
             .send_if_modified(|known| std::mem::replace(known, leader.clone()) != leader);
+        if !is_unreachable {
+            waiting_since = Instant::now();
+        } else if waiting_since.elapsed() >= ISOLATION {
+            let complaint = timeout(PROBE_TIMEOUT, controller.store.registry.complain());
+            if !matches!(complaint.await, Ok(Ok(()))) {
+                tracing::debug!("cannot tell the leader that it is out of reach");
+            }
+            waiting_since = Instant::now();
+        }
         sleep(LOOK_INTERVAL).await;
     }
 }

@@ -85,6 +85,9 @@ fn apply_host_change(
             .on_host(&name)
             .flat_map(|record| record.hosts());
         wakeups.hosts.extend(peers.cloned());
+        // The orders of the hosts in a capped rack list that rack's hosts.
+        let mut registrations = (before.map(|entry| &entry.registration).into_iter()).chain(after);
+        wakeups.every_host |= registrations.any(|it| state.catalog.racks.contains_key(&it.rack));
     }
     if after.is_none() {
         if let Some(status) = state.fleet.hosts.remove(&name) {

@@ -47,6 +47,7 @@ fn receive(
     report: Report,
 ) -> IngestResult {
     let is_entry_outdated = roll_call::comes_to_need_proofs(&state.current(), host, &report)
+        || roll_call::recall(&state.current(), host, &report).is_some()
         || roll_call::forgotten_arrivals(&state.catalog, &report)
             .next()
             .is_some();
@@ -59,13 +60,24 @@ fn receive(
             .hosts
             .get(host)
             .is_none_or(|earlier| !earlier.is_base_of(&report));
+    let mut standing = None;
     if !wants_every_copy {
+        standing = roll_call::standing_for(catalog, host, &report);
+        // The registry may also have forgotten that this directory has lost the name and got it back.
+        let has_later_tenure = standing.is_some_and(|own| {
+            roll_call::proven_standing(catalog, host, &report)
+                .is_some_and(|it| it.tenure > own.tenure)
+        });
         let is_registered = catalog.hosts.get(host).is_some_and(|entry| {
             entry.registration == report.registration
                 && entry.directory == catalog.directory_to_store(&report)
                 && entry.protocol_version == report.protocol_version
         });
-        if !is_registered || is_entry_outdated || catalog.waivers.contains_key(host) {
+        if !is_registered
+            || is_entry_outdated
+            || has_later_tenure
+            || catalog.waivers.contains_key(host)
+        {
             return IngestResult::Returned(Box::new(report));
         }
         if !fleet.has_heard(host) {
@@ -84,6 +96,7 @@ fn receive(
         generation,
         wants_fewer_reports: catalog.hosts.len() > HOSTS_REPORTING_OFTEN_MAX,
         lag_bounds,
+        standing,
         arrivals,
     })
 }

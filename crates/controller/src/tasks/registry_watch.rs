@@ -185,6 +185,14 @@ async fn until_restarted(controller: &Controller) {
             controller.cached_revision.send_replace(None);
             return;
         }
-        *controller.confirmed_at.lock() = Some(Instant::now());
+        confirm(controller).await;
+    }
+}
+
+/// Notes for the health check that the registry has just been read, unless it takes no change.
+async fn confirm(controller: &Controller) {
+    let read_at = Instant::now();
+    if !controller.store.registry.refuses_changes().await {
+        *controller.confirmed_at.lock() = Some(read_at);
     }
 }

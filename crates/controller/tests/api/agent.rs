@@ -40,6 +40,7 @@ pub(crate) struct State {
     lag_bounds: BTreeMap<CopyId, (LagBound, Instant)>,
     handed_over: Vec<MoveReport>,
     pub arrivals: Vec<Arrival>,
+    pub standing: Option<Standing>,
 }
 
 pub(crate) struct Agent {
@@ -195,10 +196,12 @@ async fn report(
                 lag_bounds,
                 generation,
                 arrivals,
+                standing,
                 ..
             }) => {
                 receipt = Some((stamp, Instant::now()));
                 let mut state = state.lock();
+                state.standing = standing.or(state.standing);
                 Arrival::merge(&mut state.arrivals, arrivals);
                 for (copy, bound) in lag_bounds {
                     state.lag_bounds.insert(copy, (bound, sent_at));
@@ -458,6 +461,8 @@ impl State {
             failing_guests: Default::default(),
             mute_guests: Default::default(),
             used_attachments: Default::default(),
+            orders_generation: None,
+            standing: self.standing,
             lost_revocation: None,
             forwarders: Default::default(),
             forwarding_demand: Default::default(),

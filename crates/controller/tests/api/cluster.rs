@@ -39,7 +39,7 @@ pub(crate) struct Cluster {
     pub directory: TempDir,
     kind: Kind,
     controllers: Vec<Option<JoinHandle<()>>>,
-    etcd: Option<Etcd>,
+    pub etcd: Option<Etcd>,
 }
 
 /// Turns a hang into a failure. It is no claim about speed.

@@ -28,6 +28,7 @@ mod cluster;
 mod dashboard;
 mod dashboard_changes;
 mod disks;
+mod etcd;
 mod evacuations;
 mod failover;
 mod hostile;

@@ -17,6 +17,7 @@ on_both_registries! {
     the_destination_counts_for_a_source_that_is_out_of_reach,
     a_sources_last_word_counts_with_the_next_leader,
     an_ending_without_word_from_the_source_is_flagged_and_its_figures_stand,
+    a_restore_shows_the_figures_that_were_shown_after_its_backup,
     a_move_needs_a_destination_with_room,
     a_move_without_its_peer_fails_after_its_time,
     a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires,
@@ -506,5 +507,30 @@ async fn a_stale_copy_is_no_seed_while_the_owners_copy_is_unusable(cluster: Clus
     assert_eq!(
         cluster.record("db").await.role(stale),
         Some(tidewater_ownership::Role::Retired)
+    );
+}
+
+async fn a_restore_shows_the_figures_that_were_shown_after_its_backup(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.agent("ash").script(|report| report.moves.clear());
+    cluster.decline_handoffs(true);
+    let started = cluster.client.start_move(&move_to("db", "birch")).await;
+    let id = started.unwrap().id;
+    cluster.decline_handoffs(false);
+    cluster.until_served_by("db", "birch").await;
+    let backup = cluster.backup().await;
+
+    // The source's last word arrives only now.
+    cluster
+        .agent("ash")
+        .script(|report| report.free_bytes = 1 << 39);
+    until(async || (cluster.host("ash").await.free_bytes == 1 << 39).then_some(())).await;
+    let before = cluster.move_until(id, MoveState::Completed).await;
+    cluster.agent("ash").script(|report| report.moves.clear());
+    cluster.restore(Some(&backup)).await;
+    let after = cluster.move_until(id, MoveState::Completed).await;
+    assert_eq!(
+        (after.bytes_sent, after.pause_ms),
+        (before.bytes_sent, before.pause_ms)
     );
 }

@@ -12,6 +12,8 @@ on_both_registries!(
     a_machine_that_was_replaced_does_not_get_the_name_back_while_its_successor_is_down,
     a_machine_that_was_replaced_at_its_own_address_and_boots_again_is_turned_away,
     a_directory_gets_the_name_back_on_the_registered_machine,
+    a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced,
+    a_removal_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard,
 );
 
@@ -144,4 +146,48 @@ async fn the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard(mut clu
         why.contains("another machine is elm").then_some(())
     })
     .await;
+}
+
+/// Lets the machine 1 have the name, at another address. Returns its agent, which has been stopped.
+async fn former_machine(cluster: &Cluster) -> Agent {
+    let mut old = start(cluster, 1, "elsewhere:7001");
+    until(async || old.state.lock().standing).await;
+    old.stop().await;
+    old.state.lock().orders = Default::default();
+    until(async || (!cluster.host("elm").await.up).then_some(())).await;
+    old
+}
+
+async fn a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced(
+    mut cluster: Cluster,
+) {
+    let mut old = former_machine(&cluster).await;
+    let backup = cluster.backup().await;
+    let new = install(&mut cluster, 2).await;
+    until(async || cluster.agents["elm"].state.lock().standing).await;
+    cluster.agent("elm").stop().await;
+
+    // The old machine is heard first.
+    cluster.restore(Some(&backup)).await;
+    old.start();
+    until(async || old.client.orders(&name("elm"), None).await.ok()).await;
+    cluster.agent("elm").start();
+    until(async || {
+        assert!(cluster.agents["elm"].state.lock().refusal.is_none());
+        old.state.lock().refusal.clone()
+    })
+    .await;
+    until(async || new.orders(&name("elm"), None).await.ok()).await;
+}
+
+async fn a_removal_does_not_give_the_name_back_to_a_machine_that_was_replaced(
+    mut cluster: Cluster,
+) {
+    let mut old = former_machine(&cluster).await;
+    cluster.client.remove_host(&name("elm")).await.unwrap();
+    install(&mut cluster, 2).await;
+    cluster.stop_until_down("elm").await;
+
+    old.start();
+    expect_superseded(&old).await;
 }

@@ -3,6 +3,7 @@
 
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
+use tidewater_api::agent::AgentId;
 use tidewater_api::wire::VERSION_HEADER;
 use tidewater_api::{Disk, DiskFilter, FinishUpgrade};
 use tidewater_registry::Transaction;
@@ -18,6 +19,7 @@ on_both_registries!(
     the_version_rises_only_once_no_host_is_older_and_then_keeps_older_ones_out,
     an_upgrade_cannot_finish_while_a_controller_is_older_than_a_host,
     a_restart_and_a_restore_keep_the_clusters_version,
+    only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_again,
     a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk,
     a_running_controller_stops_when_the_version_rises_past_it,
     a_controller_stops_rather_than_drop_or_misread_what_a_newer_one_stored,
@@ -197,4 +199,27 @@ async fn a_caller_two_versions_away_and_an_unknown_option_are_refused(cluster: C
     let refusal = evacuate.send().await.unwrap().text().await.unwrap();
     assert!(refusal.contains("unknown field `gently`"), "{refusal}");
     assert!(!cluster.host("ash").await.cordoned);
+}
+
+async fn only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_again(
+    mut cluster: Cluster,
+) {
+    let agent = |directory| Some(AgentId { directory, boot: 1 });
+    cluster.agents["ash"].script(move |report| report.agent = agent(1));
+    until(async || cluster.agents["ash"].state.lock().standing).await;
+    let mut backup = cluster.backup().await;
+    backup["entries"][GENERATION]["format"] = PREVIOUS.0.into();
+    cluster.agent("ash").stop().await;
+    let stolen = cluster.agents["ash"].state.lock().standing;
+    cluster.agents["birch"]
+        .script(move |report| (report.agent, report.standing) = (agent(1), stolen));
+
+    cluster.restore(Some(&backup)).await;
+    until(async || cluster.host("birch").await.up.then_some(())).await;
+    let version = async || Some(cluster.client.upgrade().await.ok()?.cluster_version);
+    assert_eq!(until(version).await, PREVIOUS);
+    cluster.agent("ash").start();
+    until(async || cluster.host("ash").await.up.then_some(())).await;
+    let upgrade = cluster.client.upgrade().await.unwrap();
+    assert_eq!(upgrade.cluster_version, Version::CURRENT);
 }

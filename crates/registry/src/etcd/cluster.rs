@@ -7,6 +7,7 @@
 //! is used only for requests that can take effect at most once, or that are harmless to repeat.
 
 use std::{
+    collections::BTreeSet,
     net::SocketAddr,
     sync::{
         Arc,
@@ -17,7 +18,7 @@ use std::{
 
 use futures_util::{
     StreamExt,
-    future::{BoxFuture, join_all},
+    future::{BoxFuture, join, join_all},
     stream::FuturesUnordered,
 };
 use rustls::ClientConfig;
@@ -27,7 +28,7 @@ use super::{
     connection::Connector,
     keys,
     member::{Failure, FailureKind, Member},
-    messages::{Method, Operation, Range, RangeResponse, Txn, TxnResponse},
+    messages::{MemberStatus, Method, Operation, Range, RangeResponse, Txn, TxnResponse},
     run::RunMonitor,
 };
 use crate::{
@@ -102,7 +103,8 @@ impl Cluster {
         self.first_response(leader_request()).await
     }
 
-    /// Asks every member for a read that needs a quorum, and describes each one that fails.
+    /// Asks every member for a read that needs a quorum, and describes each one that fails. It also
+    /// describes the cluster's alarms, because a member that is full still answers reads.
     pub(super) async fn troubles(&self) -> Vec<String> {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let checks = self.members.iter().map(|member| async move {
@@ -111,7 +113,15 @@ impl Cluster {
                 Err(_) => Some(format!("etcd at {} does not answer", member.address)),
             }
         });
-        join_all(checks).await.into_iter().flatten().collect()
+        let (failures, status) = join(join_all(checks), self.ask(MemberStatus {})).await;
+        let alarms = status.iter().flat_map(|status| status.alarms());
+        let alarms = BTreeSet::from_iter(alarms)
+            .into_iter()
+            .map(|name| match name {
+                "NOSPACE" => "etcd is full, and refuses every change".to_owned(),
+                name => format!("etcd has the alarm {name}, and refuses every change"),
+            });
+        failures.into_iter().flatten().chain(alarms).collect()
     }
 
     /// Commits a transaction through whichever member responds first. The transaction's writes must

@@ -12,7 +12,7 @@ use tokio::{
 
 use super::{
     cluster::{Cluster, leader_request},
-    keys,
+    compaction, keys,
     messages::{Compare, LeaseGrant, LeaseKeepAlive, LeaseRevoke, Operation, Txn},
 };
 use crate::{error::Error, registry::Campaign, transaction::Outcome};
@@ -31,7 +31,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) fn campaign(cluster: Arc<Cluster>, advertised: String) -> Campaign {
     let (leadership, leading) = watch::channel(false);
     let mut candidate = Candidate {
-        cluster,
+        cluster: cluster.clone(),
         advertised,
         lease: None,
         newly_started: true,
@@ -40,6 +40,7 @@ pub(super) fn campaign(cluster: Arc<Cluster>, advertised: String) -> Campaign {
         tokio::select! {
             () = leadership.closed() => {}
             () = candidate.run(&leadership) => {}
+            () = compaction::run(&cluster, &leadership) => {}
         }
         if let Some(lease) = candidate.lease
             && let Err(error) = candidate.cluster.ask(LeaseRevoke { lease }).await

@@ -2,6 +2,8 @@
 
 const ENTRIES: &str = "tidewater/entries/";
 pub(super) const LEADER: &[u8] = b"tidewater/leader";
+/// A candidate that cannot reach the leader writes this key.
+pub(super) const COMPLAINT: &[u8] = b"tidewater/complaint";
 /// The name of the store's current run.
 pub(super) const RUN: &[u8] = b"tidewater/run";
 /// This key exists while a client is waiting for another to vouch for the run.

@@ -267,6 +267,31 @@ pub(super) struct MemberStatusResponse {
     /// The id of the member that this one takes for Raft's leader.
     #[prost(uint64, tag = "4")]
     pub leader: u64,
+    #[prost(string, repeated, tag = "8")]
+    pub errors: Vec<String>,
+    /// How much of the member's database is in use, for both the entries and their history.
+    #[prost(uint64, tag = "9")]
+    pub bytes_in_use: u64,
+}
+
+impl MemberStatusResponse {
+    /// The names of the cluster's alarms, such as `NOSPACE`. While it has any, etcd refuses every put.
+    pub(super) fn alarms(&self) -> impl Iterator<Item = &str> {
+        let alarms = self.errors.iter().filter_map(|it| it.split_once("alarm:"));
+        alarms.map(|(_, name)| name.trim())
+    }
+}
+
+/// Discards the history before a revision.
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct Compact {
+    #[prost(uint64, tag = "1")]
+    pub revision: u64,
+}
+
+impl Method for Compact {
+    const PATH: &str = "/etcdserverpb.KV/Compact";
+    type Response = ();
 }
 
 #[derive(Clone, PartialEq, Message)]

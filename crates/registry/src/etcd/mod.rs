@@ -1,8 +1,7 @@
 //! The store that keeps the registry in an etcd cluster, for several controllers.
-//!
-//! This code never compacts etcd's history, so etcd must run with `--auto-compaction-retention`.
 
 mod cluster;
+mod compaction;
 mod connection;
 mod election;
 mod keys;
@@ -18,7 +17,7 @@ use rustls::ClientConfig;
 
 use self::{
     cluster::{Cluster, leader_request},
-    messages::{Compare, KeyValue, Operation, Range, Txn},
+    messages::{Compare, KeyValue, MemberStatus, Operation, Range, Txn},
 };
 use crate::{
     error::Error,
@@ -115,6 +114,22 @@ impl Registry for Etcd {
 
     async fn troubles(&self) -> Vec<String> {
         self.0.troubles().await
+    }
+
+    async fn refuses_changes(&self) -> bool {
+        let status = self.0.ask(MemberStatus {}).await;
+        status.is_ok_and(|status| status.alarms().next().is_some())
+    }
+
+    async fn complain(&self) -> Result<(), Error> {
+        let put = Operation::put(keys::COMPLAINT.into(), Default::default(), 0);
+        let request = Txn::new(Vec::new(), vec![put]);
+        self.0.ask(request).await.map(drop)
+    }
+
+    async fn last_complaint(&self) -> Result<Option<Revision>, Error> {
+        let complaint = self.0.ask(Range::of(keys::COMPLAINT)).await?.entries.pop();
+        Ok(complaint.map(|complaint| Revision(complaint.mod_revision)))
     }
 }
 

@@ -192,6 +192,26 @@ async fn a_watch_does_not_skip_a_delete_that_was_compacted() {
 }
 
 #[tokio::test]
+async fn the_leader_discards_old_history_and_keeps_the_latest() {
+    let etcd = Etcd::start(1);
+    let store = open(&etcd.url()).await;
+    let campaign = store.campaign("ash");
+    with_timeout(campaign.won()).await;
+    let mut revisions = Vec::new();
+    for _ in 0..1200 {
+        revisions.push(put(&store, "a", "1").await);
+    }
+    with_timeout(async {
+        while store.watch("", revisions[0]).next().await.is_ok() {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+    let recent = with_timeout(store.watch("", revisions[400]).next()).await;
+    assert_eq!(recent.unwrap()[0].revision, revisions[401]);
+}
+
+#[tokio::test]
 async fn a_rival_takes_over_from_a_leader_that_died() {
     let etcd = Etcd::start(1);
     let process = tokio::runtime::Runtime::new().unwrap();

@@ -21,7 +21,9 @@ use rcgen::{
     DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
     PublicKeyData, RevokedCertParams,
 };
+use rustls::pki_types::CertificateDer;
 use rustls::pki_types::DnsName;
+use rustls::pki_types::pem::PemObject;
 use tempfile::NamedTempFile;
 
 use crate::credentials::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, read_certificates};
@@ -91,6 +93,7 @@ pub fn issue(
     let request = request(role, name, addresses, validity)?;
     let key = generate_key().map_err(|error| unissuable(name, error))?;
     let (trusted, certificate) = sign(authority, name, &request, &key)?;
+    record(authority, &certificate)?;
     install(out, &trusted, &key.serialize_pem(), &certificate)
 }
 
@@ -103,7 +106,7 @@ pub fn install(out: &Path, trusted: &str, key: &str, certificate: &str) -> Resul
 }
 
 /// Signs a certificate for `key`, and returns the authority's certificate and the new one, as PEM.
-/// The authority keeps a copy first, so that every certificate in use can be listed.
+/// The caller must [`record`] it before giving it to anyone.
 fn sign(
     authority: &Path,
     name: &str,
@@ -114,16 +117,20 @@ fn sign(
     let certificate = request
         .signed_by(key, &issuer)
         .map_err(|error| unissuable(name, error))?;
-    let identity = Identity::from_certificate(certificate.der())
+    Identity::from_certificate(certificate.der())
         .ok_or_else(|| unissuable(name, "the name does not fit in a certificate"))?;
-    let record = format!("{}.pem", identity.serial);
-    write_atomically(
-        &authority.join(ISSUED_DIRECTORY),
-        &record,
-        &certificate.pem(),
-        PUBLIC_MODE,
-    )?;
     Ok((trusted, certificate.pem()))
+}
+
+/// Keeps a copy of a `certificate` in PEM that the authority has signed, so that every certificate in use
+/// can be listed. It is harmless to repeat.
+pub fn record(authority: &Path, certificate: &str) -> Result<(), Error> {
+    let directory = authority.join(ISSUED_DIRECTORY);
+    let identity = (CertificateDer::from_pem_slice(certificate.as_bytes()).ok())
+        .and_then(|der| Identity::from_certificate(&der))
+        .ok_or_else(|| Error::unusable(&directory, "a certificate has no role and name"))?;
+    let file = format!("{}.pem", identity.serial);
+    write_atomically(&directory, &file, certificate, PUBLIC_MODE)
 }
 
 /// A certificate that an authority has issued.

@@ -50,7 +50,8 @@ pub fn generate_key() -> Result<NewKey, Error> {
 }
 
 /// Issues a certificate for the key in `signing_request`, and returns it as PEM. Only the key is taken
-/// from the request, so the requester cannot choose its role, its name or its addresses.
+/// from the request, so the requester cannot choose its role, its name or its addresses. The caller
+/// must [`record`](super::record) the certificate before giving it to anyone.
 pub fn certify(
     authority: &Path,
     role: Role,

@@ -105,11 +105,16 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         Ok(opened)
     }
 
+    /// Whether an older version can still read the file.
+    pub fn has_older_format(&self) -> bool {
+        self.format < FILE_FORMAT
+    }
+
     /// Rewrites the file in the present format, if it exists and has an older one. From then on an
     /// older version refuses the file.
     pub fn upgrade(directory: &dyn Directory, name: &Path) -> io::Result<()> {
         match Self::open(directory, name)? {
-            Some((mut slot, value)) if slot.format < FILE_FORMAT => slot.store_large(&value),
+            Some((mut slot, value)) if slot.has_older_format() => slot.store_large(&value),
             _ => Ok(()),
         }
     }

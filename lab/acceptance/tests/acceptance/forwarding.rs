@@ -82,3 +82,57 @@ fn the_data_of_forwarded_reads_counts_against_the_owners_rack() -> Result<()> {
         wait_until_paced(|| distant.read(0, REQUEST_BYTES).map(drop))
     })
 }
+
+/// Makes the disk `db` of 8 MiB on `host`, and fills it.
+fn full_disk(cluster: &Cluster, host: &str) -> Result<()> {
+    let bytes = 8 * REQUEST_BYTES;
+    cluster.cli().disk_create("db", bytes.into(), host)?;
+    let guest = Connection::open(&cluster.node(host).copy_uri("db"))?;
+    guest.write(0, &vec![7; bytes as usize])
+}
+
+/// Caps the rack of `ash`, and then fails if `copy` takes the disk `db` from there at twice that rate.
+fn ensure_capped(cluster: &Cluster, copy: impl FnOnce() -> Result<()>) -> Result<()> {
+    cluster.operate("rack set north --uplink 2MB")?;
+    // A disk that is made after the cap shows that the cap has reached the agent.
+    cluster.cli().disk_create("later", GIB, "ash")?;
+    let started = Instant::now();
+    copy()?;
+    ensure!(
+        started.elapsed() >= 8 * PACED,
+        "it took only {:?}",
+        started.elapsed()
+    );
+    Ok(())
+}
+
+#[test]
+fn the_copy_of_a_template_counts_against_its_racks_cap() -> Result<()> {
+    with_cluster(|cluster| {
+        full_disk(cluster, "ash")?;
+        ensure_capped(cluster, || {
+            cluster
+                .operate("disk create copy --from db --host cedar")
+                .map(drop)
+        })
+    })
+}
+
+#[test]
+fn a_rebuild_counts_against_the_cap_of_its_standbys_rack() -> Result<()> {
+    with_cluster(|cluster| {
+        full_disk(cluster, "cedar")?;
+        cluster.operate("standby add db --to ash --sync")?;
+        wait_until("the standby to be in sync", TIMEOUT, || {
+            Ok(cluster.operate("disk show db")?["standby"]["can_promote"] == true)
+        })?;
+        let (cedar, image) = (cluster.node("cedar"), cluster.image("db", "cedar")?);
+        cedar.kill();
+        std::fs::remove_dir_all(image.parent().expect("an image has a directory"))?;
+        ensure_capped(cluster, || {
+            cedar.start()?;
+            let read = || Connection::open(&cedar.copy_uri("db"))?.read(0, 512);
+            wait_until("the rebuild", TIMEOUT, || Ok(read().is_ok()))
+        })
+    })
+}

@@ -343,6 +343,33 @@ fn describe_files(directory: &Path) -> Result<BTreeMap<PathBuf, String>> {
 
 /// This needs a previous version whose file format is older.
 #[test]
+fn a_new_agent_converts_nothing_until_a_controller_has_admitted_it() -> Result<()> {
+    run_scenario(old_cluster()?, |cluster| {
+        let (ash, controller) = (cluster.node("ash"), leader(cluster)?);
+        let guest = cluster.small_disk("db", "ash")?;
+        controller.kill();
+        ash.stop()?;
+        ash.install(&built_binary()?);
+        ash.start()?;
+        wait_for("the agent to miss its controller", TIMEOUT, || {
+            let log = ash.log()?;
+            let last = log.lines().last().unwrap_or_default();
+            ensure!(
+                last.contains("WARN") && last.contains("a controller"),
+                "{log}"
+            );
+            Ok(())
+        })?;
+
+        ensure!(ash.stop()?.success());
+        controller.start()?;
+        run_as(cluster, ash, OLD)?;
+        cluster.ensure_owner("db", "ash", &guest)
+    })
+}
+
+/// This needs a previous version whose file format is older.
+#[test]
 fn an_old_agent_refuses_files_that_a_new_one_has_used_and_changes_none() -> Result<()> {
     run_scenario(old_cluster()?, |cluster| {
         let ash = cluster.node("ash");

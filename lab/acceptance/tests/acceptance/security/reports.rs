@@ -47,6 +47,8 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         failing_guests: Default::default(),
         mute_guests: Default::default(),
         used_attachments: Default::default(),
+        orders_generation: None,
+        standing: None,
         lost_revocation: None,
         forwarders: Default::default(),
         forwarding_demand: Default::default(),

@@ -108,6 +108,40 @@ fn a_revoked_operator_or_viewer_is_cut_off_and_stays_out_after_a_restart() -> Re
 }
 
 #[test]
+fn a_registry_that_has_lost_a_revocation_takes_it_back_before_it_makes_any_change() -> Result<()> {
+    under_tls(|cluster| {
+        let (_, uri) = tenant(cluster, "db", "ash")?;
+        let stolen = cluster.issue("operator", "mallory")?;
+        let controller = cluster.node("controller-0");
+        controller.stop()?;
+        let snapshot = controller.snapshot()?;
+        controller.start()?;
+        cluster.wait_until_up()?;
+        cluster.operate("tls revoke --role guest --name db")?;
+        cluster.operate("tls revoke --role operator --name mallory --force")?;
+        let file = cluster.node("ash").data_dir().join("revocations.json");
+        wait_until("ash to store both revocations", TIMEOUT, || {
+            Ok(std::fs::read_to_string(&file).is_ok_and(|stored| stored.contains("mallory")))
+        })?;
+
+        controller.kill();
+        controller.roll_back(&snapshot)?;
+        controller.start()?;
+        let deletion = cluster
+            .cli()
+            .with_identity(&stolen)
+            .run(&["disk", "delete", "db"]);
+        ensure!(deletion.is_err(), "the thief has deleted the disk");
+        ensure!(Connection::open(&uri).is_err(), "the guest is back");
+        cluster.cli().disk("db")?;
+        wait_until("both to be listed", TIMEOUT, || {
+            let revoked = cluster.operate("tls revoked")?;
+            Ok(revoked.as_array().is_some_and(|all| all.len() == 2))
+        })
+    })
+}
+
+#[test]
 fn agents_keep_a_revocation_that_the_registry_has_lost_and_an_alert_says_so() -> Result<()> {
     under_tls(|cluster| {
         let (_, uri) = tenant(cluster, "db", "ash")?;
@@ -118,10 +152,24 @@ fn agents_keep_a_revocation_that_the_registry_has_lost_and_an_alert_says_so() ->
         cluster.wait_until_up()?;
         cluster.operate("tls revoke --role guest --name db")?;
         wait_until("ash to refuse the guest", TIMEOUT, || {
-            Ok(Connection::open(&uri).is_err())
+            let is_stored = cluster
+                .node("ash")
+                .data_dir()
+                .join("revocations.json")
+                .exists();
+            Ok(is_stored && Connection::open(&uri).is_err())
         })?;
 
+        // A revocation without its proof is one that an earlier version has stored, or that a host has made up.
         controller.kill();
+        for host in cluster.with_role(tidewater_rig::Role::Agent) {
+            host.kill();
+            let file = host.data_dir().join("revocations.json");
+            if let Ok(stored) = std::fs::read_to_string(&file) {
+                std::fs::write(file, stored.replace(r#""proof":"#, r#""unknown":"#))?;
+            }
+            host.start()?;
+        }
         controller.roll_back(&snapshot)?;
         controller.start()?;
         let is_firing = || Ok(cluster.alert_kinds()?.contains(&"revocation_lost".into()));
@@ -392,6 +440,7 @@ fn an_agent_asks_a_revoked_controller_for_no_more_orders_on_an_open_connection()
     under_tls(|cluster| {
         let thief = Security::load(cluster.issue("controller", "stolen")?)?;
         let revocation = Revocation {
+            proof: None,
             role: Role::Controller,
             name: "stolen".into(),
             at_unix_seconds: 0,

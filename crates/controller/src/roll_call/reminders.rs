@@ -1,0 +1,113 @@
+//! Lets the hosts remind a registry that was rolled back of decisions that cannot be undone.
+//!
+//! Those are a revocation, the end of an upgrade, and the passing of a host's name to another machine. The
+//! hosts are told of each with a proof, which they store and report. A registry takes in whatever it has
+//! itself proved and now lacks, before it applies that report.
+
+use tidewater_api::Revocation;
+use tidewater_api::agent::{Report, Standing};
+use tidewater_ownership::HostName;
+use tidewater_version::Version;
+
+use crate::cluster::Cluster;
+use crate::fleet::UP_SECONDS;
+use crate::store::{Catalog, Entry, Generation, RegistryUpdate, revocation_id};
+
+/// Returns the standing in `report`, if this registry has issued it to that very agent.
+pub(crate) fn proven_standing(
+    catalog: &Catalog,
+    host: &HostName,
+    report: &Report,
+) -> Option<Standing> {
+    let (standing, agent) = report.standing.zip(report.agent)?;
+    let (tenure, version) = (standing.tenure, standing.cluster_version);
+    let issued = (catalog.generation.as_ref()?).standing(host, agent.directory, tenure, version);
+    (issued == standing).then_some(standing)
+}
+
+/// Returns the standing of the registered agent of `host`, unless its `report` has that already.
+pub(crate) fn standing_for(
+    catalog: &Catalog,
+    host: &HostName,
+    report: &Report,
+) -> Option<Standing> {
+    let entry = catalog.hosts.get(host)?;
+    let (directory, tenure) = (entry.directory?, entry.tenure.unwrap_or(0));
+    let generation = catalog.generation.as_ref()?;
+    Some(generation.standing(host, directory, tenure, generation.cluster_version))
+        .filter(|standing| report.standing != Some(*standing))
+}
+
+/// Returns the update that takes in an upgrade or a revocation which `report` proves and the registry lacks.
+pub(crate) fn recall(
+    cluster: &Cluster,
+    host: &HostName,
+    report: &Report,
+) -> Option<RegistryUpdate> {
+    let catalog = cluster.catalog;
+    let generation = catalog.generation.as_ref()?;
+    let is_higher = |standing: &Standing| standing.cluster_version > generation.cluster_version;
+    if report.standing.as_ref().is_some_and(is_higher)
+        && let Some(standing) = proven_standing(catalog, host, report)
+    {
+        // Versions rise one at a time, and this controller's own is at most one ahead.
+        let cluster_version = standing.cluster_version.min(Version::CURRENT);
+        let raised = Generation {
+            cluster_version,
+            ..generation.value.clone()
+        };
+        if cluster_version > generation.cluster_version {
+            let note =
+                format!("the registry had forgotten its upgrade to version {cluster_version}");
+            return Some(cluster.new_update().put(Generation::ID, &raised).note(note));
+        }
+    }
+    let lost = report.lost_revocation.as_ref()?;
+    let id = revocation_id(lost.role, &lost.name);
+    let stored = catalog.revocations.get(&id);
+    if stored.is_some_and(|stored| stored.includes(lost))
+        || lost.proof != Some(generation.proof_of_revocation(lost))
+    {
+        return None;
+    }
+    let mut both = Revocation {
+        proof: None,
+        ..lost.clone()
+    };
+    if let Some(stored) = stored {
+        both.at_unix_seconds = both.at_unix_seconds.max(stored.at_unix_seconds);
+        both.serials.extend(stored.serials.iter().cloned());
+    }
+    let update = cluster.new_update().replace(id.as_str(), stored, &both);
+    Some(update.note(format!(
+        "the registry had forgotten {}",
+        Revocation::key(&id)
+    )))
+}
+
+/// Returns the revocations for a host's orders, each with its proof.
+pub(crate) fn proven_revocations(catalog: &Catalog) -> Vec<Revocation> {
+    let with_proof = |revocation: &Revocation| Revocation {
+        proof: (catalog.generation.as_ref()).map(|it| it.proof_of_revocation(revocation)),
+        ..revocation.clone()
+    };
+    let stored = catalog.revocations.values();
+    stored.map(|entry| with_proof(entry)).collect()
+}
+
+/// Whether the registry has just restarted, and a host may yet give it back a revocation.
+pub(crate) fn may_lack_revocations(cluster: &Cluster) -> bool {
+    let Some(generation) = &cluster.catalog.generation else {
+        return false;
+    };
+    let has_none_to_give = |host| {
+        cluster.host_status(host).is_some_and(|status| {
+            status.orders_generation == Some(generation.number) && status.lost_revocation.is_none()
+        })
+    };
+    let hosts = cluster.catalog.hosts.iter();
+    let mut hosts = hosts.filter(|(_, entry)| entry.protocol_version >= Version::LOST_REVOCATIONS);
+    generation.is_restart
+        && cluster.now - cluster.fleet.generation_since < UP_SECONDS
+        && !hosts.all(|(host, _)| has_none_to_give(host))
+}

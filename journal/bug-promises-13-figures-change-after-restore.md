@@ -1,0 +1,26 @@
+# A finished move's figures changed after a restore
+
+Date: 2027-01-05. Finding: promises 13. Status: fixed.
+
+## How it showed
+
+A backup was taken just after a promotion. The move was shown, and after a restore it had fewer bytes and a shorter pause.
+
+## Cause
+
+An ended move's figures rise until they are first shown, and a backup could hold the earlier ones.
+
+## Fix
+
+A backup is taken by the leader if there is one, which first makes the figures of all ended moves final. A move that ends in between, or any recent one if no controller leads, is left out, since a restore may forget a move.
+
+A snapshot of the store that is taken in that moment still has the earlier figures, which is the open defect "review 180". Forgetting such moves at every cold start would fix it. But an ordinary restart of
+a controller is a cold start too, and `move wait` would then lose a move that had just completed.
+
+## Test
+
+`moves::a_restore_shows_the_figures_that_were_shown_after_its_backup` in the controller's API tests, and `lab/defects/promises/ended_move_changes_its_figures.py`. Each was seen to fail without the fix.
+
+## Cost
+
+A backup passes through the leader, and waits up to 4 s for one. It waits up to 0.3 s for the source of a move that has just ended.
