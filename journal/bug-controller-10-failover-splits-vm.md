@@ -1,6 +1,6 @@
 # A failover split a VM although a standby's host had stopped a second before
 
-Date: 2027-01-05. Finding: controller 10. Status: fixed in part. The rest is open as review 10.
+Date: 2027-01-05. Finding: controller 10. Status: fixed in part. The rest is [review 10](bug-review-10-standbys-win-disks-one-by-one.md).
 
 ## How it showed
 

@@ -154,6 +154,17 @@ impl Cluster<'_> {
             && self.catalog.live_copies_on(host).next().is_none()
     }
 
+    /// Whether `host` is down, and may have died with a guest that has not been fenced since. Without a
+    /// report, every attachment may have had a guest.
+    pub(crate) fn may_have_died_with_guests(&self, host: &HostName) -> bool {
+        let had_guest = |record: &DiskRecord| {
+            (self.host_status(host))
+                .is_none_or(|status| status.guests.get(&record.name).is_some_and(|it| *it > 0))
+        };
+        let mut records = self.catalog.on_host(host);
+        !self.is_up(host) && records.any(|it| it.attachments.on(host).is_some() && had_guest(it))
+    }
+
     /// Whether the owner has reported that it enforces every fence in the record. The report's age
     /// does not matter, because the owner reports only what it has stored.
     pub(crate) fn are_fences_enforced(&self, record: &DiskRecord) -> bool {

@@ -56,9 +56,13 @@ impl Transaction {
         self.if_unchanged(key, None)
     }
 
-    /// Requires that `key` is as it was read: at this version, or absent.
+    /// Requires that `key` is as it was read: at this version, or absent. A condition that is repeated
+    /// counts only once against [`Self::OPERATIONS_MAX`].
     pub fn if_unchanged(mut self, key: impl Into<String>, version: Option<Revision>) -> Self {
-        self.conditions.push((key.into(), version));
+        let condition = (key.into(), version);
+        if !self.conditions.contains(&condition) {
+            self.conditions.push(condition);
+        }
         self
     }
 
@@ -76,10 +80,8 @@ impl Transaction {
 
     /// Adds the conditions and the writes of `other`.
     pub fn and(mut self, other: Self) -> Self {
-        for condition in other.conditions {
-            if !self.conditions.contains(&condition) {
-                self.conditions.push(condition);
-            }
+        for (key, version) in other.conditions {
+            self = self.if_unchanged(key, version);
         }
         self.writes.extend(other.writes);
         self
@@ -152,6 +154,12 @@ mod tests {
         assert!(!creating("a").can_join(&creating("b").if_absent("a")));
         assert!(!creating("a").if_absent("b").can_join(&creating("b")));
         assert!(!creating("a").can_join(&creating("b").delete("head")));
+    }
+
+    #[test]
+    fn a_condition_that_is_repeated_counts_once() {
+        let repeated = (0..200).fold(creating("a"), |it, _| it.if_absent("evacuation"));
+        assert!(repeated.validate().is_ok());
     }
 
     #[test]

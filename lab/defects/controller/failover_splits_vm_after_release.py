@@ -1,6 +1,7 @@
 """A VM's disks fail over all or none, unless a standby's host dies in the last tenth of a second. Here ash dies and is failed over. The
 requests with which birch and cedar ask for their disks are slow, though their reports are not. The leader releases both promotions, and
-cedar dies. A whole second later birch's request arrives, and birch gets its disk although the other can no longer follow."""
+cedar dies. A whole second later birch's request arrives, and birch gets its disk although the other can no longer follow.
+With the argument `alive`, ash does not die, and so hands its disks over one by one."""
 from cluster import *
 start('ash')
 relays, direct = {}, ENV['TIDEWATER_CONTROLLER']
@@ -11,7 +12,7 @@ hosts_up('birch', 'cedar')
 for name, host in ('root', 'birch'), ('data', 'cedar'):
     tw(f'disk create {name} --size 16M --host ash --vm web'); tw(f'standby add {name} --to {host} --sync'); tw(f'disk attach {name} --host ash')
 current('root', 'data')
-kill_host('ash')
+if 'alive' not in sys.argv: kill_host('ash')
 for relay in relays.values(): relay.on_request = lambda line: 'hold' if line.endswith('/swap') else None
 spawn([BIN, 'failover', '--host', 'ash'], 'failover')
 def owners(): return {d['name']: d['owner'] for d in tw('disk list')}

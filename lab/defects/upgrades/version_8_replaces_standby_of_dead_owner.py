@@ -2,7 +2,7 @@
 controller/in_sync_standby_is_replaced_after_owner_died.py: a standby's host is evacuated, the link to its replacement is a moment late, the guest
 flushes a write, and the owner dies. Version 8 cannot store the owner's mark of a replacement, so the leader trusts the
 dead owner's last report. It needs the executable of `scripts/build-previous`, which it builds unless TIDEWATER_PREVIOUS_BINARY names it.
-With the argument `control` the upgrade is finished first."""
+With the argument `control` the upgrade is finished first. With `failover`, a recovered disk is not enough."""
 from common import *
 from relay import Relay
 OLD, HOSTS = previous_binary(), 'ash birch cedar'.split()
@@ -36,5 +36,7 @@ assert (before['host'], before['state'], before['can_promote']) == ('birch', 'cu
 reports.release(); time.sleep(2)
 assert until(lambda: not next(h for h in tw('host list') if h['name'] == 'ash')['up'], 20, 0.2)
 print('copies:', [(c['host'], c['role']) for c in disk('db')['copies']])
-name = 'db' if run('failover --host ash').returncode == 0 else tw('disk recover db --as db2')['name']
+is_promoted = run('failover --host ash').returncode == 0
+if 'failover' in sys.argv and not is_promoted: verdict(True, 'at version 8 the in-sync standby was retired after its owner had died, and the failover is refused', '')
+name = 'db' if is_promoted else tw('disk recover db --as db2')['name']
 verdict(conn(disk(name)['owner'], name).pread(4096, 0)[0] != 2, 'at version 8 the in-sync standby was retired after its owner had died, and the recovered disk lacks a flushed write', 'the flushed write survived')

@@ -26,7 +26,8 @@ pub(crate) use power_off::{
     Obstacle, has_awaited_retired_standby, has_libvirt, power_off_obstacles,
 };
 pub(crate) use protection::{
-    is_unit_seeding, lacks_common_point, may_replace_standby, standbys_host, standbys_on, unit,
+    is_unit_apart, is_unit_seeding, lacks_common_point, may_replace_standby, standbys_host,
+    standbys_on, unit,
 };
 pub(crate) use returns::{
     destinations, end_time, has_retiring_copies, homes, homes_to_restore, may_be_filled, start_time,
@@ -34,8 +35,8 @@ pub(crate) use returns::{
 pub(crate) use space::{is_short_of_space, shortage};
 pub(crate) use standbys::{
     awaits_first_point, awaits_successor, bytes_lacking, has_lost_point, has_unrecorded_point,
-    is_caught_up, is_lag_reported, is_seeded, is_seeding, measured_lag, point_taken_at,
-    promotable_standby_lacks, standby_error, standby_report,
+    is_caught_up, is_lag_reported, is_out_of_service, is_seeded, is_seeding, measured_lag,
+    point_taken_at, promotable_standby_lacks, standby_error, standby_report,
 };
 pub(crate) use vms::{
     are_disks_settled, has_all_disks, is_lent, libvirt_problem, machine_homes, machines_left,

@@ -5,7 +5,7 @@
 use tidewater_api::agent::CopyState;
 use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName};
 
-use super::standbys::{is_caught_up, is_seeding, standby_error, standby_report};
+use super::standbys::{is_caught_up, is_out_of_service, is_seeding, standby_error, standby_report};
 use crate::cluster::Cluster;
 use crate::store::Versioned;
 
@@ -105,12 +105,20 @@ fn has_overtaken_standby(
         && old_marks.iter().all(|mark| *mark <= Some(report.durable))
 }
 
+/// Whether the disks of the record's unit are on several hosts, so that they get no new common point.
+pub(crate) fn is_unit_apart(cluster: &Cluster, record: &DiskRecord) -> bool {
+    unit(cluster, record).any(|member| member.owner.host != record.owner.host)
+}
+
 /// Whether `replacement` can take the place of the record's standby, without protecting less.
 ///
 /// In a unit, a standby's lag is that of the common point. So a replacement counts as caught up only once
 /// the new host has such a point. That host must have reported the point too, because its report decides
 /// what is shown afterwards. There is no need to wait for that if the old host is known to have none either.
 /// Only its own copies tell that, because it keeps its point while the unit gains a disk.
+///
+/// A unit that is apart would wait for ever. It does without the point if its old host is down, and no move
+/// is about to bring it together.
 pub(crate) fn may_replace_standby(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -121,9 +129,16 @@ pub(crate) fn may_replace_standby(
     }
     let has_none_to_lose = record.standby.as_ref().is_some_and(|standby| {
         let old = &standby.location;
-        lacks_common_point(cluster, record, old)
-            && (reports_common_point(cluster, old) == Some(false)
-                || cluster.is_known_down(&old.host))
+        let is_down = cluster.is_known_down(&old.host);
+        let stays_apart = || {
+            is_unit_apart(cluster, record)
+                && unit(cluster, record).all(|it| {
+                    (it.foreground_move()).is_none_or(|job| it.is_promotion(job) || job.held)
+                })
+        };
+        (lacks_common_point(cluster, record, old)
+            && (reports_common_point(cluster, old) == Some(false) || is_down))
+            || (is_down && is_out_of_service(cluster, record, old) && stays_apart())
     });
     let has_needed_point =
         !record.needs_common_point() || reports_common_point(cluster, replacement) == Some(true);

@@ -11,6 +11,7 @@ use tidewater_api::agent::CopyState;
 use tidewater_ownership::{DiskId, DiskRecord, HostName, Retired};
 
 use super::evacuations::{RemainingWork, is_spared, remaining_work};
+use super::protection::unit;
 use crate::clock;
 use crate::cluster::Cluster;
 use crate::store::{EvacuationEntry, Home, MoveEntry, Versioned};
@@ -110,7 +111,7 @@ pub(crate) fn destinations(cluster: &Cluster, entry: &EvacuationEntry) -> BTreeM
     let is_wanted = may_be_filled(cluster, entry);
     // A disk that has come back once is its operator's to move again.
     let arrived: BTreeMap<_, _> = completed_moves(cluster, &entry.id).collect();
-    let destinations = entry.homes.iter().filter_map(|(disk, home)| {
+    let still_away = |(disk, home): (&DiskId, &Home)| {
         let record = cluster.catalog.disks.get(disk).filter(|it| !it.deleted)?;
         let has_arrived = |host: &HostName| {
             record.owner.host == *host
@@ -123,8 +124,82 @@ pub(crate) fn destinations(cluster: &Cluster, entry: &EvacuationEntry) -> BTreeM
             is_away && is_wanted(host) && (record.owner.host != *host || owner_leaves)
         });
         (owner.is_some() || standby.is_some()).then_some((*disk, Home { owner, standby }))
-    });
-    destinations.collect()
+    };
+    let mut destinations = BTreeMap::from_iter(entry.homes.iter().filter_map(still_away));
+    let companions = companions(cluster, entry, &destinations);
+    destinations.extend(companions.iter().filter_map(still_away));
+    keep_units_together(cluster, &mut destinations);
+    destinations
+}
+
+/// The homes of the disks that must go along with those in `listed`, so that a return parts no VM and no
+/// unit's standbys that are together now. A VM may have gained a disk since its evacuation.
+fn companions(
+    cluster: &Cluster,
+    entry: &EvacuationEntry,
+    listed: &BTreeMap<DiskId, Home>,
+) -> BTreeMap<DiskId, Home> {
+    let catalog = cluster.catalog;
+    let stored = |disk| entry.homes.get(&disk);
+    let mut homes = BTreeMap::<_, Home>::new();
+    // A disk that has begun to go along stays a companion after the others have arrived.
+    for (disk, (_, id)) in catalog.index.evacuated.get(&entry.id).into_iter().flatten() {
+        if stored(*disk).is_none_or(|home| home.owner.is_none()) {
+            let home = Home {
+                owner: catalog.moves.get(id).map(|it| it.job.to.host.clone()),
+                ..stored(*disk).cloned().unwrap_or_default()
+            };
+            homes.insert(*disk, home);
+        }
+    }
+    for (disk, to) in listed {
+        let record = &catalog.disks[disk];
+        let Some(vm) = &record.vm else {
+            continue;
+        };
+        // Disks that are with a machine which stays are where they belong.
+        let machine_stays = !entry.machine_homes.contains_key(vm)
+            && (catalog.machines.get(vm)).is_some_and(|it| it.host == record.owner.host);
+        for other in catalog.of_vm(vm).filter(|other| other.id != *disk) {
+            let own = stored(other.id);
+            let goes_along = own.is_none_or(|home| home.owner.is_none())
+                && other.owner.host == record.owner.host
+                && !machine_stays;
+            let standby_goes_along = own.is_none_or(|home| home.standby.is_none())
+                && record.protected_with.contains(&other.id)
+                && standbys_host(other) == standbys_host(record);
+            let owner = to.owner.as_ref().filter(|_| goes_along);
+            let standby = to.standby.as_ref().filter(|_| standby_goes_along);
+            if owner.or(standby).is_some() {
+                let home = homes.entry(other.id);
+                let home = home.or_insert_with(|| own.cloned().unwrap_or_default());
+                home.owner = home.owner.take().or(owner.cloned());
+                home.standby = home.standby.take().or(standby.cloned());
+            }
+        }
+    }
+    homes
+}
+
+/// Leaves the standbys of a unit where they are, if they are together and could not all go to one host.
+fn keep_units_together(cluster: &Cluster, destinations: &mut BTreeMap<DiskId, Home>) {
+    let would_part = |(disk, to): &(&DiskId, &Home)| {
+        let record = &cluster.catalog.disks[*disk];
+        let members = || unit(cluster, record);
+        let destination = |it: &DiskRecord| destinations.get(&it.id)?.standby.as_ref();
+        to.standby.is_some()
+            && members().all(|it| standbys_host(it) == standbys_host(record))
+            && members().any(|it| destination(it) != to.standby.as_ref())
+    };
+    let staying = Vec::from_iter(destinations.iter().filter(would_part).map(|it| *it.0));
+    for disk in staying {
+        destinations.entry(disk).and_modify(|to| to.standby = None);
+    }
+    destinations.retain(|_, to| to.owner.is_some() || to.standby.is_some());
+}
+
+fn standbys_host(record: &DiskRecord) -> Option<&HostName> {
+    Some(&record.standby.as_ref()?.location.host)
 }
 
 /// The disks and standbys that a return has yet to bring back.

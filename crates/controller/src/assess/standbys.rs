@@ -50,6 +50,20 @@ pub(crate) fn standby_error<'a>(
     own.or_else(|| standby_report(cluster, record, standby)?.error.as_ref())
 }
 
+/// Whether a standby or its replacement has stopped following its owner. A host that only the
+/// controllers cannot hear still protects the disk.
+pub(crate) fn is_out_of_service(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    standby: &CopyLocation,
+) -> bool {
+    let is_followed = standby_report(cluster, record, standby).is_some_and(|it| it.caught_up);
+    !is_followed
+        && (cluster.is_known_down(&standby.host)
+            || cluster.is_missing(standby)
+            || standby_error(cluster, record, standby).is_some())
+}
+
 /// Whether the standby has a recovery point. Its own report decides, unless the owner's is newer.
 pub(crate) fn is_seeded(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
     let report = standby_report(cluster, record, standby);

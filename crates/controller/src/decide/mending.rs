@@ -9,10 +9,11 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_ownership::{Change, CopyLocation, DiskId, DiskRecord, HostName};
+use tidewater_ownership::{Change, CopyLocation, DiskId, DiskRecord, HostName, UNIT_DISKS_MAX};
 
+use super::protection::active_replacement;
 use super::{planner_disk, revise, revise_within};
-use crate::assess;
+use crate::assess::{self, is_out_of_service};
 use crate::changes::new_copy_on;
 use crate::cluster::Cluster;
 use crate::failure::ApiResult;
@@ -23,10 +24,11 @@ use crate::store::{RegistryUpdate, Versioned};
 /// copies within its link's budget, so two keep that link busy. The others get their hosts later, when
 /// it is known which have room.
 const SEEDINGS_PER_OWNER_MAX: usize = 2;
-/// How many disks' changes fit in one registry transaction. A VM with more disks is mended in parts.
-const GROUP_MAX: usize = 24;
+/// How many disks' changes fit in one registry transaction. Those of a VM with more disks are stored in
+/// parts. A unit always fits.
+const TRANSACTION_DISKS_MAX: usize = UNIT_DISKS_MAX;
 
-/// Disks on one host whose new standbys go to one host.
+/// Disks whose new standbys go to one host. They are a unit, the disks of one VM on one host, or one disk.
 pub(crate) type Group = Vec<DiskId>;
 
 /// Whether the disk is served, needs a new standby, and is not getting one.
@@ -38,22 +40,37 @@ pub(crate) fn is_unprotected(cluster: &Cluster, record: &DiskRecord) -> bool {
                 (standby.replacement.as_ref()).filter(|_| !standby.background_replacement);
             unit(cluster, record)
                 .any(|member| has_failed_standby(cluster, member, &standby.location.host))
-                && replacement.is_none_or(|at| is_out_of_service(cluster, record, at))
+                && replacement.is_none_or(|at| {
+                    is_out_of_service(cluster, record, at) || is_parted(cluster, record, &at.host)
+                })
         }
     };
-    has_need
-        && cluster.catalog.is_settled(record)
+    has_need && may_mend(cluster, record)
+}
+
+/// Whether the disk is in a state to get a new standby. A promotion that may take the disk without its
+/// owner soon ends by itself.
+fn may_mend(cluster: &Cluster, record: &DiskRecord) -> bool {
+    cluster.catalog.is_settled(record)
         && cluster.is_serving(record)
         && !cluster.may_have_lost_writes(record)
         && cluster.waiting(record).is_none()
-        && (record.moving.as_ref()).is_none_or(|job| job.background || !record.is_promotion(job))
+        && (record.moving.as_ref()).is_none_or(|job| !job.may_fail_over)
+}
+
+/// Whether another disk of the record's unit is getting its replacement on another host than `host`.
+fn is_parted(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    let mut replacements = unit(cluster, record).filter_map(active_replacement);
+    replacements.any(|at| at.host != *host)
 }
 
 /// Divides the `due` disks into groups, and returns those whose owners' hosts may start to seed.
 pub(crate) fn admit(cluster: &Cluster, due: &[DiskId]) -> Vec<Group> {
     let mut groups = BTreeMap::<_, Group>::new();
     for record in cluster.catalog.records(due) {
-        let key = (&record.owner.host, record.vm.as_ref().ok_or(record.id));
+        let first = unit(cluster, record).min_by_key(|member| member.id);
+        let owner = &first.unwrap_or(record).owner.host;
+        let key = (owner, record.vm.as_ref().ok_or(record.id));
         groups.entry(key).or_default().push(record.id);
     }
     // A group that found no host last time must not keep the others from their turn.
@@ -66,24 +83,29 @@ pub(crate) fn admit(cluster: &Cluster, due: &[DiskId]) -> Vec<Group> {
         let count = (seedings.entry(owner)).or_insert_with(|| count_seedings(cluster, owner));
         if *count < SEEDINGS_PER_OWNER_MAX {
             *count += group.iter().filter(|disk| !was_placeless(disk)).count();
-            admitted.extend(group.chunks(GROUP_MAX).map(<[_]>::to_vec));
+            admitted.push(group);
         }
     }
     admitted
 }
 
-/// The update that starts to seed new standbys for those disks of `group` that still need them. The
-/// error says why that is not possible.
+/// The updates that start to seed new standbys for those disks of `group` that still need them, and for
+/// the rest of their units. The error says why that is not possible.
 pub(crate) fn mend(
     cluster: &Cluster,
     placer: &mut StandbyPlacer,
     group: &Group,
-) -> Result<Option<RegistryUpdate>, String> {
-    let records = cluster.catalog.records(group);
-    let records = Vec::from_iter(records.filter(|record| is_unprotected(cluster, record)));
-    let Some(first) = records.first() else {
-        return Ok(None);
-    };
+) -> Result<Vec<RegistryUpdate>, String> {
+    let catalog = cluster.catalog;
+    let mut records = BTreeMap::new();
+    for record in (catalog.records(group)).filter(|record| is_unprotected(cluster, record)) {
+        let others = assess::unit(cluster, record).filter(|member| member.standby.is_some());
+        records.extend(others.chain([record]).map(|member| (member.id, member)));
+    }
+    let records = Vec::from_iter(records.into_values());
+    if records.is_empty() {
+        return Ok(Vec::new());
+    }
     let as_planned = |record: &&Versioned<DiskRecord>| {
         let mut disk = planner_disk(cluster, record);
         // A prepared replacement is no obstacle, because it can become the real one.
@@ -91,33 +113,30 @@ pub(crate) fn mend(
         disk
     };
     let disks = Vec::from_iter(records.iter().map(as_planned));
-    let host = (placer.place(&disks, preferred_host(cluster, first, group)))
+    let host = (placer.place(&disks, &preferred_hosts(cluster, &records)))
         .map_err(|why| format!("no host can take it: {why}"))?;
-    let update: ApiResult<_> = records
-        .iter()
-        .try_fold(cluster.new_update(), |update, record| {
-            let lost = cluster.catalog.lost_standbys.get(&record.id);
-            let location = new_copy_on(&host);
-            let change = match lost.and_then(|lost| lost.mode) {
-                Some(mode) => Change::AddStandby { location, mode },
-                None if record
-                    .background_replacement()
-                    .is_some_and(|at| at.host == host) =>
-                {
-                    Change::ActivateReplacement
-                }
-                None => Change::RehomeStandby(Some(location)),
-            };
-            // An operator may just have said that the disk needs no standby.
-            revise_within(
-                cluster,
-                update.expect(&record.id, lost),
-                record,
-                &[change],
-                None,
-            )
-        });
-    update.map(Some).map_err(|why| why.to_string())
+    let mend_one = |update: RegistryUpdate, record: &&Versioned<DiskRecord>| {
+        let lost = catalog.lost_standbys.get(&record.id);
+        let location = new_copy_on(&host);
+        let is_there = |at: Option<&CopyLocation>| at.is_some_and(|at| at.host == host);
+        let change = match lost.and_then(|lost| lost.mode) {
+            Some(mode) => Change::AddStandby { location, mode },
+            None if is_there(record.background_replacement()) => Change::ActivateReplacement,
+            None if is_there(active_replacement(record)) => return Ok(update),
+            None if is_there(record.standby_locations().next()) => Change::RehomeStandby(None),
+            None => Change::RehomeStandby(Some(location)),
+        };
+        // An operator may just have said that the disk needs no standby.
+        let update = update.expect(&record.id, lost);
+        revise_within(cluster, update, record, &[change], None)
+    };
+    // A disk of a unit that cannot be mended yet follows the others later.
+    let ready = records.iter().filter(|record| may_mend(cluster, record));
+    let ready = Vec::from_iter(ready.copied());
+    let parts = ready.chunks(TRANSACTION_DISKS_MAX);
+    let updates = parts.map(|part| part.iter().try_fold(cluster.new_update(), mend_one));
+    let updates: ApiResult<_> = updates.collect();
+    updates.map_err(|why| why.to_string())
 }
 
 /// The update that gives up the disk's replacement, if its old standby has come back and may stay.
@@ -131,7 +150,8 @@ pub(crate) fn drop_overtaken_replacement(
     let may_stay = !standby.ordered_replacement
         && catalog.hosts.get(&old.host).is_some_and(|it| !it.cordoned)
         && catalog.evacuation_of(&old.host).is_none()
-        && !(catalog.active_evacuations()).any(|it| it.homes.contains_key(&record.id));
+        && !(catalog.active_evacuations())
+            .any(|it| unit(cluster, record).any(|member| it.homes.contains_key(&member.id)));
     // The standbys of a unit stay together, so they all follow once one has been replaced.
     let is_back = |member: &DiskRecord| {
         (member.standby.as_ref().map(|standby| &standby.location))
@@ -155,17 +175,6 @@ fn has_failed_standby(cluster: &Cluster, record: &DiskRecord, host: &HostName) -
     standby.is_some_and(|at| at.host == *host && is_out_of_service(cluster, record, at))
 }
 
-/// Whether a standby or its replacement has stopped following its owner. A host that only the
-/// controllers cannot hear still protects the disk.
-fn is_out_of_service(cluster: &Cluster, record: &DiskRecord, standby: &CopyLocation) -> bool {
-    let is_followed =
-        assess::standby_report(cluster, record, standby).is_some_and(|it| it.caught_up);
-    !is_followed
-        && (cluster.is_known_down(&standby.host)
-            || cluster.is_missing(standby)
-            || assess::standby_error(cluster, record, standby).is_some())
-}
-
 /// How many standbys `owner` is seeding, not counting those that are stuck or only being prepared.
 fn count_seedings(cluster: &Cluster, owner: &HostName) -> usize {
     let owned = (cluster.catalog.on_host(owner)).filter(|record| record.owner.host == *owner);
@@ -179,19 +188,29 @@ fn count_seedings(cluster: &Cluster, owner: &HostName) -> usize {
     owned.filter(is_seeding).count()
 }
 
-/// The host of the disk's prepared replacement, or else the one that protects the rest of its VM.
-fn preferred_host<'a>(
+/// The hosts of the prepared replacements of `records`, and then those that protect other disks of their VM.
+/// A host on which one of `records` has a copy that is out of service is left out.
+fn preferred_hosts<'a>(
     cluster: &'a Cluster,
-    record: &'a DiskRecord,
-    group: &Group,
-) -> Option<&'a HostName> {
-    let siblings = record.vm.iter().flat_map(|vm| cluster.catalog.of_vm(vm));
-    let sound = siblings
-        .filter(|it| !group.contains(&it.id))
-        .filter_map(|sibling| {
-            let newest = sibling.standby_locations().last()?;
-            (!is_out_of_service(cluster, sibling, newest)).then_some(newest)
-        });
-    let mut locations = record.background_replacement().into_iter().chain(sound);
-    Some(&locations.next()?.host)
+    records: &[&'a Versioned<DiskRecord>],
+) -> Vec<&'a HostName> {
+    let siblings = records[0]
+        .vm
+        .iter()
+        .flat_map(|it| cluster.catalog.of_vm(it));
+    let sound = siblings.filter_map(|sibling| {
+        let newest = sibling.standby_locations().last()?;
+        (!is_out_of_service(cluster, sibling, newest)).then_some(newest)
+    });
+    let prepared = records.iter().filter_map(|it| it.background_replacement());
+    let has_failed = |host: &HostName| {
+        records.iter().any(|record| {
+            let mut copies = record.standby_locations();
+            copies.any(|at| at.host == *host && is_out_of_service(cluster, record, at))
+        })
+    };
+    let mut hosts = Vec::from_iter(prepared.chain(sound).map(|at| &at.host));
+    hosts.dedup();
+    hosts.retain(|host| !has_failed(host));
+    hosts
 }

@@ -6,6 +6,7 @@
 //! fails with a conflict.
 
 mod checks;
+mod cordons;
 pub(crate) mod failover;
 mod forecast;
 mod grants;
@@ -28,11 +29,12 @@ pub(crate) use checks::{
     check_disk_filter, check_move_filter, expect_host, expect_rack, expect_settled, expect_up,
     expect_usable, expect_vm,
 };
+pub(crate) use cordons::{cordoned, note_guests};
 pub(crate) use forecast::Forecast;
 pub(crate) use grants::{rack_grant, rack_grants};
 pub(crate) use kept::{
-    deletion, forgotten_standby, has_kept_copy, is_unfinished, keep_unreached_copy, kept_copies,
-    kept_copy, kept_name, save_seed,
+    deletion, forgotten_standby, former_standby_ahead, has_kept_copy, is_unfinished,
+    keep_former_standby, keep_unreached_copy, kept_copies, kept_copy, kept_name, save_seed,
 };
 pub(crate) use move_stats::{
     LAST_REPORT_TIMEOUT, awaits_last_report, finalize_stats, store_late_stats,
@@ -48,9 +50,11 @@ pub(crate) use promotion::{
 };
 pub(crate) use protection::{
     await_removed_standby, dismiss_standby, follow_unit, protect, prune_unit, replace_standbys,
-    reseed_differing_replacement, standby_changes,
+    replacement_obstacle, reseed_differing_replacement, standby_changes,
 };
 pub(crate) use removal::{removal_steps, removed_hosts};
-pub(crate) use returns::{existing_return, order_return, returning_disks, uncordons};
+pub(crate) use returns::{
+    existing_return, order_return, reserve_return, reserved_return, returning_disks, uncordons,
+};
 pub(crate) use revise::{revise, revise_within};
 pub(crate) use upgrades::{admit_agent, expect_version, finish_upgrade};

@@ -77,14 +77,21 @@ fn copy_of(cluster: &Cluster, template: &DiskRecord, size_bytes: u64) -> ApiResu
     }
 }
 
-/// The host on which the VM runs, unless that is being evacuated. Otherwise it is the host that has the
-/// VM's largest disk, or is about to get it.
+/// The host on which the VM runs or, failing that, the host that has the VM's largest disk or is about to
+/// get it. A host that is cordoned or being evacuated is passed over.
 fn host_of_vm<'a>(cluster: &Cluster<'a>, vm: &str) -> Option<&'a HostName> {
-    let runs_on = assess::vm_host(cluster, vm);
-    let runs_on = runs_on.filter(|host| cluster.catalog.emptying(host).is_none());
-    runs_on.or_else(|| {
-        let largest = cluster.catalog.of_vm(vm).max_by_key(|it| it.size_bytes)?;
-        let destination = largest.foreground_move().map(|job| &job.to.host);
-        Some(destination.unwrap_or(&largest.owner.host))
-    })
+    let catalog = cluster.catalog;
+    let is_open = |host: &HostName| {
+        catalog.hosts.get(host).is_none_or(|entry| !entry.cordoned)
+            && catalog.emptying(host).is_none()
+    };
+    let disks = catalog.of_vm(vm).map(|record| {
+        let destination = record.foreground_move().map(|job| &job.to.host);
+        (record.size_bytes, destination.unwrap_or(&record.owner.host))
+    });
+    let largest = disks
+        .filter(|(_, host)| is_open(host))
+        .max_by_key(|it| it.0);
+    let runs_on = assess::vm_host(cluster, vm).filter(|host| is_open(host));
+    runs_on.or(largest.map(|(_, host)| host))
 }

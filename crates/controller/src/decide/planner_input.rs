@@ -193,6 +193,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
     let abandoned = reusable().filter(|retired| retired.is_abandoned());
     let owner = cluster.copy_report(&record.owner);
     let standby = record.standby.as_ref();
+    let obstacles = &cluster.fleet.obstacles;
     let job = record.moving.as_ref().map(|job| Job {
         to: job.to.host.clone(),
         planned: job.evacuation.is_some() && take_over(cluster, record, job).is_none(),
@@ -246,12 +247,17 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
             assess::bytes_lacking(cluster, record, standby.replacement.as_ref()?)
         }),
         replacement: standby.and_then(|standby| Some(standby.replacement.as_ref()?.host.clone())),
+        replacement_failing_seconds: (standby.and_then(|it| it.replacement.as_ref()))
+            .map_or(0.0, |at| {
+                obstacles.seconds_failing(record.id, at, cluster.now)
+            }),
         background_replacement: record.background_replacement().is_some(),
         seeds: seeds
             .map(|location| (location.host.clone(), cluster.allocated_bytes(location)))
             .collect(),
         abandoned: abandoned
             .map(|retired| retired.location.host.clone())
+            .chain(obstacles.unreached(record.id).cloned())
             .collect(),
         siblings: siblings_host(cluster, record),
         order: None,

@@ -114,19 +114,67 @@ pub(crate) fn replace_standbys(
         assess::may_replace_standby(cluster, member, ready).then_some(())?;
         let (standby, copy) = (member.standby.as_ref()?, ready.copy);
         if can_enroll && standby.in_sync_from.is_some() && !standby.enrolls_replacement {
-            enrollments.push((member, Change::EnrollReplacement { copy }));
+            enrollments.push((member, vec![Change::EnrollReplacement { copy }]));
         }
-        replacements.push(match can_enroll {
-            true => (member, Change::ReplaceStandby { with: copy }),
-            false => (member, Change::AbandonStandby { with: copy }),
-        });
+        let exchange = match can_enroll {
+            true => Change::ReplaceStandby { with: copy },
+            false => Change::AbandonStandby { with: copy },
+        };
+        let changes = fail_move_to_lost_standby(cluster, member).into_iter();
+        replacements.push((member, changes.chain([exchange]).collect()));
     }
     let changes = match enrollments.is_empty() {
         true => replacements,
         false => enrollments,
     };
-    (changes.into_iter()).try_fold(cluster.new_update(), |update, (member, change)| {
-        revise_within(cluster, update, member, &[change], None).ok()
+    (changes.into_iter()).try_fold(cluster.new_update(), |update, (member, changes)| {
+        revise_within(cluster, update, member, &changes, None).ok()
+    })
+}
+
+/// The change that ends a move to a standby which is out of service, since that standby cannot be replaced
+/// while the move lasts.
+fn fail_move_to_lost_standby(cluster: &Cluster, record: &DiskRecord) -> Option<Change> {
+    let job = record.foreground_move()?;
+    let is_hopeless = record.is_promotion(job)
+        && !job.may_fail_over
+        && cluster.is_serving(record)
+        && assess::is_out_of_service(cluster, record, &job.to);
+    let host = &job.to.host;
+    is_hopeless.then(|| Change::Fail {
+        id: job.id,
+        reason: format!("the standby on {host} was out of service, and has been replaced"),
+    })
+}
+
+/// Why the record's replacement does not take the standby's place, if that will not pass by itself.
+pub(crate) fn replacement_obstacle(cluster: &Cluster, record: &DiskRecord) -> Option<String> {
+    let new = record.standby.as_ref()?.replacement.as_ref()?;
+    let (owner, host) = (&record.owner.host, &new.host);
+    if let Some(problem) = assess::source_problem(cluster, record) {
+        return Some(format!(
+            "its new standby on {host} cannot be seeded, since {problem}"
+        ));
+    }
+    if assess::is_out_of_service(cluster, record, new) {
+        let cause = assess::standby_error(cluster, record, new);
+        let cause = cause.map(|it| format!(" ({it})")).unwrap_or_default();
+        return Some(format!(
+            "its new standby on {host} makes no progress{cause}. Check that host and the path to it \
+             from {owner}. `tidewater host list` shows whether another could take it"
+        ));
+    }
+    let vm = record.vm.as_ref()?;
+    let is_stuck = active_replacement(record).is_some()
+        && assess::is_unit_apart(cluster, record)
+        && assess::is_seeded(cluster, record, new)
+        && assess::unit(cluster, record).all(|member| member.foreground_move().is_none())
+        && !assess::may_replace_standby(cluster, record, new);
+    is_stuck.then(|| {
+        format!(
+            "its new standby on {host} gets no common point while the disks of {vm} are on several \
+             hosts. Run `tidewater vm move {vm}`"
+        )
     })
 }
 
@@ -182,7 +230,7 @@ pub(crate) fn follow_unit(
     .ok()
 }
 
-fn active_replacement(record: &DiskRecord) -> Option<&CopyLocation> {
+pub(super) fn active_replacement(record: &DiskRecord) -> Option<&CopyLocation> {
     let standby = record.standby.as_ref()?;
     (standby.replacement.as_ref()).filter(|_| !standby.background_replacement)
 }

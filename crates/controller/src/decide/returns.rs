@@ -7,6 +7,7 @@ use tidewater_ownership::{DiskId, DiskRecord};
 
 use super::planner_input::planner_disk;
 use crate::assess;
+use crate::changes::new_evacuation_id;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::planner::{Disk, Order};
@@ -72,8 +73,30 @@ pub(crate) fn uncordons(cluster: &Cluster, evacuation: &EvacuationEntry) -> Vec<
     evacuation.hosts.iter().filter_map(uncordon).collect()
 }
 
-/// The update that stores a new return of `evacuation`, under `id`. It changes the evacuation's entry
-/// too, so that only one of two simultaneous requests makes a return.
+/// The id that [`reserve_return`] has stored for a return of `evacuation`, until that return is ordered.
+pub(crate) fn reserved_return<'a>(
+    cluster: &Cluster,
+    evacuation: &'a EvacuationEntry,
+) -> Option<&'a String> {
+    (evacuation.returned_by.as_ref()).filter(|id| !cluster.catalog.evacuations.contains_key(*id))
+}
+
+/// The update that gives the next return of `evacuation` its id, so that simultaneous requests make only one.
+/// The return is stored afterwards, because two entries that list every disk may not fit one transaction.
+pub(crate) fn reserve_return(
+    cluster: &Cluster,
+    evacuation: &Versioned<EvacuationEntry>,
+) -> Option<RegistryUpdate> {
+    reserved_return(cluster, evacuation).is_none().then(|| {
+        let returned = EvacuationEntry {
+            returned_by: Some(new_evacuation_id()),
+            ..evacuation.value.clone()
+        };
+        (cluster.new_update()).replace(evacuation.id.as_str(), Some(evacuation), &returned)
+    })
+}
+
+/// The update that stores a new return of `evacuation`, under the `id` that was reserved for it.
 pub(crate) fn order_return(
     cluster: &Cluster,
     evacuation: &Versioned<EvacuationEntry>,
@@ -93,12 +116,8 @@ pub(crate) fn order_return(
         returned_by: None,
         ..evacuation.value.clone()
     };
-    let returned = EvacuationEntry {
-        returned_by: Some(id.to_owned()),
-        ..evacuation.value.clone()
-    };
     (cluster.new_update())
-        .replace(evacuation.id.as_str(), Some(evacuation), &returned)
+        .expect(evacuation.id.as_str(), Some(evacuation))
         .replace(id, None, &entry)
         .note(format!("evacuation {} is returned as {id}", evacuation.id))
 }

@@ -2,7 +2,10 @@
 
 use std::collections::HashMap;
 
-use tidewater_ownership::HostName;
+use tidewater_api::agent::{CasRequest, CasResponse};
+use tidewater_ownership::{DiskId, HostName};
+use tidewater_registry::Revision;
+use tokio::sync::oneshot;
 
 use super::Seconds;
 
@@ -16,6 +19,19 @@ pub(crate) struct Failovers {
     pub held_back: Option<Silence>,
     /// When too many hosts were last silent.
     pub held_back_at: Seconds,
+    /// The latest request of each standby that waits for the other standbys of its VM.
+    pub requests: HashMap<DiskId, WaitingRequest>,
+}
+
+/// A standby's request for its disk, which would have won by itself. To its agent, it is a request that is
+/// slow, and that may take effect after its answer was lost.
+#[derive(Debug)]
+pub(crate) struct WaitingRequest {
+    pub request: CasRequest,
+    /// The version of the disk's record that the request was checked against.
+    pub version: Revision,
+    pub received: Seconds,
+    pub answer: oneshot::Sender<CasResponse>,
 }
 
 impl Failovers {

@@ -9,6 +9,7 @@ mod failovers;
 mod host_status;
 mod lag;
 mod libvirt;
+mod obstacles;
 mod roll_calls;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -16,7 +17,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 pub(crate) use events::{EventLog, event};
-pub(crate) use failovers::{Failovers, Silence};
+pub(crate) use failovers::{Failovers, Silence, WaitingRequest};
 pub(crate) use host_status::{FRESH_SECONDS, HEARING_SECONDS, HostStatus, Seconds, UP_SECONDS};
 use jiff::SignedDuration;
 pub(crate) use lag::{LAG_SECONDS_MAX, LAG_SECONDS_RESOLVED, Lag, ReportedPosition};
@@ -99,6 +100,7 @@ pub(crate) struct Fleet {
     pub grants: HashMap<HostName, u64>,
     /// Why the planner leaves a disk where it is.
     pub waiting: HashMap<DiskId, String>,
+    pub obstacles: obstacles::Obstacles,
     /// The disks that need a new standby, and have not been given one yet.
     pub unprotected: HashMap<DiskId, Unprotected>,
     /// Why it leaves a VM's machine where it is.
@@ -211,6 +213,7 @@ impl Fleet {
             creation_failures: VecDeque::new(),
             grants: HashMap::new(),
             waiting: HashMap::new(),
+            obstacles: Default::default(),
             unprotected: HashMap::new(),
             waiting_machines: HashMap::new(),
             alerts: BTreeMap::new(),

@@ -1,6 +1,6 @@
 //! The calls that a guest may be waiting for: compare-and-swaps on disks' records, and a look-up of
 //! one record. They read the registry directly, so they need neither a leader nor an up-to-date
-//! catalog. The exception is the first write of a VM that has migrated.
+//! catalog. The exceptions are the first write of a VM that has migrated, and the failover of a VM with several disks.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,15 +16,18 @@ use tidewater_api::libvirt::Task;
 use tidewater_api::wire::AGENT_HEADER;
 use tidewater_ownership::{Change, DiskId, DiskName, DiskRecord, HostName, NewcomerStep, Refusal};
 use tidewater_registry::Revision;
+use tokio::sync::oneshot;
 use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::reply::{Reply, Routes, Shared};
 use crate::changes;
 use crate::cluster::no_such_disk;
-use crate::controller::{CONFLICTS_MAX, Controller};
+use crate::controller::{CONFLICTS_MAX, Controller, Leader};
+use crate::decide::failover::companions;
 use crate::decide::machines::{Takeover, take_over};
 use crate::failure::{ApiError, ApiResult};
+use crate::fleet::{Seconds, WaitingRequest};
 use crate::store::{Generation, HostEntry, NameEntry, RegistryUpdate, Tombstone, Versioned};
 
 /// How long a claim waits for a permit. It is less than the second after which an agent asks
@@ -33,6 +36,13 @@ const PERMIT_TIMEOUT: Duration = Duration::from_millis(600);
 
 /// How long a takeover waits for the source's survey. The agent then asks again, before its own wait ends.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long a standby's request is kept open for the other standbys of its VM. Like [`PERMIT_TIMEOUT`], it is less
+/// than the second after which an agent asks another controller too.
+const COMPANIONS_TIMEOUT: Duration = Duration::from_millis(600);
+/// How long such a request counts. It outlasts an agent's pause between two tries, and a disk is not given to a
+/// standby that has stopped asking for longer.
+const WAITING_REQUEST_SECONDS: Seconds = 3.0;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -123,7 +133,7 @@ async fn swap_each(
         }
         let mut updates = Vec::new();
         let mut decisions = Vec::new();
-        for (request, record) in requests.iter().zip(records) {
+        for (request, record) in requests.iter().zip(records.iter().cloned()) {
             let record = changeable(controller, host, &generation, request, record).await;
             decisions.push(match record {
                 Ok(record) => {
@@ -131,6 +141,21 @@ async fn swap_each(
                 }
                 Err(why) => Err(why),
             });
+        }
+        let mut others = Vec::new();
+        if let ([request], [Ok(Decision::Won(_))], [Some(record)]) =
+            (requests, &decisions[..], &records[..])
+        {
+            match gather(controller, &generation, request, record, &mut updates).await? {
+                Gathered::All(records) => others = records,
+                Gathered::Waiting(answer) => {
+                    let answer = timeout(COMPANIONS_TIMEOUT, answer).await;
+                    let answer = answer.ok().and_then(Result::ok).ok_or_else(|| {
+                        ApiError::unavailable("the other standbys of the VM have not asked yet")
+                    });
+                    return Ok(vec![answer]);
+                }
+            }
         }
         let revision = match updates.into_iter().reduce(RegistryUpdate::and) {
             Some(update) => {
@@ -157,6 +182,15 @@ async fn swap_each(
                 located: located(controller, value, &generation, head.max(version)),
             },
         };
+        for (request, record) in others {
+            let waiting = (controller.state.write().fleet.failovers.requests).remove(&record.id);
+            if let Some(waiting) = waiting.filter(|it| it.request.change == request.change) {
+                (waiting
+                    .answer
+                    .send(respond(&request, Decision::Won(record))))
+                .ok();
+            }
+        }
         let results = requests.iter().zip(decisions);
         return Ok(results
             .map(|(request, decision)| Ok(respond(request, decision?)))
@@ -165,6 +199,82 @@ async fn swap_each(
     Err(ApiError::unavailable(
         "too many other changes came in between",
     ))
+}
+
+/// Whether `request` must wait for those of other standbys, which only the leader collects. The answer may be
+/// out of date, and the agent then asks again.
+pub(super) fn needs_leader(controller: &Controller, request: &CasRequest) -> bool {
+    matches!(request.change, Change::Failover { .. })
+        && controller.read_briefly(|cluster| {
+            let record = cluster.catalog.disks.get(&request.disk);
+            record.is_some_and(|it| !companions(cluster, it, &request.change).is_empty())
+        })
+}
+
+/// Whether the standbys that must win their disks together have all asked.
+enum Gathered {
+    /// They have. These are the requests of the others, each with the record that it makes.
+    All(Vec<(CasRequest, DiskRecord)>),
+    /// The last one to ask will send the answer.
+    Waiting(oneshot::Receiver<CasResponse>),
+}
+
+/// Adds to `updates` the requests that must win together with `request`, or leaves that one waiting for them.
+async fn gather(
+    controller: &Controller,
+    generation: &Versioned<Generation>,
+    request: &CasRequest,
+    record: &Versioned<DiskRecord>,
+    updates: &mut Vec<RegistryUpdate>,
+) -> ApiResult<Gathered> {
+    if record.vm.is_none() || !matches!(request.change, Change::Failover { .. }) {
+        return Ok(Gathered::All(Vec::new()));
+    }
+    controller.reach(record.version).await?;
+    let others = controller.read_briefly(|cluster| {
+        Vec::from_iter(
+            companions(cluster, record, &request.change)
+                .into_iter()
+                .cloned(),
+        )
+    });
+    if others.is_empty() {
+        return Ok(Gathered::All(Vec::new()));
+    } else if *controller.leader.borrow() != Leader::This {
+        return Err(ApiError::unavailable("it does not lead"));
+    }
+    let (answer, answered) = oneshot::channel();
+    let asked: Option<Vec<_>> = {
+        let fleet = &mut controller.state.write().fleet;
+        let received = fleet.now();
+        let requests = &mut fleet.failovers.requests;
+        requests.retain(|_, it| received - it.received < WAITING_REQUEST_SECONDS);
+        let waiting = WaitingRequest {
+            request: request.clone(),
+            version: record.version,
+            received,
+            answer,
+        };
+        requests.insert(record.id, waiting);
+        let request_for = |other: &Versioned<DiskRecord>| {
+            let waiting = requests.get(&other.id)?;
+            (waiting.version == other.version && other.generation == generation.number)
+                .then(|| waiting.request.clone())
+        };
+        others.iter().map(request_for).collect()
+    };
+    let Some(asked) = asked else {
+        return Ok(Gathered::Waiting(answered));
+    };
+    let mut granted = Vec::new();
+    for (request, record) in asked.into_iter().zip(&others) {
+        let Ok((update, after)) = apply(controller, generation, &request, record) else {
+            return Ok(Gathered::Waiting(answered));
+        };
+        updates.push(update);
+        granted.push((request, after));
+    }
+    Ok(Gathered::All(granted))
 }
 
 /// What the rules of a disk's record make of one request.

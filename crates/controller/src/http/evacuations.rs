@@ -228,7 +228,9 @@ async fn return_evacuation(
         // Any refusal is left to the decision, which knows what to do about a repeated request.
         let entry = cluster.evacuation_entry(&id).ok();
         let due = entry.filter(|it| matches!(decide::existing_return(cluster, it), Ok(None)));
-        Ok(due.map_or_else(Vec::new, |entry| decide::uncordons(cluster, entry)))
+        let mut updates = due.map_or_else(Vec::new, |entry| decide::uncordons(cluster, entry));
+        updates.extend(due.and_then(|entry| decide::reserve_return(cluster, entry)));
+        Ok(updates)
     });
     controller
         .commit_all(uncordons.await?, &caller.name)
@@ -241,10 +243,11 @@ async fn return_evacuation(
         if !decide::uncordons(cluster, entry).is_empty() {
             return Err(ApiError::conflict("a host has just changed. Try again"));
         }
-        let new = new_evacuation_id();
+        let new = decide::reserved_return(cluster, entry)
+            .ok_or_else(|| ApiError::unavailable("the evacuation has just changed"))?;
         Ok((
-            decide::order_return(cluster, entry, &new, request.hold),
-            new,
+            decide::order_return(cluster, entry, new, request.hold),
+            new.clone(),
         ))
     });
     plan_and_show(&controller, &decision.await?).await

@@ -13,13 +13,14 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tidewater_api::wire::{
-    DASHBOARD_HEADER, FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER, VERSION_HEADER, base_url,
-    is_dashboard_change,
+    AGENT_HEADER, DASHBOARD_HEADER, FIRST_MARK_HEADER, REQUEST_ID_HEADER, RETRY_HEADER,
+    VERSION_HEADER, base_url, is_dashboard_change,
 };
 use tidewater_transport::{Identity, Role};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::access::{self, RouteTo};
+use super::compare_and_swap::needs_leader;
 use super::relayed_reports::{self, Outbox};
 use super::server::Peer;
 use crate::cluster::Cluster;
@@ -72,7 +73,12 @@ pub(super) async fn admit(
         return Err(ApiError::invalid(why));
     };
 
-    let route = access::route_to(&parts.method, parts.uri.path());
+    let is_collected = parts.uri.path().ends_with("/swap")
+        && serde_json::from_slice(&body).is_ok_and(|it| needs_leader(&controller, &it));
+    let route = match is_collected {
+        true => RouteTo::Leader,
+        false => access::route_to(&parts.method, parts.uri.path()),
+    };
     let mut leader = controller.leader.subscribe();
     let mut deadline = None;
     loop {
@@ -365,7 +371,12 @@ async fn forward(
     request = request
         .header(CALLER_HEADER, &caller.name)
         .header(REQUEST_ID_HEADER, caller.request?.to_string());
-    for name in [CONTENT_TYPE.as_str(), FIRST_MARK_HEADER, VERSION_HEADER] {
+    for name in [
+        CONTENT_TYPE.as_str(),
+        AGENT_HEADER,
+        FIRST_MARK_HEADER,
+        VERSION_HEADER,
+    ] {
         if let Some(value) = parts.headers.get(name) {
             request = request.header(name, value);
         }

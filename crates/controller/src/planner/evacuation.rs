@@ -19,12 +19,13 @@ use super::placement::{NoPlace, Purpose, place_together};
 const FIRST_RANK: u64 = 1 << 62;
 /// No move is redirected until its destination has been silent for this long. The value is a
 /// judgement, meant to outlast an agent's restart.
-const REDIRECT_SECONDS_MIN: f64 = 10.0;
+pub(super) const REDIRECT_SECONDS_MIN: f64 = 10.0;
 /// The same, for a move that may only be crowded out. At a full queue, TCP was seen to leave one of
 /// several connections silent for 20 s (`journal/scale.md`).
 const CROWDED_REDIRECT_SECONDS_MIN: f64 = 60.0;
-/// How many disks' changes fit in one registry transaction. A VM with more disks moves in parts.
-const GROUP_MAX: usize = 24;
+/// How many disks' changes fit in one registry transaction. The steps of a VM with more disks are stored
+/// in parts, and the next round completes those of a part that has conflicted.
+const TRANSACTION_DISKS_MAX: usize = 24;
 
 /// Indexes into [`Round::disks`] of disks that go to one host, and are admitted and released
 /// together. A group is either the disks of one VM or a single disk.
@@ -83,7 +84,10 @@ pub fn plan(mut sites: Sites, disks: Vec<Disk>) -> Plan {
             steps,
         })
     };
-    let together = groups.into_iter().chain(alone);
+    let parts = groups
+        .iter()
+        .flat_map(|it| it.chunks(TRANSACTION_DISKS_MAX));
+    let together = parts.map(<[_]>::to_vec).chain(alone);
     let decisions = together.map(|group| group.into_iter().filter_map(&mut decide).collect());
     let mut decisions: Vec<Vec<_>> = decisions
         .filter(|group: &Vec<_>| !group.is_empty())
@@ -115,10 +119,7 @@ impl Round {
                     .push(index);
             }
         }
-        groups
-            .values()
-            .flat_map(|group| group.chunks(GROUP_MAX).map(<[_]>::to_vec))
-            .collect()
+        groups.into_values().collect()
     }
 
     /// Gives every disk that must leave a queued move. Disks whose guests are busiest for their
@@ -198,11 +199,18 @@ impl Round {
                     site.evacuating || (site.memory.is_some() && !site.can_run(&[disk]))
                 })
         };
-        if group.iter().any(|index| is_lost(&self.disks[*index]))
+        if (self.is_parted(group) || group.iter().any(|index| is_lost(&self.disks[*index])))
             && let Ok(to) = self.choose(group)
         {
             self.redirect(group, &to);
         }
+    }
+
+    /// Whether the group's moves go to several hosts, because only some of its steps were stored.
+    fn is_parted(&self, group: &Group) -> bool {
+        let mut admitted = self.jobs(group).filter(|it| it.stage != MoveStage::Queued);
+        let first = admitted.next();
+        first.is_some_and(|first| admitted.any(|job| job.to != first.to))
     }
 
     /// Whether a silent move's destination is up, and the source's other moves use most of its link. They
@@ -234,7 +242,7 @@ impl Round {
                 .as_ref()
                 .is_some_and(|job| job.held && job.stage == MoveStage::Ready && !job.background)
             {
-                if ready < group.len() {
+                if ready < group.len() || self.is_parted(group) {
                     self.waiting.insert(disk.id, Wait::Siblings);
                 } else if disk.machine().is_some() {
                     self.waiting.insert(disk.id, Wait::Machine);

@@ -3,7 +3,7 @@
 use tidewater_ownership::HostName;
 
 use super::model::{Disk, Sites};
-use super::placement::{NoPlace, Purpose, Quiet, place_together};
+use super::placement::{NoPlace, place_standbys, place_standbys_on};
 
 /// A host keeps this fraction of its space free of new standbys that no operator has asked for. It is the
 /// level of `host_space_low`, and leaves room for the host's own thin disks to grow.
@@ -29,30 +29,29 @@ impl StandbyPlacer {
     }
 
     /// Chooses one host for the standbys of all `disks`, and counts their data as promised to it. That
-    /// host is `beside` if it can take them.
-    pub fn place(
-        &mut self,
-        disks: &[Disk],
-        beside: Option<&HostName>,
-    ) -> Result<HostName, NoPlace> {
-        let place = |home: Option<&HostName>| {
-            let at_home = |disk: &Disk| Disk {
-                standby_home: home.cloned(),
-                ..disk.clone()
+    /// host is the first of `preferred` that can take them. A disk that has its standby there needs nothing, and
+    /// neither does one whose replacement is there. So no preferred host may have a copy that is out of service.
+    pub fn place(&mut self, disks: &[Disk], preferred: &[&HostName]) -> Result<HostName, NoPlace> {
+        let lacking = |host: &HostName| {
+            let has_copy = |disk: &&Disk| {
+                disk.standby
+                    .iter()
+                    .chain(&disk.replacement)
+                    .any(|it| it == host)
             };
-            let disks = Vec::from_iter(disks.iter().map(at_home));
-            place_together(&self.0, &Vec::from_iter(&disks), Purpose::Standby, &Quiet)
+            Vec::from_iter(disks.iter().filter(|disk| !has_copy(disk)))
         };
-        let host = match beside.map(|host| place(Some(host))) {
-            Some(Ok(host)) => host,
-            _ => place(None)?,
+        let mut preferred = preferred.iter();
+        let can_take = |host: &&&HostName| {
+            let rest = lacking(host);
+            rest.is_empty() || place_standbys_on(&self.0, &rest, host).is_ok()
         };
-        let site = self
-            .0
-            .hosts
-            .get_mut(&host)
-            .expect("it was chosen from these");
-        for disk in disks {
+        let host = match preferred.find(can_take) {
+            Some(host) => (*host).clone(),
+            None => place_standbys(&self.0, &Vec::from_iter(disks))?,
+        };
+        for disk in lacking(&host) {
+            let site = (self.0.hosts.get_mut(&host)).expect("it was chosen from these");
             site.incoming_bytes = (site.incoming_bytes).saturating_add(disk.bytes_needed_on(&host));
             site.copies += 1;
             site.expect_on_drives(&host, disk);

@@ -90,10 +90,12 @@ pub struct Disk {
     pub background_replacement: bool,
     /// How much that replacement lacks, if the owner has reported it.
     pub replacement_lacks: Option<u64>,
+    /// How long the stream to that replacement has been failing.
+    pub replacement_failing_seconds: f64,
     /// The hosts that have a stale copy, with that copy's size. A move to one of them sends only
     /// what has changed.
     pub seeds: Vec<(HostName, u64)>,
-    /// Hosts that a move of this disk has lately failed to reach.
+    /// Hosts that a move of this disk, or a replacement for its standby, has lately failed to reach.
     pub abandoned: Vec<HostName>,
     /// The host to which other disks of the same VM have gone.
     pub siblings: Option<HostName>,
@@ -261,6 +263,19 @@ pub enum Wait {
     /// No host can take the standby. The text is that of a [`super::NoPlace`].
     #[error("no host can take its standby: {0}")]
     NoStandbyHost(String),
+}
+
+impl Wait {
+    /// Whether the wait lasts until a host returns or an operator acts, and no move's alert covers it.
+    pub fn is_obstacle(&self) -> bool {
+        matches!(
+            self,
+            Self::NoDestination(_)
+                | Self::NoStandbyHost(_)
+                | Self::SourceDown(_)
+                | Self::NotServed(_)
+        )
+    }
 }
 
 impl Job {

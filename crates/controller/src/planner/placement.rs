@@ -68,7 +68,7 @@ impl fmt::Display for NoPlace {
             _ if unfit == 1 => "lacks the memory or the libvirt service for its VM",
             _ => "has another copy of the disk",
         };
-        write!(formatter, "the host that it left {problem}")
+        write!(formatter, "the host that it must go to {problem}")
     }
 }
 
@@ -163,6 +163,20 @@ pub fn place_vm(sites: &Sites, disks: &[&Disk]) -> Result<HostName, NoPlace> {
 /// Chooses one host for the standbys of all of a VM's `disks`.
 pub fn place_standbys(sites: &Sites, disks: &[&Disk]) -> Result<HostName, NoPlace> {
     place_together(sites, disks, Purpose::Standby, &Quiet)
+}
+
+/// Checks that `host` can take the standbys of all `disks`.
+pub(super) fn place_standbys_on(
+    sites: &Sites,
+    disks: &[&Disk],
+    host: &HostName,
+) -> Result<HostName, NoPlace> {
+    let sent_there = |disk: &&Disk| Disk {
+        standby_home: Some(host.clone()),
+        ..(*disk).clone()
+    };
+    let disks = Vec::from_iter(disks.iter().map(sent_there));
+    place_standbys(sites, &Vec::from_iter(&disks))
 }
 
 /// Chooses one host for all of `disks`. The caller must first subtract the space that these disks

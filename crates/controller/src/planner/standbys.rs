@@ -10,9 +10,10 @@ use std::collections::BTreeMap;
 
 use tidewater_ownership::HostName;
 
-use super::evacuation::{Group, Round};
+use super::admission::ASSUMED_UPLINK;
+use super::evacuation::{Group, REDIRECT_SECONDS_MIN, Round};
 use super::model::{Disk, MoveStage, Step, Wait};
-use super::placement::{Purpose, place_together};
+use super::placement::{NoPlace, Purpose, place_standbys_on, place_together};
 use super::transfers::{Backlogs, Transfer};
 
 /// A promotion is chosen even if it would end this many times later than a copy, because the disk
@@ -166,61 +167,116 @@ impl Round {
     /// protected as a unit all go to a host that has room for all of them.
     pub(super) fn rehome_standbys(&mut self) {
         let mut hosts_of_vms = BTreeMap::new();
-        let mut units = BTreeMap::<_, Group>::new();
+        let mut groups = BTreeMap::<_, Group>::new();
         for (index, disk) in self.disks.iter().enumerate() {
-            hosts_of_vms.extend(disk.vm.clone().zip(disk.replacement.clone()));
-            if disk.is_in_unit && disk.standby_must_leave {
-                units.entry(disk.vm.clone()).or_default().push(index);
+            let replacement = disk.replacement.clone().filter(|_| !self.is_failing(disk));
+            hosts_of_vms.extend(disk.vm.clone().zip(replacement));
+            if disk.standby_must_leave {
+                let unit = disk.vm.clone().filter(|_| disk.is_in_unit);
+                let key = (unit.ok_or(index), disk.standby_home.clone());
+                groups.entry(key).or_default().push(index);
             }
         }
-        for index in 0..self.disks.len() {
-            let disk = &self.disks[index];
-            let can_seed = |host: &HostName| {
-                (self.sites.hosts.get(host)).is_some_and(|site| site.up && !site.evacuating)
-            };
-            // A return does not wait for a replacement that is only prepared.
-            let is_returning = disk.standby_home.is_some();
-            let is_under_way = disk.replacement.as_ref().is_some_and(can_seed)
-                && !(is_returning && disk.background_replacement);
-            let is_preparing = !is_returning
-                && (disk.standby.as_ref()).is_some_and(|host| self.sites.is_preparing(host));
-            // A move that is only prepared may not start for hours.
-            let moves_first = disk
-                .order
-                .is_some_and(|it| !it.is_preparing || is_preparing);
-            if !disk.standby_must_leave || moves_first || is_under_way {
+        for group in groups.values() {
+            let due = group
+                .iter()
+                .filter(|it| !self.moves_first(&self.disks[**it]));
+            let due = Vec::from_iter(due.copied());
+            let vm = self.disks[group[0]].vm.clone();
+            let beside = vm.as_ref().and_then(|vm| hosts_of_vms.get(vm));
+            if due.is_empty() {
                 continue;
             }
-            let beside_siblings = (disk.vm.as_ref())
-                .and_then(|vm| hosts_of_vms.get(vm))
-                .filter(|host| match disk.is_in_unit {
-                    _ if is_returning => false,
-                    true => can_seed(host) && **host != disk.owner,
-                    false => self.suits_standby(disk, host),
-                });
-            let together = match units.get(&disk.vm).filter(|_| disk.is_in_unit) {
-                Some(unit) => self.members(unit).collect(),
-                None => vec![disk],
-            };
-            let choice = match beside_siblings {
-                Some(host) => Ok(host.clone()),
-                None => place_together(&self.sites, &together, Purpose::Standby, &self.links),
-            };
-            match choice {
+            match self.choose_for_standbys(group, beside) {
                 Ok(to) => {
-                    hosts_of_vms.extend(disk.vm.clone().map(|vm| (vm, to.clone())));
-                    let step = match is_preparing {
-                        true => Step::PrepareReplacement(to),
-                        false => Step::RehomeStandby(to),
-                    };
-                    self.apply(index, step);
+                    for index in due {
+                        let disk = &self.disks[index];
+                        if self.seeds_on(disk) != Some(&to) {
+                            let step = match self.prepares_standby(disk) {
+                                true => Step::PrepareReplacement(to.clone()),
+                                false => Step::RehomeStandby(to.clone()),
+                            };
+                            hosts_of_vms.extend(vm.clone().map(|vm| (vm, to.clone())));
+                            self.apply(index, step);
+                        }
+                    }
                 }
                 Err(why) => {
-                    self.waiting
-                        .insert(disk.id, Wait::NoStandbyHost(why.to_string()));
+                    let wait = Wait::NoStandbyHost(why.to_string());
+                    let ids = due.iter().map(|index| self.disks[*index].id);
+                    self.waiting.extend(ids.map(|id| (id, wait.clone())));
                 }
             }
         }
+    }
+
+    /// Chooses the one host for the next standbys of `group`, which is a unit or a single disk. That is a
+    /// host on which some are being seeded already, unless it cannot take the others or cannot be reached.
+    fn choose_for_standbys(
+        &self,
+        group: &Group,
+        beside: Option<&HostName>,
+    ) -> Result<HostName, NoPlace> {
+        let disks = Vec::from_iter(self.members(group));
+        let first = disks[0];
+        let seeding = Vec::from_iter(disks.iter().filter_map(|disk| self.seeds_on(disk)));
+        let is_sound = |host: &&HostName| {
+            !(disks.iter()).any(|it| it.replacement.as_ref() == Some(*host) && self.is_failing(it))
+        };
+        let takes_the_rest = |host: &&HostName| {
+            let rest = disks.iter().filter(|it| self.seeds_on(it) != Some(*host));
+            let rest = Vec::from_iter(rest.copied());
+            rest.is_empty()
+                || (first.standby_home.as_ref().is_none_or(|home| home == *host)
+                    && place_standbys_on(&self.sites, &rest, host).is_ok())
+        };
+        let usable = Vec::from_iter(seeding.into_iter().filter(takes_the_rest));
+        let suits = |host: &&HostName| {
+            !first.is_in_unit
+                && first.standby_home.is_none()
+                && first.replacement.as_ref() != Some(*host)
+                && !first.abandoned.contains(host)
+                && self.suits_standby(first, host)
+        };
+        if let Some(host) = (usable.iter().copied().find(is_sound)).or(beside.filter(suits)) {
+            return Ok(host.clone());
+        }
+        let choice = place_together(&self.sites, &disks, Purpose::Standby, &self.links);
+        // Replacements that are failing stay, unless there is a host that has not failed them too.
+        let has_failed = |host: &HostName| disks.iter().any(|it| it.abandoned.contains(host));
+        match usable.first() {
+            Some(host) if choice.as_ref().ok().is_none_or(has_failed) => Ok((*host).clone()),
+            _ => choice,
+        }
+    }
+
+    /// The host of the disk's replacement, if that may become the standby. A return does not wait for a
+    /// replacement that is only prepared.
+    fn seeds_on<'a>(&self, disk: &'a Disk) -> Option<&'a HostName> {
+        let host = disk.replacement.as_ref()?;
+        let site = self.sites.hosts.get(host)?;
+        let is_superseded = disk.standby_home.is_some() && disk.background_replacement;
+        (site.up && !site.evacuating && !is_superseded).then_some(host)
+    }
+
+    /// Whether waiting for the disk's replacement has cost as much time as starting over would.
+    fn is_failing(&self, disk: &Disk) -> bool {
+        let lacks = disk.replacement_lacks.unwrap_or(disk.allocated_bytes);
+        let uplink = self.sites.hosts.get(&disk.owner).and_then(|it| it.uplink);
+        let redo_seconds = disk.allocated_bytes.saturating_sub(lacks) as f64
+            / uplink.unwrap_or(ASSUMED_UPLINK).max(1) as f64;
+        disk.replacement_failing_seconds >= redo_seconds.max(REDIRECT_SECONDS_MIN)
+    }
+
+    /// Whether only a preparation wants the disk's standby elsewhere.
+    fn prepares_standby(&self, disk: &Disk) -> bool {
+        disk.standby_home.is_none()
+            && (disk.standby.as_ref()).is_some_and(|host| self.sites.is_preparing(host))
+    }
+
+    /// Whether the disk moves before its standby does. A move that is only prepared may not start for hours.
+    fn moves_first(&self, disk: &Disk) -> bool {
+        (disk.order).is_some_and(|it| !it.is_preparing || self.prepares_standby(disk))
     }
 
     /// Whether `host` has no drawback for the next standby of `disk`. A VM's standbys stay together if

@@ -201,6 +201,7 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
             firing.about_disk(AlertKind::MoveStuck, record, to, message);
         }
     }
+    check_blocked_disks(cluster, &mut firing);
     check_kept_copies(cluster, &mut firing);
     check_written_off_disks(cluster, &mut firing);
     check_lost_standbys(cluster, &mut firing);
@@ -210,6 +211,32 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
         firing.about_host(AlertKind::FailoverHeldBack, None, message);
     }
     firing
+}
+
+/// Alerts on disks that have been blocked for long. The disks of one host share an alert, because one cause
+/// can block thousands.
+fn check_blocked_disks(cluster: &Cluster, firing: &mut Firing) {
+    let mut by_host = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (disk, (reason, since)) in &cluster.fleet.obstacles.blocked {
+        if let Some(record) = cluster.catalog.disks.get(disk)
+            && cluster.now - since >= STUCK_SECONDS
+        {
+            let disks = by_host.entry(&record.owner.host).or_default();
+            disks.insert(&record.name, reason);
+        }
+    }
+    for (host, disks) in by_host {
+        let (disk, reason) = disks.first_key_value().expect("it is not empty");
+        let others = match disks.len() - 1 {
+            0 => String::new(),
+            count => format!(", like {count} more of that host's disks"),
+        };
+        let message = format!(
+            "{disk} on {host} has been blocked for over a minute{others}: {reason}. \
+             `tidewater evacuation list` shows what waits for it"
+        );
+        firing.about_host(AlertKind::MoveStuck, Some(host), message);
+    }
 }
 
 /// Checks `hosts`, with their copies and their guests.

@@ -258,14 +258,17 @@ fn moves_of(cluster: &Cluster, entry: &EvacuationEntry, remaining: &RemainingWor
         .collect()
 }
 
-/// The disks that should leave and have no move, each with the reason.
+/// The disks that should leave and have no move, or that have met an obstacle, each with the reason.
 fn blocked(cluster: &Cluster, evacuation: &str, remaining: &RemainingWork) -> Vec<Blocked> {
-    let unmoved = remaining.records().filter(|record| record.moving.is_none());
-    let blocked = unmoved.filter_map(|record| {
-        let reason = if assess::is_spared(cluster, evacuation, record.id) {
+    let blocked = remaining.records().filter_map(|record| {
+        let obstacle = cluster.fleet.obstacles.blocked.get(&record.id);
+        let obstacle = obstacle.map(|(reason, _)| reason);
+        let reason = if record.moving.is_some() {
+            obstacle?
+        } else if assess::is_spared(cluster, evacuation, record.id) {
             "its move was aborted"
         } else {
-            cluster.fleet.waiting.get(&record.id)?
+            cluster.fleet.waiting.get(&record.id).or(obstacle)?
         };
         Some(Blocked {
             disk: record.name.clone(),

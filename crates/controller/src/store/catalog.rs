@@ -10,8 +10,8 @@ use jiff::Timestamp;
 use tidewater_api::Revocation;
 use tidewater_api::agent::RegistryMark;
 use tidewater_ownership::{
-    CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, MoveId, Origin, Retired,
-    Role,
+    CopyId, CopyLocation, DiskId, DiskName, DiskRecord, Epoch, HostName, Mode, MoveId, Origin,
+    Retired, Role,
 };
 use tidewater_registry::Revision;
 use tidewater_version::Version;
@@ -76,6 +76,8 @@ pub(crate) struct Index {
     pub rehoming: BTreeSet<DiskId>,
     /// Disks with a replica on a host that still has a former owner.
     pub reusing: BTreeSet<DiskId>,
+    /// Disks whose sync standby has replaced another, and is not in sync yet.
+    pub exchanged: BTreeSet<DiskId>,
     /// Disks with a retired copy that is to expire, and is not discarded yet.
     pub retaining: BTreeSet<DiskId>,
     /// Disks, deleted ones included, with a copy that only an operator may discard.
@@ -478,6 +480,12 @@ impl Index {
             (
                 &mut self.rehoming,
                 record.standby_locations().count() > 1 || record.awaited_copies().next().is_some(),
+            ),
+            (
+                &mut self.exchanged,
+                (record.standby.as_ref())
+                    .is_some_and(|it| it.mode == Mode::Sync && it.in_sync_from.is_none())
+                    && (record.retired.iter()).any(|old| old.is_tracked && old.owned.is_none()),
             ),
             (
                 &mut self.reusing,

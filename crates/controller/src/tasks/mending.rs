@@ -52,7 +52,7 @@ async fn mend_once(controller: &Controller, delay: Seconds) -> ApiResult<()> {
                 .iter()
                 .map(|disk| (disk, outcome.as_ref().err().cloned())),
         );
-        updates.extend(outcome.ok().flatten());
+        updates.extend(outcome.unwrap_or_default());
     }
     {
         let unprotected = &mut controller.state.write().fleet.unprotected;

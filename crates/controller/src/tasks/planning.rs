@@ -11,6 +11,7 @@ use tidewater_registry::Revision;
 use tokio::time::{Instant, sleep};
 
 use super::{events, reconcile};
+use crate::assess;
 use crate::changes::{destination_on, new_copy_on, new_move};
 use crate::cluster::Cluster;
 use crate::controller::Controller;
@@ -65,6 +66,7 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
 
     let mut waiting = HashMap::new();
     let mut waiting_machines = HashMap::new();
+    let mut blocked = HashMap::new();
     if let Some((as_of, input)) = planner_input_if_due(controller) {
         // The planner runs outside the lock, because a guest's handoff may be waiting for the lock.
         let mut plan = planner::plan(input.sites, input.disks);
@@ -76,6 +78,8 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
                 .iter()
                 .map(|(disk, wait)| (*disk, wait.to_string())),
         );
+        let obstacles = plan.waiting.iter().filter(|(_, wait)| wait.is_obstacle());
+        blocked.extend(obstacles.map(|(disk, wait)| (*disk, wait.to_string())));
         let returns = controller.read(|cluster| returns_of(cluster, &plan.disks));
         for together in &plan.decisions {
             let update = controller.read(|cluster| {
@@ -96,6 +100,7 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
             }
         }
     }
+    note_obstacles(controller, blocked);
     // The former reasons are freed outside the lock.
     {
         let fleet = &mut controller.state.write().fleet;
@@ -104,6 +109,27 @@ pub(crate) async fn plan_once(controller: &Controller) -> ApiResult<()> {
     }
     drop((waiting, waiting_machines));
     controller.commit_all(updates, "controller").await
+}
+
+/// Remembers which disks the planner has found `blocked`, and which replacements do not advance.
+fn note_obstacles(controller: &Controller, mut blocked: HashMap<DiskId, String>) {
+    let mut replacements = Vec::new();
+    controller.read(|cluster| {
+        for record in cluster.catalog.records(&cluster.catalog.index.rehoming) {
+            if let Some(reason) = decide::replacement_obstacle(cluster, record) {
+                blocked.entry(record.id).or_insert(reason);
+            }
+            replacements.extend(record.standby_locations().nth(1).map(|at| {
+                // Silence is the replacement's fault only if the owner is in a state to send.
+                let is_failing =
+                    cluster.is_serving(record) && assess::is_out_of_service(cluster, record, at);
+                (record.id, at.clone(), is_failing)
+            }));
+        }
+    });
+    let fleet = &mut controller.state.write().fleet;
+    let now = fleet.now();
+    fleet.obstacles.note(now, blocked, replacements);
 }
 
 /// Plans the migrations that follow from `plan`. Returns the updates that order them, and why each other

@@ -6,10 +6,9 @@
 
 use tidewater_api::{EvacuationState, MoveState};
 use tidewater_ownership::{Change, Difference, DiskId, DiskRecord, Move, Origin, Refusal};
-use tidewater_version::Version;
 
 use crate::cluster::Cluster;
-use crate::store::{EvacuationEntry, HostEntry, RegistryUpdate, Versioned};
+use crate::store::{EvacuationEntry, RegistryUpdate, Versioned};
 use crate::{assess, decide, roll_call};
 
 /// A promotion that has come no closer to its handoff for this long is aborted, because an operator
@@ -91,6 +90,11 @@ pub(super) fn reconcile(
             updates.extend(decide::revise(cluster, record, &[change]));
         }
     }
+    for record in catalog.records(&catalog.index.exchanged) {
+        if let Some(keep) = decide::keep_former_standby(cluster, record) {
+            updates.extend(decide::revise(cluster, record, &[keep]));
+        }
+    }
     for record in catalog.records(&catalog.index.in_units) {
         updates.extend(
             decide::prune_unit(cluster, record).or_else(|| decide::follow_unit(cluster, record)),
@@ -107,7 +111,7 @@ pub(super) fn reconcile(
             Err(error) => tracing::warn!(%host, %error, "cannot clear up after a removed host"),
         }
     }
-    updates.extend(note_guests(cluster));
+    updates.extend(decide::note_guests(cluster));
     updates.extend(decide::machines::advance_machines(cluster));
     for evacuation in catalog.active_evacuations().filter(|it| !it.is_preparing) {
         let cordons = cordons(cluster, evacuation);
@@ -159,26 +163,6 @@ fn abandon_creation(cluster: &Cluster, record: &Versioned<DiskRecord>) -> Option
     (of_vm.filter(is_sibling).chain([record])).try_fold(cluster.new_update(), |update, disk| {
         decide::revise_within(cluster, update, disk, &[Change::Delete], None).ok()
     })
-}
-
-/// The updates that store which cordoned hosts have guests. That tells a host which
-/// has died from one that was powered off on purpose.
-fn note_guests(cluster: &Cluster) -> Vec<RegistryUpdate> {
-    let can_store = cluster.catalog.cluster_version() >= Version::HOST_FAILOVERS;
-    let hosts = cluster.catalog.hosts.iter().filter(|_| can_store);
-    let changed = hosts.filter_map(|(host, entry)| {
-        let status = cluster.host_status(host).filter(|_| cluster.is_up(host));
-        let reported = status.map(|status| status.guests.values().any(|count| *count > 0));
-        let has_guests = entry.cordoned && reported.unwrap_or(entry.has_guests);
-        (has_guests != entry.has_guests).then(|| {
-            let noted = HostEntry {
-                has_guests,
-                ..entry.value.clone()
-            };
-            cluster.new_update().replace(host, Some(entry), &noted)
-        })
-    });
-    changed.collect()
 }
 
 /// Why the move has to be aborted, if it does. The disks of one VM leave together or not at all.
@@ -273,10 +257,7 @@ fn cordons(cluster: &Cluster, evacuation: &Versioned<EvacuationEntry>) -> Vec<Re
             .hosts
             .get(host)
             .filter(|entry| !entry.cordoned)?;
-        let cordoned = HostEntry {
-            cordoned: true,
-            ..entry.value.clone()
-        };
+        let cordoned = decide::cordoned(cluster, host, entry);
         let update = cluster
             .new_update()
             .expect(evacuation.id.as_str(), Some(evacuation));
@@ -296,6 +277,19 @@ fn why_vm_move_fails(cluster: &Cluster, entry: &EvacuationEntry) -> Option<Strin
     let catalog = &cluster.catalog;
     if !assess::may_be_filled(cluster, entry)(to) {
         return Some(format!("{to} is no longer to be filled"));
+    }
+    // A move that has been admitted counts its own silence, and a migration has its own end.
+    let seconds = entry.give_up_seconds;
+    let is_admitted = |record: &DiskRecord| record.foreground_move().is_some_and(|it| it.admitted);
+    if cluster.is_known_down(to)
+        && cluster.seconds_silent(to) >= seconds as f64
+        && !catalog.of_vm(vm).any(|record| is_admitted(record))
+        && (catalog.machines.get(vm)).is_none_or(|it| it.migration.is_none() && it.host != *to)
+        && !assess::destinations(cluster, entry).is_empty()
+    {
+        return Some(format!(
+            "gave up after {seconds} s without contact with {to}"
+        ));
     }
     let latest = catalog.index.evacuated.get(&entry.id).into_iter().flatten();
     let mut endings = latest.filter_map(|(_, (_, id))| catalog.moves.get(id)?.ending.as_ref());

@@ -27,7 +27,7 @@ pub(crate) fn of(host: &str) -> StartEvacuation {
     }
 }
 
-async fn evacuation_until(
+pub(crate) async fn evacuation_until(
     cluster: &Cluster,
     id: &str,
     is_so: impl Fn(&Evacuation) -> bool,

@@ -42,3 +42,4 @@ mod restores;
 mod standbys;
 mod upgrades;
 mod waits;
+mod whole_vms;

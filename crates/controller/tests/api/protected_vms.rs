@@ -18,16 +18,16 @@ on_both_registries! {
     a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk,
 }
 
-const DISKS: [&str; 2] = ["web-data", "web-log"];
+pub(crate) const DISKS: [&str; 2] = ["web-data", "web-log"];
 const UNKNOWN_LAG_SECONDS: f64 = 1e9;
 
-fn with_common_point(report: &mut Report) {
+pub(crate) fn with_common_point(report: &mut Report) {
     for copy in &mut report.copies {
         copy.common_point_taken_at = copy.point_taken_at;
     }
 }
 
-async fn protect(cluster: &Cluster, to: &str) {
+pub(crate) async fn protect(cluster: &Cluster, to: &str) {
     let request = AddStandby {
         to: Some(name(to)),
         sync: false,
@@ -36,7 +36,7 @@ async fn protect(cluster: &Cluster, to: &str) {
 }
 
 /// Makes a VM on `ash`, with current standbys on `birch`.
-async fn protected_vm(cluster: &Cluster) {
+pub(crate) async fn protected_vm(cluster: &Cluster) {
     cluster.agents["birch"].script(with_common_point);
     for disk in DISKS {
         cluster.create_for(Some("web"), disk, "ash").await;

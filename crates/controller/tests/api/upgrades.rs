@@ -5,7 +5,8 @@ use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 use tidewater_api::agent::AgentId;
 use tidewater_api::wire::VERSION_HEADER;
-use tidewater_api::{Disk, DiskFilter, FinishUpgrade};
+use tidewater_api::{AlertKind, Disk, DiskFilter, FinishUpgrade, RecoverDisk};
+use tidewater_ownership::Sequence;
 use tidewater_registry::Transaction;
 use tidewater_version::Version;
 use tokio::net::TcpListener;
@@ -21,13 +22,14 @@ on_both_registries!(
     a_restart_and_a_restore_keep_the_clusters_version,
     only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_again,
     a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk,
+    a_standby_that_version_8_has_replaced_is_kept_if_it_has_the_dead_owners_last_writes,
     a_running_controller_stops_when_the_version_rises_past_it,
     a_controller_stops_rather_than_drop_or_misread_what_a_newer_one_stored,
     a_caller_two_versions_away_and_an_unknown_option_are_refused,
 );
 
 /// Changes a stored entry as another version of the controller might.
-async fn edit_entry(cluster: &Cluster, key: &str, edit: impl FnOnce(&mut Value)) {
+pub(crate) async fn edit_entry(cluster: &Cluster, key: &str, edit: impl FnOnce(&mut Value)) {
     let stored = cluster.registry.get(key).await.unwrap().unwrap();
     let mut value = serde_json::from_slice(&stored.value).unwrap();
     edit(&mut value);
@@ -222,4 +224,32 @@ async fn only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_a
     until(async || cluster.host("ash").await.up.then_some(())).await;
     let upgrade = cluster.client.upgrade().await.unwrap();
     assert_eq!(upgrade.cluster_version, Version::CURRENT);
+}
+
+async fn a_standby_that_version_8_has_replaced_is_kept_if_it_has_the_dead_owners_last_writes(
+    mut cluster: Cluster,
+) {
+    set_cluster_version(&cluster, PREVIOUS).await;
+    let version = async || Some(cluster.client.upgrade().await.ok()?.cluster_version);
+    until(async || version().await.filter(|it| *it == PREVIOUS)).await;
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), true).await;
+    cluster.standby_until("db", |it| it.can_promote).await;
+    let old = cluster.record("db").await.standby.unwrap().location.copy;
+    // The owner's last reports arrive, but it does nothing more.
+    cluster.agents["ash"].state.lock().declines = true;
+    let birch = &cluster.agents["birch"];
+    (birch.edit(old, |copy| copy.durable.sequence = Sequence(9))).await;
+    let request = crate::evacuations::of("birch");
+    cluster.client.evacuate(&request).await.unwrap();
+    (cluster.standby_until("db", |it| it.host.as_str() != "birch")).await;
+    cluster.stop_until_down("ash").await;
+
+    let request = RecoverDisk {
+        new_name: name("new"),
+        from: None,
+    };
+    let new = cluster.client.recover_disk(&name("db"), &request).await;
+    assert_eq!(new.unwrap().owner.as_str(), "birch");
+    until(async || cluster.alert(AlertKind::CopyKept).await).await;
 }

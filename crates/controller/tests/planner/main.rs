@@ -58,6 +58,7 @@ fn disks(owner: &str, ids: std::ops::Range<u128>) -> Vec<Disk> {
         replacement: None,
         background_replacement: false,
         replacement_lacks: None,
+        replacement_failing_seconds: 0.0,
         seeds: Vec::new(),
         abandoned: Vec::new(),
         siblings: None,

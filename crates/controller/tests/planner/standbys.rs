@@ -164,3 +164,36 @@ fn a_rack_of_protected_disks_spreads_its_seeding_over_the_fleet() {
     );
     assert!(ratio < 0.08);
 }
+
+#[test]
+fn the_replacements_of_a_unit_are_brought_to_one_host() {
+    let mut all = protected("a1", 0, &["s", "s"]);
+    for (disk, replacement) in all.iter_mut().zip(["b1", "b2"]) {
+        (disk.vm, disk.is_in_unit) = (Some("web".to_owned()), true);
+        (disk.order, disk.standby_must_leave) = (None, true);
+        disk.replacement = Some(host(replacement));
+    }
+    let decisions = plan(sites(TEN.into_iter().chain(["s"])), all).decisions;
+    let steps = Vec::from_iter(decisions.into_iter().flatten().flat_map(|it| it.steps));
+    assert_eq!(steps, [Step::RehomeStandby(host("b1"))]);
+}
+
+#[test]
+fn a_vm_too_large_for_one_transaction_goes_to_one_host_and_hands_over_together() {
+    let sites = sites(TEN.into_iter().chain(["s"]));
+    let mut all = disks("s", 0..60);
+    for disk in &mut all {
+        disk.vm = Some("web".to_owned());
+        disk.order.as_mut().unwrap().all_at_once = true;
+    }
+    let planned = plan(sites.clone(), all);
+    assert!(planned.decisions.iter().all(|part| part.len() <= 24));
+    let mut all = planned.disks;
+    let hosts = BTreeSet::from_iter(all.iter().map(|it| &it.job.as_ref().unwrap().to));
+    assert_eq!(hosts.len(), 1);
+
+    for disk in &mut all[1..] {
+        disk.job.as_mut().unwrap().stage = MoveStage::Ready;
+    }
+    assert!(plan(sites, all).decisions.is_empty());
+}

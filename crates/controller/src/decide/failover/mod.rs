@@ -13,16 +13,18 @@
 //!    changed hands and the guest keeps its attachments. A group with one promotion and no attachment
 //!    skips this stage.
 //! 3. **Promoting.** Once all standbys have reported their fences, and each has just reported again, one
-//!    transaction releases every hold and fences the guest. Each standby wins its disk when it next asks, about 100 ms later.
+//!    transaction releases every hold and fences the guest. Each standby asks again about 100 ms later. The leader
+//!    collects those requests, and grants them all in one transaction (`together`).
 //! 4. **Done.** Every disk is served, and its owner enforces the guest's fence. If libvirt had the VM's
 //!    machine on the failed host, the same transaction has it restarted on another (`restart`).
 //!
-//! A standby's host that dies after that last report can still leave a group half promoted. No write is lost
-//! by that, and the rest of the group is listed as refused. `journal/host-failover.md` has the reasons.
+//! An owner that is alive hands its disks over one by one, so a standby's host that dies meanwhile can still leave
+//! a group half promoted. No write is lost by that, and the rest of the group is listed as refused. `journal/host-failover.md` has the reasons.
 
 mod choice;
 mod restart;
 mod stages;
+mod together;
 
 use std::collections::BTreeSet;
 
@@ -30,6 +32,7 @@ pub(crate) use choice::{Group, Obstacle, groups, obstacle};
 use jiff::Timestamp;
 use tidewater_ownership::HostName;
 use tidewater_version::Version;
+pub(crate) use together::companions;
 
 use self::choice::Choice;
 use super::upgrades::expect_version;

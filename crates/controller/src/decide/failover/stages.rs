@@ -102,7 +102,15 @@ pub(super) fn advance(
         return Some((FailoverStage::Promoting, Some(update)));
     }
     if under_way.next().is_some() {
-        return None;
+        // The standbys win their disks all together, so the others would wait for the failed one in vain.
+        let mut promoted = records
+            .iter()
+            .filter(|it| group.promotions.contains_key(&it.id));
+        let why = failure.filter(|_| promoted.all(|record| record.owner.host == *host))?;
+        let abort =
+            |it: &DiskRecord| Vec::from_iter(promotion(group, it).map(|job| Change::Abort(job.id)));
+        let update = change_each(cluster, group, abort, Some(&why)).ok()?;
+        return Some((FailoverStage::Failed(why), Some(update)));
     }
     if let Some(why) = failure {
         return Some((FailoverStage::Failed(why), None));

@@ -202,13 +202,17 @@ fn expect_not_overtaken(
     )))
 }
 
-/// Chooses among the copies that are not kept. The standby's recovery point is preferred. Any other
-/// copy is used only if `from` names its host.
+/// Chooses among the copies that are not kept. The standby's recovery point is preferred, unless the standby
+/// that it has just replaced has a newer one. Any other copy is used only if `from` names its host.
 fn choose_unkept<'a>(
     cluster: &'a Cluster,
     record: &'a DiskRecord,
     from: Option<&HostName>,
 ) -> ApiResult<Source<'a>> {
+    if let Some(old) = decide::former_standby_ahead(cluster, record).filter(|_| from.is_none()) {
+        let taken_at = assess::point_taken_at(cluster, &old.location);
+        return Ok(described(&old.location, CopyRole::Stale, taken_at));
+    }
     let standby = record.standby.as_ref().map(|standby| &standby.location);
     let standby = standby.filter(|location| from.is_none_or(|from| location.host == *from));
     let seeded = standby.filter(|location| assess::is_seeded(cluster, record, location));

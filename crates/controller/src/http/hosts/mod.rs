@@ -138,9 +138,12 @@ async fn set_cordon(
                 "{host} is being evacuated. Cancel evacuation {id} first"
             )));
         }
-        let changed = HostEntry {
-            cordoned,
-            ..entry.value.clone()
+        let changed = match cordoned {
+            true => decide::cordoned(cluster, host, entry),
+            false => HostEntry {
+                cordoned,
+                ..entry.value.clone()
+            },
         };
         let note = format!(
             "{host} is {}",

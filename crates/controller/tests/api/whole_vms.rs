@@ -1,0 +1,274 @@
+//! Tests that a VM is placed, moved, mended and failed over as a whole, and that work which cannot go on is
+//! redirected, given up or listed as blocked.
+
+use reqwest::Method;
+use tidewater_api::agent::Report;
+use tidewater_api::*;
+use tidewater_ownership::{Change, DiskRecord};
+
+use crate::cluster::{Cluster, move_to, name, until};
+use crate::evacuations::{evacuation_until, of};
+use crate::protected_vms::{DISKS, protect, protected_vm, with_common_point};
+
+on_both_registries! {
+    a_new_disk_does_not_join_its_vm_on_a_cordoned_host,
+    a_host_that_is_cordoned_after_it_has_died_with_a_guest_keeps_its_alert,
+    the_standbys_of_a_vm_on_two_hosts_are_mended_on_one,
+    the_standbys_of_a_large_vm_are_mended_on_one_host,
+    a_dead_standby_is_replaced_although_a_move_waits_for_it,
+    a_return_takes_along_a_disk_that_its_vm_has_gained,
+    a_return_takes_along_a_standby_that_its_unit_has_gained,
+    an_evacuation_whose_entry_fills_most_of_a_transaction_can_be_returned,
+    a_replacement_that_cannot_be_reached_is_blocked_and_then_redirected,
+    a_queued_move_of_a_vm_gives_up_on_a_dead_host,
+    the_standbys_of_a_vm_win_their_disks_in_one_transaction,
+}
+
+const RETURN: ReturnEvacuation = ReturnEvacuation { hold: false };
+
+async fn until_completed(cluster: &Cluster, ordered: Result<Evacuation, ClientError>) -> String {
+    let is_completed = |it: &Evacuation| it.state == EvacuationState::Completed;
+    (evacuation_until(cluster, &ordered.unwrap().id, is_completed).await).id
+}
+
+async fn mend_at_once(cluster: &mut Cluster) {
+    cluster.flags.push("--replace-standby-after=1s".to_owned());
+    cluster.kill_controllers().await;
+    cluster.start_controllers().await;
+    cluster.until_settled().await;
+}
+
+/// Stops `birch`, and has the other hosts report that the standbys of `disks` there have fallen behind.
+async fn lose_standbys(cluster: &mut Cluster, disks: &[&str]) {
+    let mut lost = Vec::new();
+    for disk in disks {
+        lost.push(cluster.record(disk).await.standby.unwrap().location.copy);
+    }
+    cluster.agent("birch").stop().await;
+    for owner in ["ash", "aspen", "beech"] {
+        let lost = lost.clone();
+        cluster.agents[owner].script(move |report| {
+            for standby in &mut report.standbys {
+                standby.caught_up = !lost.contains(&standby.copy);
+            }
+        });
+    }
+}
+
+/// Waits until no standby of `disks` is on `birch`, and checks that they are on one host.
+async fn until_mended(cluster: &Cluster, disks: &[&str]) {
+    let mut hosts = Vec::new();
+    for disk in disks {
+        let has_left = |standby: &Standby| standby.host.as_str() != "birch";
+        hosts.push(cluster.standby_until(disk, has_left).await.host);
+    }
+    hosts.dedup();
+    assert_eq!(hosts.len(), 1, "{hosts:?}");
+}
+
+/// Attaches the disk to `ash`. A scripted agent makes no socket, so the request itself never succeeds.
+async fn attach(cluster: &Cluster, disk: &str) {
+    let request = cluster.request(Method::PUT, &format!("/v1/disks/{disk}/attachments/ash"));
+    tokio::spawn(request.send());
+    let is_attached = |record: DiskRecord| record.attachments.on(&name("ash")).map(drop);
+    until(async || is_attached(cluster.record(disk).await)).await;
+}
+
+async fn a_new_disk_does_not_join_its_vm_on_a_cordoned_host(cluster: Cluster) {
+    cluster.create_for(Some("web"), "root", "birch").await;
+    attach(&cluster, "root").await;
+    for (cordoned, disk) in [("ash", "data"), ("birch", "logs")] {
+        cluster.client.cordon_host(&name(cordoned)).await.unwrap();
+        let request = CreateDisk {
+            name: name(disk),
+            size_bytes: Some(1 << 20),
+            host: None,
+            vm: Some("web".to_owned()),
+            from: None,
+        };
+        let owner = cluster.client.create_disk(&request).await.unwrap().owner;
+        assert!(!cluster.host(owner.as_str()).await.cordoned, "{owner}");
+    }
+}
+
+async fn a_host_that_is_cordoned_after_it_has_died_with_a_guest_keeps_its_alert(
+    mut cluster: Cluster,
+) {
+    cluster.create("db", "birch").await;
+    cluster.agents["ash"].script(|report| {
+        report.guests.insert(name("db"), 1);
+        report.free_bytes = 1 << 39;
+    });
+    attach(&cluster, "db").await;
+    until(async || (cluster.host("ash").await.free_bytes == 1 << 39).then_some(())).await;
+    cluster.stop_until_down("ash").await;
+    cluster.client.cordon_host(&name("ash")).await.unwrap();
+    cluster.kill_controllers().await;
+    cluster.start_controllers().await;
+    until(async || cluster.alert(AlertKind::HostDown).await).await;
+}
+
+async fn the_standbys_of_a_vm_on_two_hosts_are_mended_on_one(mut cluster: Cluster) {
+    mend_at_once(&mut cluster).await;
+    protected_vm(&cluster).await;
+    cluster.relocate(DISKS[0], "aspen").await;
+    lose_standbys(&mut cluster, &DISKS).await;
+    until_mended(&cluster, &DISKS).await;
+}
+
+async fn the_standbys_of_a_large_vm_are_mended_on_one_host(mut cluster: Cluster) {
+    mend_at_once(&mut cluster).await;
+    let disks = Vec::from_iter((0..26).map(|number| format!("web-{number}")));
+    let disks = Vec::from_iter(disks.iter().map(String::as_str));
+    let creations = disks
+        .iter()
+        .map(|it| cluster.create_for(Some("web"), it, "beech"));
+    futures_util::future::join_all(creations).await;
+    protect(&cluster, "birch").await;
+    lose_standbys(&mut cluster, &disks).await;
+    let mut hosts = Vec::new();
+    for disk in disks {
+        let newest = |it: DiskRecord| Some(it.standby_locations().last()?.host.clone());
+        let new = async || newest(cluster.record(disk).await).filter(|it| it.as_str() != "birch");
+        hosts.push(until(new).await);
+    }
+    hosts.dedup();
+    assert_eq!(hosts.len(), 1, "{hosts:?}");
+}
+
+async fn a_dead_standby_is_replaced_although_a_move_waits_for_it(mut cluster: Cluster) {
+    mend_at_once(&mut cluster).await;
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    let held = StartMove {
+        hold: true,
+        ..move_to("db", "birch")
+    };
+    let id = cluster.client.start_move(&held).await.unwrap().id;
+    lose_standbys(&mut cluster, &["db"]).await;
+    until_mended(&cluster, &["db"]).await;
+    cluster.move_until(id, MoveState::Failed).await;
+}
+
+async fn a_return_takes_along_a_disk_that_its_vm_has_gained(cluster: Cluster) {
+    cluster.create_for(Some("web"), "root", "ash").await;
+    let id = until_completed(&cluster, cluster.client.evacuate(&of("ash")).await).await;
+    let away = cluster.record("root").await.owner.host;
+    cluster.create_for(Some("web"), "logs", away.as_str()).await;
+    until_completed(
+        &cluster,
+        cluster.client.return_evacuation(&id, &RETURN).await,
+    )
+    .await;
+    for disk in ["root", "logs"] {
+        assert_eq!(cluster.record(disk).await.owner.host.as_str(), "ash");
+    }
+}
+
+async fn a_return_takes_along_a_standby_that_its_unit_has_gained(cluster: Cluster) {
+    (cluster.agents.values()).for_each(|agent| agent.script(with_common_point));
+    protected_vm(&cluster).await;
+    let id = until_completed(&cluster, cluster.client.evacuate(&of("birch")).await).await;
+    let away = cluster.standby_until(DISKS[0], |_| true).await.host;
+    cluster.create_for(Some("web"), "web-new", "ash").await;
+    protect(&cluster, away.as_str()).await;
+    until_completed(
+        &cluster,
+        cluster.client.return_evacuation(&id, &RETURN).await,
+    )
+    .await;
+    for disk in [DISKS[0], DISKS[1], "web-new"] {
+        let standby = cluster.standby_until(disk, |_| true).await;
+        assert_eq!(standby.host.as_str(), "birch");
+    }
+}
+
+async fn an_evacuation_whose_entry_fills_most_of_a_transaction_can_be_returned(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let id = until_completed(&cluster, cluster.client.evacuate(&of("ash")).await).await;
+    // Machines stand in for thousands of disks, since a return lists them even if they have gone.
+    let machines = (0..5000).map(|number| (format!("{number:0>120}"), "ash".into()));
+    let machines = serde_json::Value::Object(machines.collect());
+    let key = format!("evacuation/{id}");
+    crate::upgrades::edit_entry(&cluster, &key, |it| it["machine_homes"] = machines).await;
+    until_completed(
+        &cluster,
+        cluster.client.return_evacuation(&id, &RETURN).await,
+    )
+    .await;
+    assert_eq!(cluster.record("db").await.owner.host.as_str(), "ash");
+}
+
+async fn a_replacement_that_cannot_be_reached_is_blocked_and_then_redirected(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.client.cordon_host(&name("aspen")).await.unwrap();
+    let old = cluster.record("db").await.standby.unwrap().location.copy;
+    let first = std::sync::OnceLock::new();
+    cluster.agents["ash"].script(move |report: &mut Report| {
+        for standby in report.standbys.iter_mut().filter(|it| it.copy != old) {
+            if *first.get_or_init(|| standby.copy) == standby.copy {
+                (standby.caught_up, standby.seeded) = (false, Some(false));
+                standby.error = Some("no route".to_owned());
+            }
+        }
+    });
+    let ordered = cluster.client.evacuate(&of("birch")).await;
+    let id = &ordered.as_ref().unwrap().id;
+    let is_blocked = |it: &Evacuation| it.blocked.iter().any(|it| it.reason.contains("no route"));
+    evacuation_until(&cluster, id, is_blocked).await;
+    cluster.client.uncordon_host(&name("aspen")).await.unwrap();
+    until_completed(&cluster, ordered).await;
+    let standby = cluster.standby_until("db", |_| true).await;
+    assert_eq!(standby.host.as_str(), "aspen");
+}
+
+async fn a_queued_move_of_a_vm_gives_up_on_a_dead_host(mut cluster: Cluster) {
+    cluster.create_for(Some("web"), "db", "ash").await;
+    cluster.agents["beech"].state.lock().declines = true;
+    for disk in ["first", "second"] {
+        cluster.create(disk, "ash").await;
+        (cluster.client.start_move(&move_to(disk, "beech")).await).unwrap();
+    }
+    let request = MoveVm {
+        to: Some(name("birch")),
+        give_up_seconds: Some(1),
+    };
+    let ordered = cluster.client.move_vm("web", &request).await.unwrap();
+    assert_eq!(ordered.moves[0].state, MoveState::Queued);
+    cluster.agent("birch").stop().await;
+    let ended = evacuation_until(&cluster, &ordered.id, |it| it.state.is_final()).await;
+    assert!(ended.error.unwrap().contains("gave up"));
+}
+
+async fn the_standbys_of_a_vm_win_their_disks_in_one_transaction(cluster: Cluster) {
+    let disks = [("root", "birch"), ("data", "beech")];
+    for (disk, standby) in disks {
+        cluster.create_for(Some("web"), disk, "ash").await;
+        cluster.protect(disk, Some(standby), true).await;
+        cluster.standby_until(disk, |it| it.can_promote).await;
+    }
+    cluster.decline_handoffs(true);
+    let client = cluster.client.clone();
+    let order = tokio::spawn(async move { client.start_failover(&name("ash")).await });
+    let ask = async |(disk, standby): (&str, &str)| {
+        let is_released = |it: &DiskRecord| it.moving.as_ref().is_some_and(|job| !job.held);
+        let record = until(async || Some(cluster.record(disk).await).filter(is_released)).await;
+        let job = record.moving.as_ref().unwrap();
+        let change = Change::Failover {
+            copy: job.to.copy,
+            from: record.epoch,
+            id: job.id,
+            lost_writes: false,
+        };
+        (cluster.agents[standby].compare_and_swap(&record, change)).await
+    };
+    assert!(ask(disks[0]).await.is_err());
+    assert_eq!(cluster.record("root").await.owner.host.as_str(), "ash");
+
+    cluster.decline_handoffs(false);
+    for (disk, standby) in disks {
+        cluster.until_served_by(disk, standby).await;
+    }
+    order.abort();
+}

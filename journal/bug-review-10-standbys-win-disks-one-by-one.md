@@ -1,0 +1,28 @@
+# A dead host's VM was split if one standby's host died before it had won its disk
+
+Date: 2027-01-05. Finding: review 10. Status: fixed for a dead host, as review 110. It is open for a host that is alive.
+
+## How it showed
+
+The leader released both promotions, and one standby's host died. A second later the other standby won its disk.
+
+## Cause
+
+Each standby won its disk in a transaction of its own.
+
+## Fix
+
+The leader collects the requests of a group's standbys, and grants them in one transaction. Other controllers forward such a request to it.
+A request that is still alone after 0.6 s is answered as unavailable, and counts for 3 s. To its agent that is a slow request whose answer was lost, which the protocol allows already.
+If a promotion ends before any disk has changed hands, the others are aborted.
+
+An owner that is alive still hands its disks over one by one, and the story `alive` shows the split. Those commits cannot be collected in the same way: a source takes its disk back after 2.2 s,
+and a host makes only four handoffs at a time. The owner would have to close all the VM's gates together. No write is lost, and both hosts serve their disks.
+
+## Test
+
+`the_standbys_of_a_vm_win_their_disks_in_one_transaction` in `controller/tests/api/whole_vms.rs`. It failed without the fix.
+
+## Cost
+
+The last step of such a failover needs the leader, as the earlier ones do. A standby that dies just after it has asked gets its disk with the others. If one never asks, the guest is fenced and no disk is promoted.
