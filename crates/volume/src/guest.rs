@@ -325,7 +325,9 @@ impl Volume {
         let would_block = io::ErrorKind::WouldBlock;
         let _write_barrier = self.write_barrier.try_read().ok_or(would_block)?;
         let Some(tracker) = self.tracker() else {
-            let data = write.data().filter(|_| self.image().has_whole_reserve());
+            let image = self.image();
+            let data =
+                (write.data()).filter(|_| image.has_whole_reserve() && !image.has_preserver());
             let parts = vec![data.ok_or(would_block)?.clone()];
             return Ok(Started::Queued(
                 self.image().submit_write(write.bytes().start, parts),

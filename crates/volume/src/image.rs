@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use futures_util::stream::{self, FuturesUnordered};
@@ -35,6 +35,12 @@ const JOINED_BYTES_MAX: u64 = 1 << 20;
 /// A quarter of what the kernel takes in one call.
 const JOINED_PARTS_MAX: usize = 256;
 
+/// Keeps what an owner's writes overwrite.
+pub(crate) trait Preserver: Send + Sync {
+    /// Saves what `writes` are about to change. They must not be made after an error. It blocks.
+    fn preserve(&self, writes: &[WriteOp]) -> io::Result<()>;
+}
+
 /// Reads, writes and syncs a copy's image. Any number of threads may use it.
 ///
 /// The first failed sync is remembered, and every later write and sync fails too. The device may
@@ -63,6 +69,8 @@ pub struct Image {
     sync_counter: Option<Box<SyncCounter>>,
     /// Whether the image lies outside the copy's directory.
     is_imported: bool,
+    /// Present while an owner keeps pins. The lock is never held over I/O.
+    preserver: Mutex<Option<Weak<dyn Preserver>>>,
 }
 
 impl Image {
@@ -79,6 +87,7 @@ impl Image {
             allocation: Allocation::default(),
             sync_counter: None,
             is_imported: false,
+            preserver: Mutex::default(),
         }
     }
 
@@ -111,6 +120,23 @@ impl Image {
     /// Whether the image or the copy's other files can be put back from a backup or a snapshot alone.
     pub(crate) fn can_part_from_logs(&self) -> bool {
         self.is_imported || self.has_sync_counter()
+    }
+
+    /// Shows an owner's writes to `preserver` before they are made. To set one, no write may be under way.
+    pub(crate) fn set_preserver(&self, preserver: Option<Weak<dyn Preserver>>) {
+        *self.preserver.lock() = preserver;
+    }
+
+    /// Whether a write must first be shown to a [`Preserver`], which [`Image::submit_write`] does not do.
+    pub(crate) fn has_preserver(&self) -> bool {
+        self.preserver.lock().is_some()
+    }
+
+    fn preserve(&self, writes: &[WriteOp]) -> io::Result<()> {
+        let Some(preserver) = self.preserver.lock().clone() else {
+            return Ok(());
+        };
+        (preserver.upgrade().ok_or(VolumeError::Closed)?).preserve(writes)
     }
 
     /// Returns the disk's size.
@@ -308,6 +334,10 @@ impl Image {
         writes: &[WriteOp],
         on_written: impl FnMut(u64),
     ) -> io::Result<()> {
+        if self.has_preserver() {
+            let (image, writes) = (Arc::clone(self), writes.to_vec());
+            unblock(move || image.preserve(&writes)).await?;
+        }
         let (data, trims) = net_data_and_trims(writes);
         self.apply_each_from_reserve(trims).await?;
         let without_space = self.write_at_depth(&data, on_written).await?;
@@ -371,6 +401,7 @@ impl Image {
     /// Applies a guest's write that has not been acknowledged yet. It fails if it needs new blocks
     /// while the file system is full, or while the reserve needs them.
     pub(crate) fn apply_if_room(&self, write: &WriteOp) -> io::Result<()> {
+        self.preserve(std::slice::from_ref(write))?;
         if matches!(write, WriteOp::Zero { .. }) {
             for part in self.admit_zeroing(&write.bytes())? {
                 self.allocate(part)?;

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_ownership::{DiskRecord, Role};
+use tidewater_ownership::{DiskRecord, Mode, Role};
 use tidewater_volume::{SnapshotReader, StandbyGroup, unblock};
 
 use super::handle::LocalCopy;
@@ -15,7 +15,23 @@ impl LocalCopy {
         let is_member =
             record.needs_common_point() && record.role(self.id()) == Some(Role::Standby);
         (self.context.common_points).list_standby(&self.volume, is_member);
-        if !record.needs_common_point() && !self.volume.replica().pinned_cuts().is_empty() {
+        if !record.needs_common_point() {
+            self.release_pins();
+        }
+    }
+
+    /// Whether this copy must keep its VM's last common point once it is the owner. A VM whose standbys are
+    /// synchronous can be failed over instead.
+    pub(super) fn keeps_pins_as_owner(&self) -> bool {
+        self.record_cache.record().is_none_or(|record| {
+            let is_sync = (record.standby.as_ref()).is_some_and(|it| it.mode == Mode::Sync);
+            record.needs_common_point() && !is_sync
+        })
+    }
+
+    /// Starts to release this copy's pins, if it has any.
+    pub(crate) fn release_pins(&self) {
+        if !self.volume.replica().pinned_cuts().is_empty() {
             let volume = Arc::clone(&self.volume);
             tokio::task::spawn_blocking(move || {
                 if let Err(error) = volume.replica().discard_pins() {

@@ -68,7 +68,9 @@ impl CopyTask {
         crash::point("owner-before-open");
         let copy = Arc::clone(&self.copy);
         if !copy.has_opened() {
-            self.retry_until_done("stop being a replica", |volume| volume.become_owner())
+            let keeps_pins = copy.keeps_pins_as_owner();
+            let become_owner = move |volume: &Volume| volume.become_owner_with(keeps_pins);
+            self.retry_until_done("stop being a replica", become_owner)
                 .await;
         }
         if let Some(tracker) = copy.volume.run_trackers_in_background() {

@@ -34,6 +34,9 @@ pub(crate) async fn keep_cutting(host: Arc<Host>) {
         host.context
             .common_points
             .cut(units.collect(), Instant::now());
+        for record in &records {
+            release_outdated_pins(&host, record);
+        }
         if records.is_empty() {
             orders
                 .changed()
@@ -42,6 +45,19 @@ pub(crate) async fn keep_cutting(host: Arc<Host>) {
         } else {
             tokio::time::sleep(CUT_INTERVAL).await;
         }
+    }
+}
+
+/// Has the disk's owner release the pins that it had as a standby, if it is on this host and the VM's
+/// standbys have a new common point.
+fn release_outdated_pins(host: &Host, record: &DiskRecord) {
+    let owner = (host.disk(record.id)).and_then(|disk| disk.copy(record.owner.copy));
+    let owner = owner.filter(|it| !it.volume.replica().pinned_cuts().is_empty());
+    let common_points = &host.context.common_points;
+    if let Some((owner, standby)) = owner.zip(record.standby.as_ref())
+        && (common_points.as_of(standby.location.copy, Instant::now())).is_some()
+    {
+        owner.release_pins();
     }
 }
 

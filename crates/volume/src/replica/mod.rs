@@ -27,6 +27,7 @@ mod standby;
 pub use change_log::StandbyChanges;
 pub use early::EarlyWrites;
 pub use group::{CommonPoint, StandbyGroup};
+pub(crate) use pins::remove_pins;
 pub(crate) use snapshot::CopyOnWriteImage;
 pub use snapshot::SnapshotReader;
 pub use standby::{Replica, is_unreadable};

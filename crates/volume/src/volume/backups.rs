@@ -96,7 +96,13 @@ impl Volume {
     /// Prepares a copy that has won an epoch to be written by a guest. The change records that it kept as a
     /// standby become an owner's, unless a cutover has brought those. It blocks.
     pub fn become_owner(&self) -> io::Result<()> {
-        self.replica.become_owner()?;
+        self.become_owner_with(false)
+    }
+
+    /// Like [`Volume::become_owner`]. If the copy `keeps_pins`, a [`crate::StandbyGroup`] can still open its VM's
+    /// last common point, until [`crate::Replica::discard_pins`] is called.
+    pub fn become_owner_with(&self, keeps_pins: bool) -> io::Result<()> {
+        self.replica.become_owner(keeps_pins)?;
         for record in self.replica.change_records() {
             if !self.has_change_record(record.id)
                 && let Err(error) = self.adopt(&record)

@@ -16,6 +16,7 @@ use crate::doubt::DoubtFile;
 use crate::error::VolumeError;
 use crate::fingerprint::FileEvidence;
 use crate::image::Image;
+use crate::replica::remove_pins;
 use crate::state::{Cache, IDENTITY_FILE, Identity, Staging, State, StateFile};
 use crate::storage::{Directory, File};
 use crate::sync_counter::{ROLLED_BACK, SyncCounter};
@@ -134,6 +135,10 @@ pub(super) fn open(
     } else {
         Fit::Matches
     };
+    let may_not_fit = fit == Fit::RolledBack || files == FileEvidence::Replaced;
+    if may_not_fit && stored.epochs.won > Epoch::UNINITIALIZED {
+        remove_pins(directory)?;
+    }
     // The proof of a rollback stays, because the copy has no position for as long as it exists.
     if fit != Fit::RolledBack {
         closed_image::forget(directory)?;
@@ -178,7 +183,7 @@ fn is_open_in_qemu(error: &io::Error) -> bool {
 fn part(directory: &dyn Directory, state: &StateFile) -> io::Result<()> {
     discard_logs(directory, state)?;
     if state.get().epochs.won > Epoch::UNINITIALIZED {
-        return Ok(());
+        return remove_pins(directory);
     }
     state.update(|state| {
         state.point = None;

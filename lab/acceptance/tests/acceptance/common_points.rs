@@ -367,6 +367,45 @@ fn lost_standbys_are_replaced_on_one_host_and_a_dead_owner_is_failed_over_withou
 }
 
 #[test]
+fn a_vm_is_recovered_after_one_disk_was_handed_to_its_standby_and_the_old_host_died() -> Result<()>
+{
+    with_cluster(|cluster| {
+        protected_vm(cluster, "--to cedar")?;
+        Counter::beside(cluster, "birch", |counter| {
+            let least = counter.await_progress(cluster, "cedar")?;
+            cluster.move_to("root", "cedar")?;
+            let handed_over = counter.written.load(SeqCst);
+            wait_until("the guest to overwrite both disks", TIMEOUT, || {
+                Ok(counter.written.load(SeqCst) > handed_over + 5)
+            })?;
+            let epoch = cluster.operate("disk show root")?["epoch"].as_u64();
+            cluster.node("cedar").kill();
+            cluster.node("cedar").start()?;
+            wait_until("the restarted host to serve", TIMEOUT, || {
+                let disk = cluster.operate("disk show root")?;
+                Ok(disk["epoch"].as_u64() > epoch && disk["serving"] == true)
+            })?;
+            cluster.node("ash").kill();
+            let recovered = recover(cluster, "old")?;
+            ensure!((least..=handed_over + 1).contains(&recovered));
+            cluster.node("ash").start()?;
+            cluster.wait_until_up()?;
+
+            cluster.move_to("data", "cedar")?;
+            counter.await_progress(cluster, "ash")?;
+            let image = cluster.operate("disk show root")?["copies"].take();
+            let mut copies = image.as_array().into_iter().flatten();
+            let owner = copies.find(|copy| copy["role"] == "owner");
+            let path = owner.and_then(|copy| copy["path"].as_str());
+            let pins = std::path::Path::new(path.context("no path")?).with_file_name("pins");
+            wait_until("the old point to be released", TIMEOUT, || {
+                Ok(!pins.exists())
+            })
+        })
+    })
+}
+
+#[test]
 fn promoted_standbys_get_a_common_point_on_the_former_owner() -> Result<()> {
     with_cluster(|cluster| {
         protected_vm(cluster, "--to cedar --sync")?;

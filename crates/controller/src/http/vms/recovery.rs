@@ -21,7 +21,7 @@ use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::disks::creation::{await_created, insertion, new_record};
 use crate::http::reply::{Reply, Shared};
-use crate::store::RegistryUpdate;
+use crate::store::{RegistryUpdate, Versioned};
 use crate::{assess, clock, decide, render};
 
 /// How long to wait for a report that shows a common point, which a host that has just started or has just
@@ -46,9 +46,14 @@ pub(super) async fn recover_vm(
     controller.wait_at_most(REPORT_TIMEOUT, is_reported).await;
     let source = controller.read_current(|cluster| {
         let (record, standby) = choose_standby(cluster, &vm)?;
-        let age_seconds = assess::measured_lag(cluster, record, standby);
+        let holder = |it: &Versioned<DiskRecord>| Some(holder(cluster, it, &standby.host)?.copy);
+        let holders: Option<Vec<_>> = assess::unit(cluster, record).map(holder).collect();
+        let standbys = assess::standbys_on(cluster, record, &standby.host);
+        // No owner measures the age of a point that is kept by a promoted copy.
+        let is_measured = standbys.is_some() || holders.is_none();
+        let age_seconds = assess::measured_lag(cluster, record, standby).filter(|_| is_measured);
         let taken_at = assess::point_taken_at(cluster, standby);
-        let copies = assess::standbys_on(cluster, record, &standby.host).or_else(|| {
+        let copies = standbys.or(holders).or_else(|| {
             // A disk that has joined the VM may have no standby there yet.
             let there = assess::unit(cluster, record).flat_map(|it| it.standby_locations());
             let there = there.filter(|at| at.host == standby.host);
@@ -104,6 +109,28 @@ fn refusal(vm: &str, why: impl std::fmt::Display) -> ApiError {
     ))
 }
 
+/// The copy on `host` that may have a part in a common point. That is the disk's standby, or a present or former
+/// owner that has kept the pins which it had as the standby.
+fn holder<'a>(
+    cluster: &Cluster,
+    record: &'a DiskRecord,
+    host: &HostName,
+) -> Option<&'a CopyLocation> {
+    let has_pins = |at: &&CopyLocation| {
+        (cluster.copy_report(at)).is_some_and(|copy| copy.common_point_taken_at.is_some())
+    };
+    let standby = record.standby.as_ref().map(|standby| &standby.location);
+    let retired = record
+        .retired
+        .iter()
+        .filter(|it| !it.discard && it.owned.is_some());
+    let owners = [&record.owner]
+        .into_iter()
+        .chain(retired.map(|it| &it.location));
+    let mut copies = standby.into_iter().chain(owners.filter(has_pins));
+    copies.find(|at| at.host == *host && !cluster.is_missing(at))
+}
+
 /// Chooses one of the unit's standbys, whose host and lag stand for those of all.
 fn choose_standby<'a>(
     cluster: &'a Cluster,
@@ -156,7 +183,7 @@ async fn hold_common_point<'a>(
     Ok((task, cut))
 }
 
-/// Decides the update that creates a new disk from each standby on `host` that has a part in `cut`. A unit
+/// Decides the update that creates a new disk from each copy on `host` that has a part in `cut`. A unit
 /// of one disk has no cut, and is recovered from its standby's newest point.
 fn new_disks(
     cluster: &Cluster,
@@ -175,8 +202,9 @@ fn new_disks(
     for old in cluster.catalog.of_vm(vm) {
         let is_in_point = !old.protected_with.is_empty()
             && cut.map_or(disks.is_empty(), |cut| cut.disks.contains(&old.id));
-        let standby = old.standby.as_ref().map(|standby| &standby.location);
-        let Some(standby) = standby.filter(|at| at.host == *host && is_in_point) else {
+        let source = holder(cluster, old, host)
+            .filter(|at| cut.is_some() || old.standby_locations().any(|it| it == *at));
+        let Some(source) = source.filter(|_| is_in_point) else {
             if *partial {
                 continue;
             }
@@ -189,7 +217,7 @@ fn new_disks(
         let name = format!("{new_name}-{}", old.name)
             .parse()
             .map_err(ApiError::invalid)?;
-        let from = standby.copy;
+        let from = source.copy;
         let origin = cut.map_or(Origin::Recovery { from }, |cut| Origin::CommonPoint {
             from,
             cut: cut.id,

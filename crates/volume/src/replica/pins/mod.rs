@@ -37,6 +37,16 @@ const PINS_FILE: &str = "pins";
 /// The cuts that are durably pinned, oldest first. Reading them never waits for I/O.
 pub(super) type PinnedCuts = Arc<Mutex<Vec<Cut>>>;
 
+/// Durably removes the pins of a copy that is not open, because its image may have changed without them.
+pub(crate) fn remove_pins(directory: &dyn Directory) -> io::Result<()> {
+    if directory.open(Path::new(PINS_FILE))?.is_none() {
+        return Ok(());
+    }
+    directory.remove(Path::new(PINS_FILE))?;
+    directory.sync()?;
+    (UNDO_FILES.iter().flatten()).try_for_each(|name| directory.remove(Path::new(name)))
+}
+
 /// One pinned cut, as it is stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Pin {
@@ -228,7 +238,17 @@ impl Pins {
     /// later recovery point.
     pub(super) fn leave_journal(&mut self, folded: JournalOffset) -> io::Result<()> {
         self.pass(folded)?;
+        self.drop_those_in_journal()
+    }
+
+    /// Releases the pins that have no undo file.
+    pub(super) fn drop_those_in_journal(&mut self) -> io::Result<()> {
         self.retain_pins(|pin| pin.undo.is_some())
+    }
+
+    /// Whether it is known that no pin is stored.
+    pub(super) fn is_empty(&self) -> bool {
+        !self.is_unknown && self.pins.is_empty()
     }
 
     /// Durably saves the blocks that `writes` are about to change, for each pin with an undo file.

@@ -4,7 +4,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_ownership::{Cut, CutId};
+use tidewater_ownership::{Cut, CutId, Validity};
 
 use super::{Folder, Replica, StagingArea};
 use crate::error::VolumeError;
@@ -35,7 +35,8 @@ impl Replica {
         self.pinned_cuts.lock().clone()
     }
 
-    /// Releases every pin, because the disk is no longer protected together with others.
+    /// Releases every pin, because the disk is no longer protected together with others, or because this is
+    /// its owner and the VM has a new common point.
     pub fn discard_pins(&self) -> io::Result<()> {
         self.with_pins(|folder, _| folder.pins.discard_all())
     }
@@ -61,6 +62,10 @@ impl Replica {
         cut: CutId,
         pinned_bytes_max: u64,
     ) -> io::Result<Option<Arc<SnapshotReader>>> {
+        // The undo files of a copy that was rolled back may not fit its image.
+        if self.state.get().epochs.validity == Validity::Quarantined {
+            return Ok(None);
+        }
         self.with_pins(|folder, mut ends| {
             if let Some((pin, None)) = folder.pins.find(cut) {
                 ends.retain(|(segment, _)| segment.place(0) <= pin.place);
@@ -86,7 +91,10 @@ impl Replica {
         step: impl FnOnce(&mut Folder, Vec<(Arc<Segment>, u64)>) -> io::Result<T>,
     ) -> io::Result<T> {
         let folder = &mut *self.folder.lock();
-        if folder.is_given_up {
+        if folder.shows_owners_pins {
+            self.image.check()?;
+            return step(folder, Vec::new());
+        } else if folder.is_given_up {
             return Err(VolumeError::NotReplica.into());
         }
         let mut inner = self.inner.lock();

@@ -4,6 +4,7 @@ mod changes;
 mod cuts;
 mod fold;
 mod points;
+mod promoted;
 mod reload;
 mod replaced;
 
@@ -57,7 +58,7 @@ pub struct Replica {
     state: Arc<StateFile>,
     image: Arc<Image>,
     /// Held by whoever changes a standby's image. It is taken before `inner`.
-    folder: Mutex<Folder>,
+    folder: Arc<Mutex<Folder>>,
     inner: Mutex<Inner>,
     /// Separate from `inner`, so that a report never waits while writes are applied to the image.
     points: Mutex<Points>,
@@ -99,6 +100,8 @@ struct Folder {
     /// Whether the stream has announced a promotion. Folding then does not stop at a pin, so that little
     /// is left for the guest's pause.
     expects_cutover: bool,
+    /// Whether the copy is an owner whose pins may be read, although it has been given up as a standby.
+    shows_owners_pins: bool,
 }
 
 impl Folder {
@@ -142,14 +145,15 @@ impl Replica {
             directory: Arc::clone(directory),
             state: Arc::clone(state),
             image: Arc::clone(image),
-            folder: Mutex::new(Folder {
+            folder: Arc::new(Mutex::new(Folder {
                 image: CopyOnWriteImage::new(image),
                 pins,
                 changes,
                 segment: None,
                 is_given_up: false,
                 expects_cutover: false,
-            }),
+                shows_owners_pins: false,
+            })),
             inner: Mutex::new(Inner {
                 area: StagingArea::Unknown,
                 unchecked_bytes_left: 0,
@@ -162,6 +166,10 @@ impl Replica {
             seed: Mutex::default(),
         };
         replica.begin_stream()?;
+        if state.get().epochs.won > Epoch::UNINITIALIZED {
+            let is_folded = matches!(replica.inner.lock().area, StagingArea::Empty);
+            replica.preserve_for_pins(&mut replica.folder.lock(), is_folded);
+        }
         Ok(replica)
     }
 
@@ -469,22 +477,29 @@ impl Replica {
             .image
             .disconnect_all("the copy is no longer a standby");
         folder.is_given_up = true;
+        folder.shows_owners_pins = false;
     }
 
     /// Prepares the image to be written by a guest. This waits for a write that was admitted before
     /// the copy won its epoch, disconnects the snapshot readers, and drops an unfinished catch-up.
-    pub(crate) fn become_owner(&self) -> io::Result<()> {
+    /// The pins are discarded, unless the copy `keeps_pins`.
+    pub(crate) fn become_owner(&self, keeps_pins: bool) -> io::Result<()> {
         self.disconnect_readers();
         let folder = &mut *self.folder.lock();
         let inner = &mut *self.inner.lock();
-        folder.pins.discard_all()?;
+        if !keeps_pins {
+            folder.pins.discard_all()?;
+        }
         if matches!(inner.area, StagingArea::Journal(_) | StagingArea::Unknown) {
             // No recovery point may be folded over a guest's write. After an error, such as one in
             // an earlier call of this function, the files may still hold a journal.
             self.reload(folder, inner)?;
         }
         // Folding has pinned any cut that the stream had only marked.
-        folder.pins.discard_all()?;
+        if !keeps_pins || folder.pins.drop_those_in_journal().is_err() {
+            folder.pins.discard_all()?;
+        }
+        self.preserve_for_pins(folder, true);
         if matches!(inner.area, StagingArea::Spill(_) | StagingArea::Journal(_)) {
             self.state.update(|state| {
                 state.checkpoint = None;

@@ -1,0 +1,135 @@
+//! A standby of a protected VM that becomes the owner keeps the VM's last common point.
+
+use std::sync::Arc;
+
+use tidewater_ownership::{CopyId, Cut, CutId, DurableEpochs, Epoch, Position, Sequence};
+use tidewater_simulation::{Disk, Fault, new_identity, seeds};
+use tidewater_volume::storage::Limits;
+use tidewater_volume::{BLOCK_BYTES, RecoveryPoint, StandbyGroup, Volume, WriteOp};
+
+const BLOCKS: u64 = 16;
+const SIZE_BYTES: u64 = BLOCKS * BLOCK_BYTES;
+/// At the cut, this many blocks are full of ones, and the others are holes.
+const FILLED_BLOCKS: u64 = 12;
+
+fn write(offset: u64, length: u64, mark: u8) -> WriteOp {
+    let data = vec![mark; usize::try_from(length).unwrap()].into();
+    WriteOp::Data { offset, data }
+}
+
+fn group(volume: &Arc<Volume>) -> StandbyGroup {
+    StandbyGroup::from_iter([Arc::clone(volume)])
+}
+
+/// Returns a standby that has pinned a cut, has received a later write, and has then won the disk.
+fn winner() -> (Disk, Arc<Volume>) {
+    let disk = Disk::new(Limits::default());
+    let identity = new_identity(CopyId(2));
+    let volume = Arc::new(Volume::create(Arc::new(disk.clone()), &identity, SIZE_BYTES).unwrap());
+    let replica = volume.replica();
+    let seal = |sequence| {
+        let position = Position {
+            epoch: Epoch(1),
+            sequence: Sequence(sequence),
+        };
+        let taken_at = 0;
+        (replica.seal_point(RecoveryPoint { position, taken_at }, true)).unwrap();
+    };
+    seal(0);
+    (replica.apply(write(0, FILLED_BLOCKS * BLOCK_BYTES, 1))).unwrap();
+    seal(1);
+    let cut = Cut {
+        id: CutId(1),
+        disks: vec![identity.disk],
+        taken_at: 0,
+    };
+    replica.mark_cut(cut).unwrap();
+    replica.apply(write(0, BLOCK_BYTES, 2)).unwrap();
+    seal(2);
+    assert!(group(&volume).advance().unwrap().is_some());
+    let epochs = DurableEpochs {
+        won: Epoch(2),
+        asked: Epoch(2),
+        ..DurableEpochs::default()
+    };
+    volume.persist_epochs(epochs).unwrap();
+    (disk, volume)
+}
+
+/// Makes a guest's random requests, until one fails.
+fn serve(volume: &Arc<Volume>, is_tracked: bool) -> std::io::Result<()> {
+    volume.become_owner_with(true)?;
+    if is_tracked {
+        volume.track(|_| Ok(()))?;
+    }
+    for _ in 0..fastrand::u8(1..12) {
+        let (offset, length) = (
+            fastrand::u64(..BLOCKS * 7) * 512,
+            fastrand::u64(1..16) * 512,
+        );
+        match fastrand::u8(..6) {
+            0 => volume.flush()?,
+            1 => volume.apply_staged()?,
+            2 => volume.write_blocking(&WriteOp::Zero { offset, length })?,
+            _ => volume.write_blocking(&write(offset, length, 7))?,
+        }
+    }
+    Ok(())
+}
+
+/// Checks the common point if there is one, and returns whether there is.
+fn check_cut(volume: &Arc<Volume>) -> bool {
+    let point = group(volume).open(|_| true, u64::MAX).unwrap();
+    for reader in point.iter().flat_map(|point| point.readers.values()) {
+        let found = reader.read(0..SIZE_BYTES).unwrap();
+        let mut blocks = (0..).zip(found.chunks(4096));
+        let is_right = |(number, block): (u64, &[u8])| {
+            (block.iter()).all(|byte| *byte == u8::from(number < FILLED_BLOCKS))
+        };
+        assert!(blocks.all(is_right), "the common point has changed");
+    }
+    point.is_some()
+}
+
+#[test]
+fn an_owner_shows_its_last_cut_after_writes_and_crashes_and_never_another() {
+    seeds(0..1500, || {
+        let (disk, mut volume) = winner();
+        let mut has_had_error = false;
+        for _ in 0..3 {
+            let crash = [Fault::Kill, Fault::PowerCut][fastrand::usize(..2)];
+            let has_error = fastrand::u8(..4) == 0;
+            has_had_error |= has_error;
+            let fault = if has_error { Fault::Error } else { crash };
+            disk.arm(fault, fastrand::u32(..120));
+            serve(&volume, fastrand::bool()).ok();
+            disk.crash(crash);
+            drop(volume);
+            disk.restart();
+            disk.heal();
+            volume = Arc::new(Volume::open(Arc::new(disk.clone())).unwrap().unwrap());
+            assert!(check_cut(&volume) || has_had_error, "the cut was lost");
+        }
+    });
+}
+
+#[test]
+fn a_reader_of_an_owners_cut_stays_at_it_and_released_pins_stay_released() {
+    seeds(0..50, || {
+        let (disk, volume) = winner();
+        volume.become_owner_with(true).unwrap();
+        let point = group(&volume).open(|_| true, u64::MAX).unwrap().unwrap();
+        let reader = point.readers.into_values().next().unwrap();
+        let before = reader.read(0..SIZE_BYTES).unwrap();
+        volume.write_blocking(&write(0, SIZE_BYTES, 7)).unwrap();
+        assert!(reader.read(0..SIZE_BYTES).unwrap() == before);
+
+        volume.replica().discard_pins().unwrap();
+        serve(&volume, fastrand::bool()).unwrap();
+        disk.crash(Fault::PowerCut);
+        drop((reader, volume));
+        disk.restart();
+        let volume = Arc::new(Volume::open(Arc::new(disk)).unwrap().unwrap());
+        assert!(!check_cut(&volume));
+    });
+}
