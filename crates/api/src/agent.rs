@@ -447,6 +447,13 @@ pub struct MoveReport {
     pub is_copied: bool,
 }
 
+impl MoveReport {
+    /// Whether the last stream ended for lack of space. Agents of every version say that in the system's words.
+    pub fn is_waiting_for_room(&self) -> bool {
+        (self.error.as_ref()).is_some_and(|error| error.contains("No space left"))
+    }
+}
+
 /// How far a move has got at its source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {

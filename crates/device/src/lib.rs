@@ -51,6 +51,9 @@ pub trait BlockDevice: Send + Sync + 'static {
         Err(Error::Io("this export has no record of changes".into()))
     }
 
+    /// Tells the device that the calling thread, which has a runtime, is about to serve its guest.
+    fn start(&self) {}
+
     /// Tells the device that the guest has disconnected without waiting for its replies.
     ///
     /// Requests that have not touched the disk should end now. They could otherwise overwrite what

@@ -40,5 +40,5 @@ pub use low_water::LowWaterReader;
 pub use revocation::Revocation;
 pub use rustls;
 pub use security::Security;
-pub use tcp::TcpSendCounters;
+pub use tcp::{TcpSendCounters, transferred_bytes};
 pub use thread::ThreadPool;

@@ -44,6 +44,13 @@ pub(crate) fn acknowledged_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {
     Ok(info(socket)?.tcpi_bytes_acked)
 }
 
+/// Returns how many bytes have crossed a TCP connection in either direction. It rises while the peer takes
+/// or sends data, however long one message takes.
+pub fn transferred_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {
+    let info = info(socket)?;
+    Ok(info.tcpi_bytes_acked + info.tcpi_bytes_received)
+}
+
 /// Returns what [`acknowledged_bytes`] will be once everything written so far has arrived.
 pub(crate) fn written_bytes(socket: BorrowedFd<'_>) -> io::Result<u64> {
     loop {

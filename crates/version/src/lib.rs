@@ -114,6 +114,9 @@ impl Version {
     /// The first version that stores when each host has joined or has ended its waiver.
     pub const ARRIVALS: Self = Self(9);
 
+    /// A former owner tells a host that forwards a guest's requests which copy has the disk now.
+    pub const REDIRECTS: Self = Self(9);
+
     /// The first version that has an alert for a revocation which the registry has lost.
     pub const LOST_REVOCATIONS: Self = Self(9);
 

@@ -209,31 +209,38 @@ impl LocalCopy {
     ) -> Result<Reply, Error> {
         let arrived = Instant::now();
         let (counters, bytes) = (self.io_counters.of(&request), request.data_bytes());
-        let is_replaced = |record: &DiskRecord| {
-            record.owner.copy != self.id() && record.epoch > self.volume.epochs().won
-        };
-        let replaced = async {
-            let mut records = self.record_cache.subscribe();
-            let found = records.wait_for(|newest| {
-                newest
-                    .as_ref()
-                    .is_some_and(|newest| is_replaced(&newest.record))
-            });
-            found
-                .await
-                .map(drop)
-                .expect("this handle keeps the cache alive");
-            Box::pin(tokio::time::sleep(REPLACED_REQUEST_TIMEOUT)).await;
-        };
         let reply = tokio::select! {
             biased;
             reply = self.execute_within_limits(requester, request, hung_up) => reply,
-            () = replaced => Err(Error::MustDisconnect("another copy has taken the disk".into())),
+            () = self.await_replaced() => Err(Error::MustDisconnect("another copy has taken the disk".into())),
         };
         if let Some(counters) = counters {
             counters.count(bytes, arrived.elapsed(), &reply);
         }
         reply
+    }
+
+    /// Waits until another copy has the disk, and this one has had time to answer or refuse its requests.
+    pub(crate) async fn await_replaced(&self) {
+        let is_replaced = |record: &DiskRecord| {
+            record.owner.copy != self.id() && record.epoch > self.volume.epochs().won
+        };
+        let mut records = self.record_cache.subscribe();
+        let found = records.wait_for(|newest| {
+            newest
+                .as_ref()
+                .is_some_and(|newest| is_replaced(&newest.record))
+        });
+        found
+            .await
+            .map(drop)
+            .expect("this handle keeps the cache alive");
+        Box::pin(tokio::time::sleep(REPLACED_REQUEST_TIMEOUT)).await;
+    }
+
+    /// Waits until the copy has been closed. If it is opened again, that makes another handle.
+    pub(crate) async fn await_closed(&self) {
+        self.finished.cancelled().await;
     }
 
     /// The wait for the disk's limits comes before the gate, so that it never delays a handoff.

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ownership::{
-    CopyId, EnrollmentEvent, EnrollmentOperation, FailoverEvent, FailoverOperation, Mode, Position,
+    CopyId, DiskRecord, EnrollmentEvent, EnrollmentOperation, Epoch, FailoverEvent,
+    FailoverOperation, Mode, MoveId, Position,
 };
 use tidewater_volume::unblock;
 use tokio::time::{sleep, timeout};
@@ -66,6 +67,7 @@ impl CopyTask {
     /// Cancels the failover's operation, and starts `operation` if there is one.
     pub(super) async fn run_failover(&mut self, operation: Option<FailoverOperation>) {
         let copy = Arc::clone(&self.copy);
+        let asked = self.record.as_deref().and_then(promotion_in);
         match operation {
             None => self.failover.cancel(),
             Some(FailoverOperation::WatchOwner {
@@ -73,7 +75,14 @@ impl CopyTask {
                 timeout: limit,
             }) => {
                 self.failover.start(async move {
-                    match timeout(limit, await_silence(&copy, silence)).await {
+                    let watched = loop {
+                        let watched = timeout(limit, await_silence(&copy, silence)).await;
+                        if is_still_wanted(&copy, asked).await {
+                            break watched;
+                        }
+                        sleep(silence).await;
+                    };
+                    match watched {
                         Ok(()) => tracing::warn!("the owner is silent, and will be fenced"),
                         Err(_) => {
                             tracing::warn!("the owner has not handed over, and will be fenced")
@@ -90,6 +99,9 @@ impl CopyTask {
             }
             Some(FailoverOperation::Pause(duration)) => self.failover.start(async move {
                 sleep(duration).await;
+                while !is_still_wanted(&copy, asked).await {
+                    sleep(duration).await;
+                }
                 FailoverEvent::Finished
             }),
         }
@@ -118,6 +130,23 @@ async fn check_controller(copy: &LocalCopy) -> EnrollmentEvent {
         Err(error) => {
             tracing::debug!(%error, "cannot drop the lost standby without a controller");
             EnrollmentEvent::Failed
+        }
+    }
+}
+
+/// Returns the move that may end in a failover, with the epoch of the owner that it would fence.
+fn promotion_in(record: &DiskRecord) -> Option<(MoveId, Epoch)> {
+    let job = record.moving.as_ref().filter(|job| job.may_fail_over)?;
+    record.in_sync().map(|_| (job.id, record.epoch))
+}
+
+/// Whether a controller answers, and its record still has the promotion that this standby was `asked` for.
+async fn is_still_wanted(copy: &LocalCopy, asked: Option<(MoveId, Epoch)>) -> bool {
+    match copy.locate().await {
+        Ok(current) => promotion_in(&current.record) == asked,
+        Err(error) => {
+            tracing::debug!(%error, "cannot take the disk without a controller");
+            false
         }
     }
 }

@@ -239,6 +239,10 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
         self.device.changes(bytes)
     }
 
+    fn start(&self) {
+        self.device.start();
+    }
+
     fn hang_up(&self) {
         self.hung_up.cancel();
         self.device.hang_up();

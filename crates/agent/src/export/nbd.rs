@@ -17,7 +17,7 @@ use super::backup::BackupDevice;
 use super::connections::Ordered;
 use super::names::{ExportName, FOLLOW};
 use super::own_copy::OwnCopy;
-use super::owner_proxy::OwnerProxy;
+use super::owner_proxy::{Follower, OwnerProxy};
 use crate::context::{CachedRecord, GuestActivity, GuestEntry};
 use crate::copy::{BackupError, OpenBackup};
 use crate::export::snapshot::SnapshotDevice;
@@ -52,7 +52,7 @@ enum Kind {
     Own(OwnCopy),
     Snapshot(SnapshotDevice),
     Backup(BackupDevice),
-    Follow(Box<OwnerProxy>),
+    Follow(Follower),
 }
 
 impl tidewater_nbd::Exports for Exports {
@@ -94,7 +94,7 @@ impl tidewater_nbd::Exports for Exports {
         } else if follows {
             let proxy = self.follow(&name, write_session, attachment, peer).await?;
             let group = threads::group_of_guest(&self.0.context, &proxy.record());
-            (Kind::Follow(Box::new(proxy)), group)
+            (Kind::Follow(Follower::new(proxy)), group)
         } else {
             let starting = || {
                 Refusal::Unavailable(format!(
@@ -389,6 +389,10 @@ impl BlockDevice for Export {
 
     fn changes(&self, bytes: Range<u64>) -> Result<Vec<ChangeExtent>, Error> {
         on_any!(self, device => device.changes(bytes))
+    }
+
+    fn start(&self) {
+        on_any!(self, device => device.start());
     }
 
     fn hang_up(&self) {

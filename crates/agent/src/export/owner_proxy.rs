@@ -5,41 +5,56 @@
 //! good, and an unchanged owner ends the revoked session before it serves the next. The same holds
 //! for a write whose guest has gone. Second, the guest is disconnected if the owner may have lost
 //! acknowledged writes, so no flush hides that loss.
+//!
+//! A guest must not depend on a controller for its next request. So it has a route even while it is idle,
+//! and a former owner both ends its sessions and says where the disk has gone.
 
+use std::ops::Deref;
+use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Client, ClientError};
-use tidewater_ownership::{Attachment, CopyId, DiskRecord, Epoch, Requester, WriteSession};
+use tidewater_ownership::{Attachment, CopyId, DiskId, DiskRecord, Epoch, Requester, WriteSession};
 use tidewater_transport::ClientCertProof;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::connections::Group;
 use super::own_copy::OwnCopy;
+use super::silence::{Outstanding, SocketWatch};
 use crate::context::{Backoff, CachedRecord, RecordCache};
 use crate::copy::LocalCopy;
 use crate::host::Host;
 use crate::peer::forwarding::Pacer;
-use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, Session, dial};
+use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, Redirect, Session, dial_at};
 use crate::peer::socket_route::overhead;
 
 /// After this long without a reply, the registry is asked whether the owner has changed. It is a
 /// judgement.
 const OWNER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// After this long without any reply, the connection to the owner is replaced, in case only the
-/// connection is broken. An owner delays a paced read for at most half of this.
-const SILENCE_MAX: Duration = Duration::from_secs(8);
+/// After this long without a reply, a request is also given up if the record shows that its guest has been
+/// fenced. An owner that serves refuses it far sooner, and so shows that it did not land. It is a judgement.
+const FENCE_CHECK_AFTER: Duration = Duration::from_secs(8);
+/// The longest pause between two tries to make a route. It is a judgement.
+const RETRY_MAX: Duration = Duration::from_millis(250);
+/// A search follows redirects without a pause only in its first tries, which bounds what a liar can cause.
+const PROMPT_REDIRECTS_MAX: u32 = 8;
+
+/// An [`OwnerProxy`] that can keep its route up while its guest is idle.
+#[derive(Debug)]
+pub(crate) struct Follower(Arc<OwnerProxy>);
 
 /// A block device that follows a disk from owner to owner, for one guest's connection.
 ///
 /// All requests share one route. The first request to find it broken searches for the next, and the
 /// others wait for that search.
 #[derive(Debug)]
-pub(super) struct OwnerProxy {
+pub(crate) struct OwnerProxy {
     host: Arc<Host>,
     record_cache: RecordCache,
     /// The size that the guest may have been told.
@@ -55,7 +70,12 @@ pub(super) struct OwnerProxy {
     /// Logs only the first time that an owner forbids this connection.
     forbidden_warning: Once,
     route: Mutex<Option<Arc<Route>>>,
-    /// Held by the request that is looking for the owner, or asking the registry about it.
+    /// What a former owner has said since a controller last answered.
+    redirect: Mutex<Option<Redirect>>,
+    /// Tells [`OwnerProxy::keep_route`] to let go of a route that a request has given up.
+    route_dropped: Notify,
+    outstanding: Outstanding,
+    /// Held by the request that is looking for the owner.
     searching: tokio::sync::Mutex<()>,
     hung_up: CancellationToken,
 }
@@ -91,7 +111,10 @@ struct Remote {
     session_number: u64,
     client: Client,
     pacer: Pacer,
+    /// When the last reply to a guest's request came.
     heard_at: Mutex<Instant>,
+    /// Held by the one slow request that watches the connection for all of them.
+    watch: tokio::sync::Mutex<SocketWatch>,
     abandoned: CancellationToken,
     /// Ends the task that watches for the revocation of the owner's certificate.
     _watcher: DropGuard,
@@ -110,7 +133,7 @@ fn must_disconnect(why: &str) -> Error {
 }
 
 impl OwnerProxy {
-    pub(super) fn new(host: &Arc<Host>, cached_record: CachedRecord, requester: Requester) -> Self {
+    pub(crate) fn new(host: &Arc<Host>, cached_record: CachedRecord, requester: Requester) -> Self {
         let size_bytes = cached_record.record.size_bytes;
         let write_session = cached_record.record.write_session();
         let group = (host.connections).group(cached_record.record.id, requester);
@@ -127,6 +150,9 @@ impl OwnerProxy {
             cert_proof: None,
             forbidden_warning: Once::new(),
             route: None.into(),
+            redirect: None.into(),
+            route_dropped: Notify::new(),
+            outstanding: Outstanding::default(),
             searching: tokio::sync::Mutex::new(()),
             hung_up: CancellationToken::new(),
         }
@@ -191,12 +217,46 @@ impl OwnerProxy {
         known()
     }
 
+    /// Returns the newest owner that the record or a former owner has named.
+    fn owner(&self) -> Redirect {
+        let record = self.record();
+        let redirect = self.redirect.lock().clone();
+        let newer = redirect.filter(|redirect| redirect.epoch > record.epoch);
+        newer.unwrap_or_else(|| Redirect {
+            host: record.owner.host.clone(),
+            copy: record.owner.copy,
+            epoch: record.epoch,
+            address: None,
+        })
+    }
+
+    /// Makes a route, and another whenever that has ended. It stops once every request would fail.
+    async fn keep_route(&self) {
+        let mut failed = None;
+        while let Ok(route) = self.search(failed.take()).await {
+            let ended = async {
+                match &*route {
+                    Route::Local(copy, _) => copy.await_replaced().await,
+                    Route::Remote(remote, _) => remote.client.disconnected().await,
+                }
+            };
+            let ended = async { tokio::join!(ended, sleep(RETRY_MAX)) };
+            tokio::select! {
+                _ = ended => failed = Some(Arc::downgrade(&route)),
+                () = self.route_dropped.notified() => {}
+            }
+        }
+    }
+
     /// Reads the record from the registry, if a controller can be reached. Fails only if the disk
     /// has been deleted.
     async fn refresh(&self) -> Result<(), Error> {
         let record = self.record();
         match self.host.context.locate(record.id, &record.name).await {
-            Ok(cached_record) => self.record_cache.learn(cached_record),
+            Ok(cached_record) => {
+                self.record_cache.learn(cached_record);
+                *self.redirect.lock() = None;
+            }
             Err(error) if !error.is_not_found() => {}
             _ => return Err(must_disconnect("the disk has been deleted")),
         }
@@ -216,19 +276,20 @@ impl OwnerProxy {
 
     /// Returns a route other than `failed`, and waits as long as it takes to find one. Fails if the
     /// guest has been fenced, the disk has been deleted, or the owner may have lost writes.
-    async fn search(&self, failed: Option<&Arc<Route>>) -> Result<Arc<Route>, Error> {
+    async fn search(&self, failed: Option<Weak<Route>>) -> Result<Arc<Route>, Error> {
         let _searching = self.searching.lock().await;
+        let is_failed =
+            |route: &Arc<Route>| failed.is_some_and(|it| it.ptr_eq(&Arc::downgrade(route)));
         let current = self.route.lock().clone();
-        if let Some(route) =
-            current.filter(|route| failed.is_none_or(|failed| !Arc::ptr_eq(failed, route)))
-        {
+        if let Some(route) = current.filter(|route| !is_failed(route)) {
             return Ok(route);
         }
+        self.route_dropped.notify_one();
         if let Some(Route::Remote(remote, _)) = self.route.lock().take().as_deref() {
             self.group.revoke_sessions(remote.session_number);
             remote.abandoned.cancel();
         }
-        let mut backoff = Backoff::up_to(Duration::from_millis(250));
+        let mut backoff = Backoff::up_to(RETRY_MAX);
         for tries in 0.. {
             let record = self.record();
             if self.is_fenced(&record) {
@@ -237,9 +298,10 @@ impl OwnerProxy {
             if record.has_session_ended(self.write_session) {
                 break;
             }
+            let tried = self.owner();
             let found = tokio::select! {
-                found = self.connect(&record) => found,
-                replaced = self.until_replaced(record.owner.copy) => replaced.map(|()| None)?,
+                found = self.connect(record.id, &tried) => found,
+                replaced = self.until_replaced(tried.copy) => replaced.map(|()| None)?,
             };
             match found {
                 Some(route) if route.no_loss_since() > self.write_session.since => break,
@@ -247,6 +309,7 @@ impl OwnerProxy {
                     return Ok(Arc::clone(self.route.lock().insert(Arc::new(route))));
                 }
                 None if self.record().owner != record.owner => {}
+                None if self.owner().copy != tried.copy && tries < PROMPT_REDIRECTS_MAX => {}
                 None if tries == 0 => self.refresh().await?,
                 None => {
                     let (refreshed, ()) = tokio::join!(self.refresh(), backoff.pause());
@@ -258,13 +321,12 @@ impl OwnerProxy {
         Err(must_disconnect("the owner may have lost unflushed writes"))
     }
 
-    /// Tries to make a route to the owner that `record` names. There is none until the owner has
+    /// Tries to make a route to `owner`. There is none until the owner has
     /// grown to the size that the guest was told.
-    async fn connect(&self, record: &DiskRecord) -> Option<Route> {
+    async fn connect(&self, disk: DiskId, owner: &Redirect) -> Option<Route> {
         let context = &self.host.context;
-        let owner = &record.owner;
         if owner.host == *context.name() {
-            let copy = self.host.disk(record.id)?.copy(owner.copy)?;
+            let copy = self.host.disk(disk)?.copy(owner.copy)?;
             let since = copy.ownership().await?;
             return (self.accepts_size(copy.volume.size_bytes()))
                 .then_some(Route::Local(copy, since));
@@ -280,18 +342,25 @@ impl OwnerProxy {
             cert_proof: self.cert_proof.clone(),
         };
         let hello = PeerHello {
-            disk: record.id,
+            disk,
             copy: owner.copy,
             request,
         };
-        let (connection, no_loss_since) = match dial(context, owner, &hello).await {
+        let address = (owner.address.clone()).or_else(|| context.address_of(&owner.host))?;
+        let dialled = dial_at(context, &owner.host, address, &hello).await;
+        let (connection, no_loss_since) = match dialled {
             Ok((
                 connection,
                 PeerResponse::Forward {
                     no_loss_since,
                     size_bytes,
                 },
+                _,
             )) if self.accepts_size(size_bytes) => (connection, no_loss_since),
+            Ok((_, PeerResponse::Moved(redirect), _)) if redirect.epoch > owner.epoch => {
+                *self.redirect.lock() = Some(redirect);
+                return None;
+            }
             // The guest waits. An operator can still let it through, but could not undo an error.
             Err(error) if error.is_forbidden() => {
                 self.forbidden_warning
@@ -304,6 +373,7 @@ impl OwnerProxy {
             }
             Ok(_) => return None,
         };
+        let socket = connection.as_fd().try_clone_to_owned().ok()?;
         let abandoned = CancellationToken::new();
         tokio::spawn(abandon_when(
             context.security.revoked(connection.peer()),
@@ -315,6 +385,7 @@ impl OwnerProxy {
             pacer: Pacer::new(context, &owner.host, overhead(&connection)),
             client: Client::over(connection),
             heard_at: Instant::now().into(),
+            watch: SocketWatch::new(socket).into(),
             _watcher: abandoned.clone().drop_guard(),
             abandoned,
         };
@@ -332,9 +403,37 @@ impl OwnerProxy {
         loop {
             sleep(OWNER_CHECK_INTERVAL).await;
             self.refresh().await?;
-            if self.record().owner.copy != owner {
+            if self.owner().copy != owner {
                 return Ok(());
             }
+        }
+    }
+
+    /// Waits until the requests that are waiting on `remote` should be tried again on a new route.
+    async fn until_lost(&self, remote: &Remote) {
+        let watch = remote.watch.lock().await;
+        let replaced = async {
+            let began = Instant::now();
+            loop {
+                let silence = remote.heard_at.lock().elapsed();
+                if silence >= OWNER_CHECK_INTERVAL {
+                    let is_gone = self.refresh().await.is_err();
+                    let record = self.record();
+                    let is_over =
+                        self.is_fenced(&record) || record.has_session_ended(self.write_session);
+                    if is_gone
+                        || self.owner().copy != remote.owner
+                        || (is_over && began.elapsed() >= FENCE_CHECK_AFTER)
+                    {
+                        return;
+                    }
+                }
+                sleep(OWNER_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = replaced => {}
+            () = watch.until_silent(&remote.client, &self.outstanding) => {}
         }
     }
 
@@ -351,28 +450,19 @@ impl OwnerProxy {
                 .forwarded_bytes
                 .fetch_add(bytes, Ordering::Relaxed);
         }
-        let sent_at = Instant::now();
         let mut reply = std::pin::pin!(
             remote
                 .abandoned
                 .run_until_cancelled(remote.client.execute(request.clone()))
         );
-        let reply = loop {
-            if let Ok(reply) = timeout(OWNER_CHECK_INTERVAL, &mut reply).await {
-                break reply?;
-            }
-            let silence = sent_at.max(*remote.heard_at.lock()).elapsed();
-            if silence >= OWNER_CHECK_INTERVAL
-                && let Ok(_asking) = self.searching.try_lock()
-            {
-                let is_gone = tokio::select! {
-                    reply = &mut reply => break reply?,
-                    refreshed = self.refresh() => refreshed.is_err(),
-                };
-                if is_gone || silence >= SILENCE_MAX || self.record().owner.copy != remote.owner {
-                    return None;
-                }
-            }
+        let reply = match timeout(OWNER_CHECK_INTERVAL, &mut reply).await {
+            Ok(reply) => reply?,
+            // Few requests are this slow, so this future is kept out of that of every request.
+            Err(_) => tokio::select! {
+                biased;
+                reply = &mut reply => reply?,
+                () = Box::pin(self.until_lost(remote)) => return None,
+            },
         };
         *remote.heard_at.lock() = Instant::now();
         match reply {
@@ -397,6 +487,7 @@ impl BlockDevice for OwnerProxy {
         let requester = self.requester;
         let mut route = self.route.lock().clone();
         let mut may_have_landed = false;
+        let mut counted = None;
         let refusal = loop {
             let reply = match route.as_deref() {
                 None => None,
@@ -422,6 +513,7 @@ impl BlockDevice for OwnerProxy {
                     Some(Err(Error::NotOwner))
                 }
                 Some(Route::Remote(remote, _)) => {
+                    counted.get_or_insert_with(|| self.outstanding.add(&request));
                     let forwarded = self
                         .hung_up
                         .run_until_cancelled(self.forward(remote, &request));
@@ -440,7 +532,7 @@ impl BlockDevice for OwnerProxy {
             }
             let searched = self
                 .hung_up
-                .run_until_cancelled(self.search(route.as_ref()));
+                .run_until_cancelled(self.search(route.as_ref().map(Arc::downgrade)));
             match Box::pin(searched).await.ok_or_else(gone)? {
                 Ok(found) => route = Some(found),
                 Err(Error::Fenced) => break Error::Fenced,
@@ -457,5 +549,49 @@ impl BlockDevice for OwnerProxy {
 
     fn hang_up(&self) {
         self.hung_up.cancel();
+    }
+}
+
+impl Follower {
+    pub(crate) fn new(proxy: OwnerProxy) -> Self {
+        Self(Arc::new(proxy))
+    }
+}
+
+impl Deref for Follower {
+    type Target = OwnerProxy;
+
+    fn deref(&self) -> &OwnerProxy {
+        &self.0
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.0.hang_up();
+    }
+}
+
+impl BlockDevice for Follower {
+    fn size_bytes(&self) -> u64 {
+        self.0.size_bytes()
+    }
+
+    fn is_read_only(&self) -> bool {
+        false
+    }
+
+    fn execute(&self, request: Request) -> impl Future<Output = Result<Reply, Error>> + Send {
+        self.0.execute(request)
+    }
+
+    /// A route is driven by the thread that has made it, which must be the guest's own.
+    fn start(&self) {
+        let proxy = Arc::clone(&self.0);
+        tokio::spawn(async move { proxy.hung_up.run_until_cancelled(proxy.keep_route()).await });
+    }
+
+    fn hang_up(&self) {
+        self.0.hang_up();
     }
 }

@@ -28,7 +28,7 @@ use tokio::time::{sleep, timeout};
 use super::connections::Ordered;
 use super::nbd::Exports;
 use super::one_disk::OneDisk;
-use super::owner_proxy::OwnerProxy;
+use super::owner_proxy::{Follower, OwnerProxy};
 use super::unix::listen_unix;
 use crate::context::{CachedRecord, GuestActivity, GuestEntry, RETURN_TIMEOUT, RecordCache};
 use crate::host::Host;
@@ -249,7 +249,7 @@ fn attachment_in([_, number_and_disk]: WriteSessionId) -> AttachmentNumber {
 }
 
 impl tidewater_vhost::Disk for Hypervisor {
-    type Device = Ordered<OwnerProxy>;
+    type Device = Ordered<Follower>;
 
     fn name(&self) -> String {
         self.disk.record().name.to_string()
@@ -315,16 +315,17 @@ impl tidewater_vhost::Disk for Hypervisor {
         let proxy = OwnerProxy::new(&self.disk.host, self.disk.cached_record(), requester)
             .relying_on(write_session);
         proxy.grow(*self.stated_size_bytes.borrow());
-        let device = self
-            .disk
-            .host
-            .connections
-            .add(self.disk.record().id, requester, proxy);
+        let device =
+            self.disk
+                .host
+                .connections
+                .add(self.disk.record().id, requester, Follower::new(proxy));
         device.set_socket(Arc::clone(&self.socket));
         // The guest's requests were queued before this connection got its number.
         if check_open(self.socket.as_fd()).is_err() {
             device.hang_up();
         }
+        device.start();
         device
     }
 

@@ -10,6 +10,7 @@ use tidewater_ownership::{
     DiskRecord, Epoch, Origin, Position, Requester, Role,
 };
 use tidewater_transport::{ClientCertProof, Connection, Identity};
+use tidewater_version::Version;
 use tokio::time::timeout;
 
 use crate::copy::{LocalCopy, LocalRole};
@@ -17,8 +18,8 @@ use crate::host::Host;
 use crate::host::disk::Disk;
 use crate::peer::access::{is_owner, may_open, no_part};
 use crate::peer::handshake::{
-    BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, Session, read_hello,
-    send_response,
+    BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, Redirect, Session,
+    read_hello_with_version, send_response,
 };
 
 /// How long a peer waits for a copy that this host may be about to learn of, or to open. It is
@@ -76,8 +77,8 @@ impl PeerAuthorizer {
         connection: Connection,
     ) -> io::Result<Option<(Connection, Grant)>> {
         let mut connection = self.host.context.security.accept(connection).await?;
-        let hello = read_hello(&mut connection).await?;
-        match self.authorize(&hello, connection.peer()).await {
+        let (hello, version) = read_hello_with_version(&mut connection).await?;
+        match self.authorize(&hello, version, connection.peer()).await {
             Ok(grant) => Ok(Some((connection, grant))),
             Err(response) => send_response(&mut connection, &response)
                 .await
@@ -89,6 +90,7 @@ impl PeerAuthorizer {
     async fn authorize(
         &self,
         hello: &PeerHello,
+        version: Version,
         peer: Option<&Identity>,
     ) -> Result<Grant, PeerResponse> {
         if let Some(peer) = peer.filter(|peer| peer.role != tidewater_transport::Role::Host) {
@@ -96,6 +98,11 @@ impl PeerAuthorizer {
         }
         if let PeerRequest::IsGuestRunning(attachment) = hello.request {
             return Err(self.describe_guest(hello, peer, attachment).await?);
+        }
+        if version >= Version::REDIRECTS
+            && let Some(redirect) = self.redirect(hello, peer).await
+        {
+            return Err(PeerResponse::Moved(redirect));
         }
         let found = timeout(COPY_TIMEOUT, self.find(hello, peer)).await;
         let (disk, copy) = found
@@ -214,6 +221,30 @@ impl PeerAuthorizer {
             PeerRequest::Lane { id, .. } => Ok(Grant::Lane { copy, id }),
             _ => unreachable!("handled above"),
         }
+    }
+
+    /// Returns the disk's owner, if the peer wants to forward requests to a copy that will never serve again.
+    /// That copy may be gone already, and the peer may be unable to ask a controller.
+    async fn redirect(&self, hello: &PeerHello, peer: Option<&Identity>) -> Option<Redirect> {
+        let PeerRequest::Forward { cert_proof, .. } = &hello.request else {
+            return None;
+        };
+        let context = &self.host.context;
+        let disk = self.host.disk(hello.disk)?;
+        let record = disk.record_cache.record()?;
+        let role = record.role(hello.copy);
+        if !matches!(role, None | Some(Role::Retired | Role::Discarded))
+            || peer.is_some_and(|peer| context.security.is_revoked(peer))
+        {
+            return None;
+        }
+        let checked = self.check_forwarder(&disk, peer, cert_proof.as_ref());
+        checked.await.ok().map(|_| Redirect {
+            host: record.owner.host.clone(),
+            copy: record.owner.copy,
+            epoch: record.epoch,
+            address: context.address_of(&record.owner.host),
+        })
     }
 
     /// Returns the record of the disk `name`, if the peer is making that disk from `template`.

@@ -201,6 +201,23 @@ pub enum PeerResponse {
     /// The standby has stored the attachments.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Attachments,
+    /// The copy no longer has the disk, so the guest's requests should go to this owner.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Moved(Redirect),
+}
+
+/// The owner of a disk, as a former owner's host knows it. It is only a hint: a copy serves only while its
+/// gate is open, whoever has sent a guest to it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Redirect {
+    /// The owner's host.
+    pub host: HostName,
+    /// The copy that owns the disk.
+    pub copy: CopyId,
+    /// An epoch that it has won.
+    pub epoch: Epoch,
+    /// Where its host takes connections from other agents, if that is known.
+    pub address: Option<String>,
 }
 
 /// Why a connection to a peer was not established.
@@ -263,6 +280,16 @@ pub(crate) async fn dial_with_version(
     let address = context
         .address_of(host)
         .ok_or_else(|| DialError::NoAddress(host.clone()))?;
+    dial_at(context, host, address, hello).await
+}
+
+/// Like [`dial_with_version`], at an address that need not have come from a controller.
+pub(crate) async fn dial_at(
+    context: &Context,
+    host: &HostName,
+    address: String,
+    hello: &PeerHello,
+) -> Result<(Connection, PeerResponse, Version), DialError> {
     let dialled = tokio::time::timeout(TIMEOUT, connect(context, host, &address, hello)).await;
     let result = dialled.unwrap_or_else(|elapsed| Err(HandshakeError::Io(elapsed.into())));
     result.map_err(|cause| DialError::Handshake {
@@ -318,8 +345,16 @@ async fn ask(
 pub async fn read_hello(
     connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
 ) -> io::Result<PeerHello> {
-    exchange_versions(connection).await?;
-    Ok(FrameReader::new(connection, BYTES_MAX).read().await?.0)
+    Ok(read_hello_with_version(connection).await?.0)
+}
+
+/// Like [`read_hello`], but also returns the version that both agents speak on the connection.
+pub(crate) async fn read_hello_with_version(
+    connection: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> io::Result<(PeerHello, Version)> {
+    let version = exchange_versions(connection).await?;
+    let (hello, _) = FrameReader::new(connection, BYTES_MAX).read().await?;
+    Ok((hello, version))
 }
 
 /// Completes the accepting side of the handshake.

@@ -45,8 +45,8 @@ struct OpenSession {
 }
 
 impl Sessions {
-    /// Serves `session` until its connection ends, a later session revokes it, or the disk's write
-    /// session ends. The forwarding agent learns of the last when it dials again.
+    /// Serves `session` until its connection ends, a later session revokes it, the copy serves no more,
+    /// or the disk's write session ends. The forwarding agent learns of the last two when it dials again.
     pub(super) async fn forward(
         &self,
         connections: &Connections,
@@ -78,6 +78,8 @@ impl Sessions {
                 () = stopped => {}
                 () = host_revoked => {}
                 () = guest_revoked => {}
+                () = owner.await_replaced() => {}
+                () = owner.await_closed() => {}
                 () = owner.await_local_role(|role| role.has_session_after(no_loss_since)) => {}
             }
         };
@@ -89,17 +91,24 @@ impl Sessions {
         let requester = open.session.requester;
         let disk = copy.volume.identity().disk;
         let volume = Arc::clone(&copy.volume);
+        let (context, served) = (Arc::clone(&copy.context), Arc::clone(&volume));
         let device = PacedReads::new(OwnCopy::new(copy, requester), pacer);
         let device = connections
             .add(disk, requester, device)
             .forwarded_to(volume);
-        threads::FORWARDED
+        let ended = threads::FORWARDED
             .serve(drive, connection, async move |mut connection| {
                 device.set_socket(connection.as_fd().try_clone_to_owned()?.into());
                 send_response(&mut connection, &response).await?;
                 tidewater_nbd::transmit(connection, &device, stop).await
             })
-            .await?
+            .await;
+        drop(open);
+        // An operator may be waiting to power this host off.
+        if served.gate().is_refusing() {
+            context.report_due.notify_one();
+        }
+        ended?
     }
 
     /// Lists `session`, stops the sessions that it revokes, and waits until they have ended.

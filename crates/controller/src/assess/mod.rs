@@ -19,8 +19,9 @@ pub(crate) use drives::{
 };
 pub(crate) use evacuations::{RemainingWork, is_prepared, is_spared, remaining_work};
 pub(crate) use moves::{
-    bytes_remaining, have_sources_reported, is_copied, is_move_reported, is_unheard, move_state,
-    move_stats, silent_seconds, source_problem,
+    bytes_remaining, have_sources_reported, is_copied, is_move_reported, is_unheard,
+    is_waiting_for_room, move_state, move_stats, out_of_touch_seconds, silent_seconds,
+    source_problem,
 };
 pub(crate) use power_off::{
     Obstacle, has_awaited_retired_standby, has_libvirt, power_off_obstacles,

@@ -88,6 +88,29 @@ pub(crate) fn silent_seconds(
     }
 }
 
+/// How long neither end of the move is known to have heard the other, which counts towards its `--give-up`.
+/// A destination that is full has answered, and one that receives data has heard a source that is cut off
+/// from this leader.
+pub(crate) fn out_of_touch_seconds(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    job: &ownership::Move,
+) -> Seconds {
+    let progress = cluster.fleet.progress.get(&job.id);
+    let answered = progress.and_then(|progress| progress.answered);
+    let unanswered = answered.map_or(Seconds::INFINITY, |at| cluster.now - at);
+    silent_seconds(cluster, record, job).min(unanswered)
+}
+
+/// Whether the move's source has last reported that a full drive stops the move.
+pub(crate) fn is_waiting_for_room(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    job: &ownership::Move,
+) -> bool {
+    (cluster.move_report(record, job)).is_some_and(MoveReport::is_waiting_for_room)
+}
+
 /// The statistics of a move: the stored ones if they are final, and otherwise the highest that are
 /// known.
 pub(crate) fn move_stats(cluster: &Cluster, entry: &MoveEntry) -> MoveStats {

@@ -1,6 +1,6 @@
 //! What keeps a host from being powered off.
 
-use tidewater_ownership::{CopyLocation, DiskRecord, HostName, Role};
+use tidewater_ownership::{CopyLocation, DiskName, DiskRecord, HostName, Role};
 
 use super::returns::has_retiring_copies;
 use crate::cluster::Cluster;
@@ -19,6 +19,9 @@ pub(crate) enum Obstacle {
     AwaitedStandby,
     Incoming,
     Guest,
+    /// Another host still forwards a guest's requests to a disk's former owner here. Without a controller,
+    /// only this host can tell it where the disk has gone.
+    Forwarder,
     /// libvirt runs a domain on the host, whose disks need not be Tidewater's.
     Domain,
     /// The host has a libvirt service, which does not say what runs there.
@@ -52,6 +55,11 @@ pub(crate) fn power_off_obstacles<'a>(
     });
     let guests = status.into_iter().flat_map(|status| &status.guests);
     let guests = guests.filter(|(_, connections)| **connections > 0);
+    let forwarded = status.into_iter().flat_map(|it| it.forwarders.keys());
+    let has_left = move |disk: &&DiskName| {
+        (cluster.catalog.named(disk)).is_some_and(|record| record.owner.host != *host)
+    };
+    let forwarded = forwarded.filter(has_left);
     let domains = (cluster.libvirt(host).into_iter()).flat_map(|status| &status.report.domains);
     let active = domains.filter(|(_, domain)| domain.state.is_active());
     let general = [
@@ -64,6 +72,7 @@ pub(crate) fn power_off_obstacles<'a>(
     (general.into_iter().flatten().map(|it| (it, None)))
         .chain(copies)
         .chain(guests.map(|(disk, _)| (Obstacle::Guest, Some(disk.as_str()))))
+        .chain(forwarded.map(|disk| (Obstacle::Forwarder, Some(disk.as_str()))))
         .chain(active.map(|(name, _)| (Obstacle::Domain, Some(name.as_str()))))
 }
 

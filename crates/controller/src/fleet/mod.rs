@@ -128,6 +128,10 @@ pub(crate) struct MoveProgress {
     pub since: Seconds,
     /// When the source was last in touch with the destination.
     pub contact: Seconds,
+    /// When the two were last known to hear each other, although that did not count as contact.
+    pub answered: Option<Seconds>,
+    /// The count of bytes in the destination's last report.
+    pub received_bytes: u64,
     /// The least that the source has reported as still to be sent, and when it first did. The bytes
     /// that were sent are no measure of progress, because mirrored writes and retries count too.
     pub least_remaining_bytes: u64,
@@ -433,11 +437,19 @@ impl Fleet {
     /// Applies the destination's count of the bytes sent, which stands in for the count of a source
     /// that is out of reach.
     fn apply_destination_count(&mut self, record: &DiskRecord, bytes_sent: u64) {
+        let now = self.now();
+        let is_source_heard =
+            (self.hosts.get(&record.owner.host)).is_some_and(|it| it.is_fresh(now));
         let progress = record
             .moving
             .as_ref()
             .and_then(|job| self.progress.get_mut(&job.id));
         if let Some(progress) = progress {
+            let has_changed =
+                std::mem::replace(&mut progress.received_bytes, bytes_sent) != bytes_sent;
+            if has_changed && !is_source_heard {
+                progress.answered = Some(now);
+            }
             let seen = MoveStats {
                 passes: u64::from(bytes_sent > 0),
                 bytes_sent,
@@ -535,6 +547,9 @@ impl Fleet {
                 progress.advanced = status.received;
             }
             progress.move_stats = progress.move_stats.higher(report.move_stats);
+            if report.is_waiting_for_room() {
+                progress.answered = Some(status.received);
+            }
             progress.is_heard = true;
             progress.handed_over |= report.phase == Phase::HandedOver;
             progress.contact = progress
@@ -630,6 +645,8 @@ impl MoveProgress {
             handed_over: false,
             since: now,
             contact: now,
+            answered: None,
+            received_bytes: 0,
             least_remaining_bytes: u64::MAX,
             advanced: now,
             ended: None,

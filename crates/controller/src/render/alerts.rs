@@ -192,6 +192,10 @@ pub(crate) fn firing(cluster: &Cluster, own_expiry: Option<Timestamp>) -> Firing
             let to = &job.to.host;
             let message = match assess::source_problem(cluster, record) {
                 Some(problem) => format!("move {id} cannot go on, since {problem}"),
+                None if assess::is_waiting_for_room(cluster, record, job) => format!(
+                    "move {id} to {to} has waited for room on a drive for over a minute. Make room, \
+                     or run `tidewater move abort {id}`"
+                ),
                 None => format!(
                     "move {id} has had no contact between {} and {to} for over a minute. Check \
                      both, or run `tidewater move abort {id}`",

@@ -86,6 +86,9 @@ pub(crate) fn unsafe_reasons(cluster: &Cluster, host: &HostName) -> Vec<String> 
             }
             Obstacle::Incoming => format!("it is receiving {disks}"),
             Obstacle::Guest => format!("guests there are connected to {disks}"),
+            Obstacle::Forwarder => {
+                format!("other hosts have yet to learn that {disks} left it")
+            }
             Obstacle::Domain => format!("libvirt runs {disks} there"),
             Obstacle::UnknownDomains => format!(
                 "{}, so domains may be running there (if libvirt has been taken off {host} for good, \

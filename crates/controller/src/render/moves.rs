@@ -89,6 +89,8 @@ fn why_waiting(
     let silent_seconds = assess::silent_seconds(cluster, record, job);
     if let Some(problem) = assess::source_problem(cluster, record).filter(|_| cluster.leading) {
         Some(problem.to_string())
+    } else if assess::is_waiting_for_room(cluster, record, job) {
+        Some("a drive is full, and the move carries on once that has room".to_owned())
     } else if cluster.leading && silent_seconds >= NO_CONTACT_SECONDS {
         Some(format!(
             "no contact with {} for {silent_seconds:.0} s",

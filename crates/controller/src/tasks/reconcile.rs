@@ -233,7 +233,7 @@ fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String
         return None;
     }
     let seconds = job.give_up_seconds;
-    if assess::silent_seconds(cluster, record, job) < seconds.max(1) as f64 {
+    if assess::out_of_touch_seconds(cluster, record, job) < seconds.max(1) as f64 {
         return None;
     }
     let from = &record.owner.host;

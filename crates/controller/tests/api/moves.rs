@@ -20,6 +20,8 @@ on_both_registries! {
     a_restore_shows_the_figures_that_were_shown_after_its_backup,
     a_move_needs_a_destination_with_room,
     a_move_without_its_peer_fails_after_its_time,
+    a_move_whose_hosts_hear_each_other_outlasts_its_give_up_time,
+    a_former_owner_is_needed_while_a_guest_is_forwarded_to_it,
     a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires,
     a_capped_rack_grants_its_uplink_to_those_who_send,
 }
@@ -533,4 +535,56 @@ async fn a_restore_shows_the_figures_that_were_shown_after_its_backup(mut cluste
         (after.bytes_sent, after.pause_ms),
         (before.bytes_sent, before.pause_ms)
     );
+}
+
+async fn a_move_whose_hosts_hear_each_other_outlasts_its_give_up_time(mut cluster: Cluster) {
+    let mut moves = Vec::new();
+    cluster.agent("ash").script(|report| {
+        for job in &mut report.moves {
+            job.peer_silent_seconds = 600.0;
+            job.error = Some("No space left for this copy".to_owned());
+        }
+    });
+    cluster.agent("birch").script(|report| {
+        for copy in &mut report.copies {
+            copy.bytes_received = report.number;
+        }
+    });
+    // The last move has no sign of life, and shows when the others have had their time.
+    for (disk, from, to, seconds) in [
+        ("full", "ash", "birch", 4),
+        ("cut-off", "aspen", "birch", 4),
+        ("lost", "aspen", "beech", 6),
+    ] {
+        cluster.create(disk, from).await;
+        let request = StartMove {
+            give_up_seconds: Some(seconds),
+            ..held(disk, to)
+        };
+        moves.push(cluster.client.start_move(&request).await.unwrap());
+    }
+    cluster.agent("aspen").stop().await;
+
+    cluster.move_until(moves[2].id, MoveState::Failed).await;
+
+    for started in &moves[..2] {
+        let record = cluster.record(started.disk.as_str()).await;
+        assert!(record.moving.is_some(), "{} gave up", started.disk);
+    }
+}
+
+async fn a_former_owner_is_needed_while_a_guest_is_forwarded_to_it(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.relocate("db", "birch").await;
+    let is_safe = async |cluster: &Cluster| {
+        let hosts = cluster.client.hosts(&HostFilter::default()).await.unwrap();
+        (hosts.iter()).any(|host| host.name == name("ash") && host.safe_to_power_off)
+    };
+    until(async || is_safe(&cluster).await.then_some(())).await;
+
+    cluster.agent("ash").script(|report| {
+        report.forwarders.insert(name("db"), vec![name("beech")]);
+    });
+
+    until(async || (!is_safe(&cluster).await).then_some(())).await;
 }

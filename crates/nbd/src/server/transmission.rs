@@ -68,6 +68,7 @@ pub(super) async fn run(
             request => (piece, device.execute(request).await),
         }
     };
+    device.start();
     let mut session = Session {
         device,
         stream: Ok(BufReader::with_capacity(RECEIVE_BUFFER_BYTES, stream)),

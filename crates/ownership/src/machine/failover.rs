@@ -4,6 +4,9 @@
 //! ordinary handoff. Otherwise a standby that the record lists as in sync takes the disk in three
 //! steps. It durably fences the owner's epoch, so that the owner can never acknowledge again. It
 //! then checks what it really holds. Last, it asks for the next epoch.
+//!
+//! Only a new epoch undoes a fence, and guests wait until then. So every wait that a fence may follow
+//! ends only just after a controller has answered, and has shown that the promotion is still wanted.
 
 use std::time::Duration;
 
@@ -15,7 +18,8 @@ use crate::ids::{Epoch, MoveId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum FailoverOperation {
     /// Wait until the owner has sent nothing for `silence`, but no longer than `timeout`. Both end
-    /// in [`FailoverEvent::Finished`].
+    /// in [`FailoverEvent::Finished`] if a controller then confirms the promotion. Otherwise the wait
+    /// begins again.
     WatchOwner {
         /// How long the owner must have been silent.
         silence: Duration,
@@ -26,7 +30,7 @@ pub enum FailoverOperation {
     /// whether this copy is still current. Fencing reads the journal again, and may find that
     /// recovery points are missing.
     Inspect,
-    /// Wait for this long.
+    /// Wait for this long, and again until a controller then confirms the promotion.
     Pause(Duration),
 }
 

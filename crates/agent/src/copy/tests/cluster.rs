@@ -14,6 +14,7 @@ use tidewater_transport::Security;
 use tidewater_volume::storage::{LocalDirectory, Reserve};
 use tidewater_volume::{Identity, Volume};
 use tokio::net::TcpListener;
+use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use super::device::{Device, OnDevice};
@@ -49,6 +50,9 @@ pub(super) struct Node {
     pub location: CopyLocation,
     pub copy: Arc<LocalCopy>,
     pub device: Arc<Device>,
+    pub host: Arc<Host>,
+    /// The task that applies the registry's orders.
+    pub orders: AbortHandle,
     _data: TempDir,
 }
 
@@ -197,10 +201,11 @@ impl Node {
         });
         tokio::spawn(peer::serve(listener.into(), Arc::clone(&host)));
         let registry = Arc::clone(registry);
-        tokio::spawn(async move {
+        let ordered = Arc::clone(&host);
+        let orders = tokio::spawn(async move {
             let mut records = registry.record.subscribe();
             loop {
-                apply_orders(&host, registry.orders());
+                apply_orders(&ordered, registry.orders());
                 records.changed().await.unwrap();
             }
         });
@@ -208,6 +213,8 @@ impl Node {
             location,
             copy,
             device,
+            host,
+            orders: orders.abort_handle(),
             _data: data,
         }
     }

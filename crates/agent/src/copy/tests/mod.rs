@@ -6,16 +6,19 @@
 
 mod cluster;
 mod device;
+mod forwarding;
 mod hung_owners;
 mod inbound;
 mod registry;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use futures_util::FutureExt;
 use tidewater_device::{Error, Request};
-use tidewater_ownership::{Change, DiskId};
+use tidewater_ownership::{Change, DiskId, Timing};
 use tidewater_volume::WriteOp;
 
 use self::cluster::{Cluster, MOVE, Node, until};
@@ -169,4 +172,26 @@ async fn a_standby_that_has_caught_up_since_a_power_cut_admits_no_loss_when_it_i
     until("birch serves", || birch.is_serving()).await;
     let after = cluster.registry.record();
     assert!(!after.has_session_ended(before.write_session()));
+}
+
+#[tokio::test]
+async fn a_standby_fences_its_owner_only_while_a_controller_answers() {
+    let cluster = Cluster::start().await;
+    let Cluster { ash, birch, .. } = &cluster;
+    cluster.protect(birch).await;
+    let fence = birch.copy.volume.epochs().fence;
+    cluster.registry.is_down.store(true, Ordering::Relaxed);
+
+    cluster.promote(birch);
+
+    let began = Instant::now();
+    until("the owner has had its time", || {
+        assert_eq!(birch.copy.volume.epochs().fence, fence);
+        began.elapsed() > 2 * Timing::DEFAULT.promotion
+    })
+    .await;
+    ash.write(7).await.unwrap();
+    cluster.registry.is_down.store(false, Ordering::Relaxed);
+    until("birch serves", || birch.is_serving()).await;
+    assert_eq!(birch.read().await, 7);
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tidewater_api::agent::{CasRequest, CasResponse, LocatedRecord, Orders, RegistryMark};
@@ -17,6 +18,8 @@ pub(super) struct Registry {
     pub record: watch::Sender<DiskRecord>,
     pub peers: Mutex<BTreeMap<HostName, String>>,
     pub address: String,
+    /// While this is set, every request goes unanswered. Orders still arrive.
+    pub is_down: AtomicBool,
 }
 
 impl Registry {
@@ -26,6 +29,7 @@ impl Registry {
             record: watch::Sender::new(record),
             peers: Mutex::default(),
             namesake: Mutex::default(),
+            is_down: AtomicBool::new(false),
             address: listener.local_addr().unwrap().to_string(),
         });
         let serving = Arc::clone(&registry);
@@ -91,6 +95,9 @@ impl Registry {
             line.clear();
         }
         connection.read_exact(&mut request).await?;
+        if self.is_down.load(Ordering::Relaxed) {
+            return Ok(());
+        }
         let body = if request.is_empty() {
             let mut located = self.locate();
             if !is_by_id && let Some(namesake) = self.namesake.lock().clone() {
