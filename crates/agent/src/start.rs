@@ -197,7 +197,7 @@ pub async fn run(
     let standing = Remembered::load(host.context.config.data.join(STANDING_FILE));
     services.spawn(standing.keep_stored());
     let reporting = async {
-        drive_watch::await_opened(&host.context, &opening).await;
+        drive_watch::await_opened(&opening).await;
         report::keep_reporting(Arc::clone(&host), registration, agent, &arrivals, &standing).await
     };
     let result = tokio::select! {

@@ -1,15 +1,17 @@
 //! The pools of threads that run this host's connections. The NBD server has one more of its own.
 //! `journal/footprint.md` gives the reasons for the limits.
 //!
-//! A connection's group is the device of its copy's drive, so that a drive which hangs blocks no
-//! thread of another drive's disks.
+//! A connection's group stands for the devices of its copy's drive and of its image, so that one which
+//! hangs blocks no thread of the disks that do not depend on it.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use tidewater_nbd::HELPERS_MAX;
 use tidewater_ownership::DiskRecord;
 use tidewater_transport::ThreadPool;
 use tidewater_volume::storage::DEPENDENT_JOBS_MAX;
 
-use crate::context::Context;
+use crate::host::Host;
 
 // Every pool that runs guests' requests has the same number of helpers.
 const _: () = assert!(HELPERS_MAX > DEPENDENT_JOBS_MAX);
@@ -35,12 +37,36 @@ pub(crate) static SEND_LANE: ThreadPool = ThreadPool::new("send-lane", 6, 1);
 /// Receives the lanes of fast streams.
 pub(crate) static RECEIVE_LANE: ThreadPool = ThreadPool::new("receive-lane", 6, 1);
 
+/// Returns the group of threads for a copy on the device `drive`, whose image is on the device `image`.
+pub(crate) fn group_of(drive: u64, image: u64) -> u64 {
+    if image == drive {
+        drive
+    } else {
+        hash((drive, image))
+    }
+}
+
+fn hash(key: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(key)
+}
+
 /// Returns the group of threads for a guest that follows the disk of `record`. A guest that has migrated
 /// ahead of its disk gets that of the move's destination, if that copy exists already.
-pub(crate) fn group_of_guest(context: &Context, record: &DiskRecord) -> u64 {
+pub(crate) fn group_of_guest(host: &Host, record: &DiskRecord) -> u64 {
+    let context = &host.context;
     let destination = record.moving.as_ref().map(|job| &job.to);
     let mut copies = [&record.owner].into_iter().chain(destination);
     let copy = copies.find(|copy| copy.host == *context.name());
-    let drive = context.drives.locate(copy.unwrap_or(&record.owner).copy);
+    let id = copy.unwrap_or(&record.owner).copy;
+    if let Some(disk) = host.disk(record.id) {
+        // The device of an imported image is not known until it has been opened, so its directory stands in.
+        let unopened = disk.unopened.lock().clone();
+        if let Some(found) = (unopened.iter()).find(|it| it.copy == id && it.image.is_absolute()) {
+            return hash(found.image.parent());
+        } else if let Some(copy) = disk.copy(id) {
+            return copy.thread_group;
+        }
+    }
+    let drive = context.drives.locate(id);
     drive.ok().flatten().map_or(NO_DRIVE, |drive| drive.device)
 }

@@ -135,6 +135,14 @@ impl GuestFence {
         is_new
     }
 
+    /// Whether [`GuestFence::admit`] would refuse such a request now.
+    pub fn refuses(&self, requester: Requester, is_write: bool) -> bool {
+        match requester {
+            Requester::Attached(number) => self.known.is_fenced(number),
+            Requester::Plain => is_write && self.known.writer().is_some(),
+        }
+    }
+
     /// Decides one request.
     pub fn admit(&mut self, requester: Requester, access: Access) -> Admission {
         let Requester::Attached(number) = requester else {

@@ -41,4 +41,4 @@ pub use revocation::Revocation;
 pub use rustls;
 pub use security::Security;
 pub use tcp::{TcpSendCounters, transferred_bytes};
-pub use thread::ThreadPool;
+pub use thread::{ThreadPool, is_thread_shared};

@@ -4,6 +4,7 @@
 //! reads a connection's requests, runs them and replies (see `journal/nbd.md`). A connection has that
 //! thread to itself until its pool is full, and later ones share (see `journal/footprint.md`).
 
+use std::cell::Cell;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -23,6 +24,16 @@ const HELPER_KEEP_ALIVE: Duration = Duration::from_millis(300);
 /// A thread that has not started a new connection after this long is taken to be stuck. The value is
 /// a judgement.
 const STUCK_AFTER: Duration = Duration::from_millis(500);
+
+thread_local! {
+    /// How many connections this thread runs for a pool.
+    static CONNECTIONS: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Whether the calling thread belongs to a pool, and runs more than one connection.
+pub fn is_thread_shared() -> bool {
+    CONNECTIONS.get() > 1
+}
 
 /// The threads for one kind of connection. Each has a runtime of its own, which its sockets wake
 /// directly, and it ends with its last connection.
@@ -177,7 +188,9 @@ async fn take_offers(mut offers: mpsc::UnboundedReceiver<Offer>, is_stuck: &Atom
         if let Some((job, inbox)) = taken {
             tokio::task::spawn_local(async move {
                 let _inbox = inbox;
+                CONNECTIONS.set(CONNECTIONS.get() + 1);
                 job().await;
+                CONNECTIONS.set(CONNECTIONS.get() - 1);
             });
         }
     }
@@ -227,6 +240,14 @@ mod tests {
         }
         assert_eq!(HashSet::<_>::from_iter(&threads[..3]).len(), 3);
         assert_eq!(HashSet::<_>::from_iter(&threads).len(), 3);
+    }
+
+    #[tokio::test]
+    async fn a_connection_knows_whether_it_shares_its_thread() {
+        static POOL: ThreadPool = ThreadPool::new("test", 1, 1);
+        assert!(!POOL.run(0, async || is_thread_shared()).await.unwrap());
+        occupy(&POOL, 0).await;
+        assert!(POOL.run(0, async || is_thread_shared()).await.unwrap());
     }
 
     #[tokio::test]

@@ -6,6 +6,7 @@
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
+use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{ioctl_fionread, retry_on_intr};
@@ -17,6 +18,19 @@ use crate::error::HypervisorError;
 
 /// A header holds the message's type, its flags and the size of its body, in four bytes each.
 const HEADER_BYTES: usize = 12;
+/// How often [`until_closed`] looks at the socket. It is a judgement.
+const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Waits until the hypervisor has closed the socket. No event shows that while a message is unread.
+pub(crate) async fn until_closed(socket: &OwnedFd) {
+    loop {
+        tokio::time::sleep(CLOSE_CHECK_INTERVAL).await;
+        let mut watched = [PollFd::new(socket, PollFlags::empty())];
+        if poll(&mut watched, Some(&Timespec::default())) == Ok(1) {
+            return;
+        }
+    }
+}
 
 /// Returns the type of the next message, and leaves the message in the socket. It also returns if the
 /// socket has been closed, which the handler then finds.

@@ -6,6 +6,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -25,7 +26,7 @@ use crate::disk::{Disk, GuestState, WriteSessionId};
 use crate::error::GuestError;
 use crate::growth::SizeNotifier;
 use crate::inflight::SessionState;
-use crate::message::{next_message, peek_descriptor};
+use crate::message::{next_message, peek_descriptor, until_closed};
 use crate::ring::Buffers;
 use crate::setup::{Setup, watch};
 
@@ -45,7 +46,8 @@ const BATCH_BYTES: usize = 128 << 10;
 /// which nothing is noticed, and the thread's other connections wait for as long as this.
 const POLL_SLICE: Duration = Duration::from_micros(15);
 
-/// Serves one hypervisor until it disconnects, and then waits for its running requests to finish.
+/// Serves one hypervisor until it disconnects, and then waits for its running requests to end. Those that
+/// have not reached the disk are cancelled.
 ///
 /// The future must be polled to its end. It fails if the socket fails, if the hypervisor sends a
 /// message that cannot be handled, or if its memory faults.
@@ -66,7 +68,9 @@ pub async fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
     let ended = session.run(socket, Arc::clone(&setup)).await;
     session.set_guest_state(GuestState::Stopped);
     // The rings may belong to another server by now, so these requests are not completed. The
-    // device still needs each of them to be polled to its end.
+    // device still needs each of them to be polled to its end. They stay listed in the rings, so a
+    // hypervisor that reconnects has them done again.
+    session.hang_up();
     while session.running.next().await.is_some() {}
     ended
 }
@@ -136,7 +140,13 @@ impl<'a, D: Disk> Session<'a, D> {
                     // The message handlers cannot wait, so the rings are quiesced here, before the
                     // handler sees the message that stops one.
                     let is_stopping = message == Some(FrontendReq::GET_VRING_BASE);
-                    let is_quiesced = is_stopping && self.quiesce().await;
+                    let mut is_quiesced = false;
+                    if is_stopping {
+                        let Some(is_durable) = self.quiesce(watched.get_ref()).await else {
+                            return Ok(());
+                        };
+                        is_quiesced = is_durable;
+                    }
                     self.check_memory()?;
                     if is_stopping {
                         self.refresh_provenance();
@@ -367,15 +377,21 @@ impl<'a, D: Disk> Session<'a, D> {
 
     /// Prepares the rings to be stopped, by completing every request that this server or an earlier
     /// one has taken, and then flushing. Returns true if all of the guest's writes are now durable,
-    /// so that it no longer depends on its write session.
-    async fn quiesce(&mut self) -> bool {
+    /// so that it no longer depends on its write session. Returns `None` if the hypervisor has gone.
+    async fn quiesce(&mut self, socket: &OwnedFd) -> Option<bool> {
         // If a ring has come from another host and has not been checked yet, all are left
         // unchanged.
         if self.setup().has_inherited() {
-            return false;
+            return Some(false);
         }
+        let mut closed = pin!(until_closed(socket));
         loop {
-            if let Some(ended) = self.running.next().await {
+            let ended = tokio::select! {
+                biased;
+                () = &mut closed => return None,
+                ended = self.running.next() => ended,
+            };
+            if let Some(ended) = ended {
                 self.complete_finished(ended);
                 // A guest can list thousands of large requests that fail at once, and others share the thread.
                 tokio::task::yield_now().await;
@@ -390,13 +406,26 @@ impl<'a, D: Disk> Session<'a, D> {
         }
         let session_state = self.setup().session_state();
         let Some(device) = self.device(session_state) else {
-            return session_state == SessionState::New;
+            return Some(session_state == SessionState::New);
         };
-        let flushed = execute(&*device, Request::Flush).await;
-        matches!(
-            flushed.unwrap_or_else(|lost| mark_writes_lost(&self.setup(), &lost)),
-            Outcome::Done(_)
-        )
+        let mut flush = pin!(execute(&*device, Request::Flush));
+        let flushed = tokio::select! {
+            biased;
+            flushed = &mut flush => flushed,
+            () = closed => {
+                device.hang_up();
+                flush.await.ok();
+                return None;
+            }
+        };
+        let outcome = flushed.unwrap_or_else(|lost| mark_writes_lost(&self.setup(), &lost));
+        Some(matches!(outcome, Outcome::Done(_)))
+    }
+
+    fn hang_up(&self) {
+        if let Some((_, device)) = &self.device {
+            device.hang_up();
+        }
     }
 }
 

@@ -129,6 +129,12 @@ impl Gate {
             .await;
     }
 
+    /// Waits until the attachments that the gate knows of forbid such a request.
+    pub async fn await_forbidden(&self, requester: Requester, is_write: bool) {
+        self.until(|state| state.fence.refuses(requester, is_write).then_some(()))
+            .await;
+    }
+
     /// Whether the writer's next write would mark a newcomer as a second boot.
     pub fn has_reading_newcomer(&self) -> bool {
         self.state.lock().fence.has_reading_newcomer()

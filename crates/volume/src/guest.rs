@@ -26,6 +26,16 @@ enum Started<Written> {
     Queued(Written),
 }
 
+/// Where a write is appended to the staging log. That is a buffered write, which normally takes a few
+/// microseconds, but blocks its thread for as long as the file system hangs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Staging {
+    /// On the thread that serves the request, which is faster.
+    OnThisThread,
+    /// On a thread that is allowed to block.
+    OnHelper,
+}
+
 impl Volume {
     /// Serves one request, whose bounds the caller has checked. A request takes these steps:
     ///
@@ -40,6 +50,18 @@ impl Volume {
     /// ends. A write that nobody waits for must not land much later, over newer data.
     pub async fn execute(
         self: &Arc<Self>,
+        requester: Requester,
+        request: Request,
+        hung_up: impl Future<Output = ()>,
+    ) -> Result<Reply, Error> {
+        self.execute_with(Staging::OnThisThread, requester, request, hung_up)
+            .await
+    }
+
+    /// Like [`Volume::execute`], but the caller chooses where a write is staged.
+    pub async fn execute_with(
+        self: &Arc<Self>,
+        staging: Staging,
         requester: Requester,
         request: Request,
         hung_up: impl Future<Output = ()>,
@@ -77,10 +99,13 @@ impl Volume {
             Request::Write { offset, data, .. } => {
                 for piece in pieces(offset..offset + data.len() as u64, PIECE_BYTES_MAX) {
                     let data = self.piece_of(&data, within(&piece, offset));
-                    self.write(WriteOp::Data {
-                        offset: piece.start,
-                        data,
-                    })
+                    self.write_with(
+                        staging,
+                        WriteOp::Data {
+                            offset: piece.start,
+                            data,
+                        },
+                    )
                     .await?;
                 }
             }
@@ -166,6 +191,12 @@ impl Volume {
     pub fn is_waiting_for_device(&self) -> bool {
         self.io_wait.is_waiting()
             || (self.tracker()).is_some_and(|tracker| tracker.has_unapplied_writes())
+    }
+
+    /// Returns for how many earlier calls of this a guest's request has been waiting for the device, at
+    /// least. One watcher calls it at regular times.
+    pub fn look_for_stall(&self) -> u32 {
+        self.io_wait.look()
     }
 
     /// Makes one write of at most 1 MiB of data, without passing the gate. It blocks.
@@ -262,6 +293,10 @@ impl Volume {
     /// Makes one write of at most 1 MiB of data, without passing the gate. It does so on this thread
     /// if possible, and otherwise on a blocking one.
     pub async fn write(self: &Arc<Self>, write: WriteOp) -> io::Result<()> {
+        self.write_with(Staging::OnThisThread, write).await
+    }
+
+    async fn write_with(self: &Arc<Self>, staging: Staging, write: WriteOp) -> io::Result<()> {
         let mut must_block = write.data().is_none();
         let mut has_lacked_space = false;
         loop {
@@ -270,6 +305,10 @@ impl Volume {
             let staged = if must_block {
                 let write = write.clone();
                 self.run_blocking(move |volume| volume.try_write(&write))
+                    .await
+            } else if staging == Staging::OnHelper {
+                let write = write.clone();
+                self.run_blocking(move |volume| block_on(volume.write_on_this_thread(&write)))
                     .await
             } else {
                 self.write_on_this_thread(&write).await
@@ -303,11 +342,11 @@ impl Volume {
     }
 
     async fn write_on_this_thread(&self, write: &WriteOp) -> io::Result<Staged> {
+        let _wait = self.io_wait.begin();
         let written = match self.start_write(write)? {
             Started::Staged(staged) => return Ok(staged),
             Started::Queued(written) => written,
         };
-        let _wait = self.io_wait.begin();
         written.await?;
         self.count_write(write);
         Ok(Staged::Yes)

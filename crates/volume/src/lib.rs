@@ -42,6 +42,7 @@ mod write_op;
 pub use drive_queue::{CopyQueue, DriveQueue, GuestRequest};
 pub use error::{Corruption, VolumeError};
 pub use gate::Gate;
+pub use guest::Staging;
 pub use image::Image;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};

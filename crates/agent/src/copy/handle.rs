@@ -15,7 +15,8 @@ use tidewater_ownership::{
     BackupId, CopyId, CopyLocation, DiskName, DiskRecord, Epoch, Event, HandoffAbort, MoveId,
     MoveStats, Requester,
 };
-use tidewater_volume::{MoveBaseline, Volume};
+use tidewater_transport::is_thread_shared;
+use tidewater_volume::{MoveBaseline, Staging, Volume};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -43,6 +44,8 @@ pub(crate) struct LocalCopy {
     pub volume: Arc<Volume>,
     /// The drive that holds the copy's directory.
     pub drive: Arc<Drive>,
+    /// The group of threads for the copy's connections.
+    pub thread_group: u64,
     /// The limit on copying for the device that holds the image. An imported image need not be on `drive`.
     pub(super) drive_share: Arc<DriveShare>,
     pub(super) limiter: Limiter,
@@ -243,7 +246,8 @@ impl LocalCopy {
         self.finished.cancelled().await;
     }
 
-    /// The wait for the disk's limits comes before the gate, so that it never delays a handoff.
+    /// The wait for the disk's limits comes before the gate, so that it never delays a handoff. A request
+    /// that the gate will refuse neither waits nor pays, or a fenced guest could stall its successor.
     async fn execute_within_limits(
         &self,
         requester: Requester,
@@ -255,6 +259,7 @@ impl LocalCopy {
             // Few disks have limits, so this future is kept out of that of every request.
             tokio::select! {
                 biased;
+                () = Box::pin(self.volume.gate().await_forbidden(requester, request.is_write())) => {}
                 () = Box::pin(self.limiter.admit(request.data_bytes())) => {}
                 () = &mut hung_up => return Err(Error::MustDisconnect("the guest has gone".into())),
             }
@@ -262,7 +267,35 @@ impl LocalCopy {
         let is_staged =
             matches!(request, Request::Write { fua: false, .. }) && self.volume.is_tracked();
         let _on_drive = (!is_staged).then(|| self.drive_share.queue.begin_guest_request());
-        self.volume.execute(requester, request, hung_up).await
+        // Staging blocks its thread if the file system hangs. That is harmless only if the guest has the
+        // thread to itself, and no standby could take the disk from this copy.
+        let must_not_block = request.is_write()
+            && self.volume.is_tracked()
+            && (is_thread_shared() || self.volume.sync_acks().standby().is_some());
+        let staging = match must_not_block {
+            true => Staging::OnHelper,
+            false => Staging::OnThisThread,
+        };
+        (self
+            .volume
+            .execute_with(staging, requester, request, hung_up))
+        .await
+    }
+
+    /// Reports an error while a guest's request has waited for the device through `looks_max` calls of
+    /// this. Returns through how many it has.
+    pub(crate) fn look_for_stall(&self, looks_max: u32) -> u32 {
+        const WORK: &str = "get an answer from its storage";
+        let looks = self.volume.look_for_stall();
+        if looks >= looks_max {
+            self.set_error(
+                WORK,
+                "a guest's request is waiting. Repair the storage, or promote a standby",
+            );
+        } else {
+            self.clear_error(WORK);
+        }
+        looks
     }
 
     /// Returns the counters of the requests that this copy has served since it was opened.

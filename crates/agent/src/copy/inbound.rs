@@ -192,7 +192,7 @@ impl CopyTask {
         let serve = move |connection, stop, result| receiver.run(connection, revoked, stop, result);
         self.inbound.start(
             &threads::RECEIVE,
-            self.copy.drive.device,
+            self.copy.thread_group,
             *connection,
             serve,
         );

@@ -386,7 +386,7 @@ impl Sender {
         let revoked = copy.context.security.revoked(connection.peer());
         let mut hang_up = self.hang_up.subscribe();
         let (started, runtime) = oneshot::channel();
-        let sending = threads::SEND.serve(copy.drive.device, connection, async move |connection| {
+        let sending = threads::SEND.serve(copy.thread_group, connection, async move |connection| {
             started.send(Handle::current()).ok();
             let result = tokio::select! {
                 biased;

@@ -109,7 +109,7 @@ impl CopyTask {
             stop.run_until_cancelled(served).await.unwrap_or(Ok(()))
         };
         self.inbound
-            .start(&threads::LEND, self.copy.drive.device, *connection, serve);
+            .start(&threads::LEND, self.copy.thread_group, *connection, serve);
         Ok(())
     }
 

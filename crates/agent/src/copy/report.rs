@@ -258,8 +258,14 @@ impl LocalCopy {
         })
     }
 
-    /// Returns why the last stream to `peer` ended, unless a later stream has had a reply from it.
+    /// Returns why the last stream to `peer` ended, unless a later stream has had a reply from it, or else
+    /// what the running stream is stuck on.
     fn stream_error(&self, peer: CopyId, stats: &MirrorStats, status: Status) -> Option<String> {
+        if stats.is_sync_overdue && status.is_connected {
+            return Some(
+                "the replica's drive has not finished a sync, and may have hung".to_owned(),
+            );
+        }
         let (failed_at, error) = self.status.borrow().outgoing.get(&peer)?.error.clone()?;
         let has_recovered = status.is_connected && stats.heard_at > failed_at;
         (!has_recovered).then_some(error)

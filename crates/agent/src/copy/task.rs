@@ -119,6 +119,7 @@ pub(crate) fn start(
         context: Arc::clone(context),
         record_cache: record_cache.clone(),
         volume: Arc::new(volume),
+        thread_group: crate::threads::group_of(drive.device, image_device),
         drive,
         drive_share: context.drives.share_of(image_device),
         limiter: Limiter::default(),

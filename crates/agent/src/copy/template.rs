@@ -77,7 +77,7 @@ pub(crate) async fn lend_template(
     new: Arc<DiskRecord>,
     mut connection: Connection,
 ) -> io::Result<()> {
-    let (context, drive) = (Arc::clone(&copy.context), copy.drive.device);
+    let (context, drive) = (Arc::clone(&copy.context), copy.thread_group);
     let frozen = match FrozenTemplate::take(copy).await {
         Ok(frozen) => frozen,
         Err(error) => {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -293,6 +294,12 @@ impl Drive {
         }
         let label = self.path.join(LABEL_FILE);
         Ok(fs::File::options().write(true).open(label).map(drop)?)
+    }
+
+    /// Makes a small durable write. Unlike [`Drive::check`], this cannot be answered from the kernel's caches.
+    pub(crate) fn probe(&self) -> io::Result<()> {
+        self.directory.set_modified(SystemTime::now())?;
+        sync_plain(&self.directory)
     }
 
     /// Returns whether the stored label has exactly this `list`.

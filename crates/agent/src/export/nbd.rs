@@ -93,7 +93,7 @@ impl tidewater_nbd::Exports for Exports {
             (Kind::Backup(BackupDevice(open)), group)
         } else if follows {
             let proxy = self.follow(&name, write_session, attachment, peer).await?;
-            let group = threads::group_of_guest(&self.0.context, &proxy.record());
+            let group = threads::group_of_guest(&self.0, &proxy.record());
             (Kind::Follow(Follower::new(proxy)), group)
         } else {
             let starting = || {
@@ -159,7 +159,7 @@ impl Exports {
             .map(|(disk, _)| disk.copies.borrow().clone());
         for copy in copies.unwrap_or_default().into_values() {
             match copy.open_backup(id) {
-                Ok(open) => return Ok((open, copy.drive.device)),
+                Ok(open) => return Ok((open, copy.thread_group)),
                 Err(BackupError::Gone) => {}
                 Err(why) => {
                     let refusal = format!("this backup of {name} has been given up: {why}");
@@ -315,7 +315,7 @@ impl Exports {
                 "{host} has lost its copy of {name}: {why}"
             )));
         };
-        let group = copy.drive.device;
+        let group = copy.thread_group;
         if role != Role::Standby || (copy.may_own() && copy.ownership().await.is_some()) {
             return Ok((Kind::Own(OwnCopy::new(copy, Requester::Plain)), group));
         }

@@ -177,7 +177,7 @@ fn serve_hypervisor(
     let name = disk.record().name.clone();
     let _span = tracing::info_span!("vhost", disk = %name).entered();
     let attachment = disk.host.count_guest(&name);
-    let group = threads::group_of_guest(&disk.host.context, &disk.record());
+    let group = threads::group_of_guest(&disk.host, &disk.record());
     let served = threads::VHOST.run(group, async move || {
         let _attachment = attachment;
         let hypervisor = Hypervisor {

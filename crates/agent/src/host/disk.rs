@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
@@ -14,6 +15,7 @@ use tidewater_ownership::{Change, CopyId, DiskRecord, Epoch, Origin, Position, R
 use tidewater_volume::storage::failed_flushes;
 use tidewater_volume::{Identity, Volume, unblock};
 use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::context::{Context, Holder, RecordCache};
@@ -21,6 +23,9 @@ use crate::copy::{self, LocalCopy};
 use crate::drives::Drive;
 use crate::host::copy_store::{CopyStore, StoreError};
 
+/// An imported image keeps one of its drive's permits to start for no longer than this. It may be on
+/// another volume, and that must not hold up the drive's other copies if it hangs. It is a judgement.
+const IMPORT_PERMIT_TIME: Duration = Duration::from_secs(1);
 /// The pause before another try at a copy that could not be opened or made. It is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -212,11 +217,22 @@ impl Disk {
     /// call must hear from them before there is one.
     async fn open_found(&self) {
         let found = self.unopened.lock().clone();
-        for Identity { copy: id, .. } in found {
+        for Identity {
+            copy: id, image, ..
+        } in found
+        {
             let drive = self.context.drives.locate(id).ok().flatten();
             let permit = drive.as_ref().map(|drive| drive.start_permits.acquire());
-            let _permit = OptionFuture::from(permit).await;
-            match self.open(id).await {
+            let mut permit = OptionFuture::from(permit).await;
+            let mut opening = pin!(self.open(id));
+            let opened = match timeout(IMPORT_PERMIT_TIME, &mut opening).await {
+                Ok(opened) => opened,
+                Err(_) => {
+                    permit.take_if(|_| image.is_absolute());
+                    opening.await
+                }
+            };
+            match opened {
                 Ok(Some(stored)) => self.adopt(stored).await,
                 Ok(None) => self.forget_found(id),
                 Err(error) => {

@@ -6,9 +6,12 @@
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use tidewater_volume::storage::{LocalDirectory, RESERVE_FILE};
 use tidewater_volume::{Identity, unblock};
 use tokio::time::{sleep, timeout};
@@ -24,6 +27,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// A drive that takes longer than this to answer is reported, and an agent that is starting goes on
 /// without it. The value is a judgement.
 const HUNG_AFTER: Duration = Duration::from_secs(10);
+/// A request that has waited through this many looks has waited for [`HUNG_AFTER`].
+const HUNG_LOOKS: u32 = 10;
 /// The number of the path of `--data`.
 const DATA: usize = 0;
 
@@ -58,24 +63,52 @@ pub(crate) async fn attach_all(context: &Arc<Context>) -> io::Result<Vec<Identit
 
 /// Waits for the copies that were found at start-up to be opened, so that the first report describes them.
 ///
-/// A host with several drives waits only for a limited time, because one drive that hangs would keep it
-/// silent, and so stop the disks on the others. A copy that is still being opened is then reported as
-/// unreadable, and only the roll call of its own disk waits for it.
-pub(crate) async fn await_opened(context: &Context, disks: &[Arc<Disk>]) {
-    let opened = join_all(disks.iter().map(|disk| disk.opened.cancelled()));
-    if context.drives.list().in_use.is_empty() {
-        opened.await;
-    } else if timeout(HUNG_AFTER, opened).await.is_err() {
-        tracing::warn!("some copies are still being opened; the other disks start without them");
+/// The wait ends once no copy has been opened for a while, because one drive or imported volume that hangs
+/// would keep the host silent, and so stop its other disks. A copy that is still being opened is then
+/// reported as unreadable, and only the roll call of its own disk waits for it.
+pub(crate) async fn await_opened(disks: &[Arc<Disk>]) {
+    let mut opening = FuturesUnordered::from_iter(disks.iter().map(|disk| disk.opened.cancelled()));
+    while !opening.is_empty() {
+        if timeout(HUNG_AFTER, opening.next()).await.is_err() {
+            tracing::warn!(
+                "some copies are still being opened; the other disks start without them"
+            );
+            return;
+        }
     }
 }
 
 /// Watches one path for as long as the agent runs.
 pub(crate) async fn watch(host: Arc<Host>, mount: usize) {
+    let is_slow = AtomicBool::new(false);
+    tokio::join!(
+        watch_requests(&host, mount, &is_slow),
+        watch_path(&host, mount, &is_slow)
+    );
+}
+
+/// Notices the guests' requests that the drive's copies leave waiting. That may be the fault of the drive or
+/// of an imported image's volume, so it sets `is_slow`, which has the drive itself probed.
+async fn watch_requests(host: &Host, mount: usize, is_slow: &AtomicBool) {
+    loop {
+        sleep(INTERVAL).await;
+        let Some(drive) = host.context.drives.attached_at(mount) else {
+            continue;
+        };
+        for disk in host.disks() {
+            let copies = disk.copies.borrow().clone();
+            for copy in copies.values().filter(|it| Arc::ptr_eq(&it.drive, &drive)) {
+                is_slow.fetch_or(copy.look_for_stall(HUNG_LOOKS) > 0, Ordering::Relaxed);
+            }
+        }
+    }
+}
+
+async fn watch_path(host: &Arc<Host>, mount: usize, is_slow: &AtomicBool) {
     let context = &host.context;
     let mut changed = context.drives.subscribe();
     loop {
-        let mut visit = pin!(visit(&host, mount));
+        let mut visit = pin!(visit(host, mount, is_slow.swap(false, Ordering::Relaxed)));
         let result = match timeout(HUNG_AFTER, &mut visit).await {
             Ok(result) => result,
             Err(_) => {
@@ -103,13 +136,20 @@ fn publish(context: &Context, mount: usize, problem: Option<Problem>) {
     }
 }
 
-async fn visit(host: &Arc<Host>, mount: usize) -> Result<(), Problem> {
+async fn visit(host: &Arc<Host>, mount: usize, must_probe: bool) -> Result<(), Problem> {
     let context = &host.context;
     let Some(drive) = context.drives.attached_at(mount) else {
         // There is no `await` between the two steps, so no report has the drive without its copies.
         host.add_found(attach(context, mount).await?);
         return Ok(());
     };
+    if must_probe {
+        let drive = Arc::clone(&drive);
+        // Only the time matters here. The copies report their own errors.
+        if let Err(error) = unblock(move || drive.probe()).await {
+            tracing::debug!(%error, "cannot probe a slow drive");
+        }
+    }
     let needs_label = drive.id().is_none();
     if needs_label && !context.drives.may_label() {
         return Ok(());

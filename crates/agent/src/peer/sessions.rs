@@ -87,7 +87,7 @@ impl Sessions {
             no_loss_since,
             size_bytes: copy.volume.size_bytes(),
         };
-        let drive = copy.drive.device;
+        let drive = copy.thread_group;
         let requester = open.session.requester;
         let disk = copy.volume.identity().disk;
         let volume = Arc::clone(&copy.volume);

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use tidewater_api::agent::{CopyReport, Orders};
+use tidewater_api::agent::{CopyReport, CopyState, Orders};
 use tidewater_ownership::{CopyId, HostName, Position};
 
 use crate::cluster::Cluster;
@@ -39,8 +39,10 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
         .flat_map(|status| status.copies.values());
     let tombstones = &cluster.catalog.tombstones;
     // A copy on a missing drive may be opened by the time these orders arrive, and its report has said
-    // nothing about what it holds.
-    let is_known = |copy: &CopyReport| !(copy.is_unreadable && assess::has_drives(cluster, host));
+    // nothing about what it holds. The same goes for one that is still being opened.
+    let may_be_opened =
+        |copy: &CopyReport| copy.state != CopyState::Missing || assess::has_drives(cluster, host);
+    let is_known = |copy: &CopyReport| !(copy.is_unreadable && may_be_opened(copy));
     let (covered, spared): (Vec<_>, Vec<_>) = held
         .filter_map(|copy| Some((copy, tombstones.get(&copy.disk)?)))
         .map(|(copy, tombstone)| (copy.disk, tombstone.covers(copy) && is_known(copy)))

@@ -85,6 +85,9 @@ pub struct MirrorStats {
     pub is_waiting: bool,
     /// When the peer last showed that it works. At first it is when the mirror was created.
     pub heard_at: Instant,
+    /// Whether the peer has been saving one checkpoint for so long that its drive may have hung. Its
+    /// other replies then do not show that it works.
+    pub is_sync_overdue: bool,
     /// The position that the peer last reported as durable.
     pub durable: Position,
     /// Which opening of the peer's copy reported `durable`.
@@ -179,6 +182,7 @@ impl Mirror {
             is_yielding: false,
             is_waiting: false,
             heard_at: Instant::now(),
+            is_sync_overdue: false,
             durable: Position::default(),
             open_id: 0,
             has_point: None,

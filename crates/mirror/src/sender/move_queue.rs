@@ -139,11 +139,12 @@ impl MoveQueue {
 }
 
 fn observe(mirror: &Mirror, is_resuming: bool, now: Instant) -> Observation {
-    let (bytes_remaining, heard_at) = {
+    let (bytes_remaining, heard_at, is_sync_overdue) = {
         let stats = mirror.stats.lock();
-        (stats.bytes_remaining, stats.heard_at)
+        (stats.bytes_remaining, stats.heard_at, stats.is_sync_overdue)
     };
-    let is_silent = mirror.status.borrow().is_lost && now >= heard_at + SILENT_AFTER;
+    let is_silent =
+        (mirror.status.borrow().is_lost || is_sync_overdue) && now >= heard_at + SILENT_AFTER;
     let rank = mirror.rank();
     let config = mirror.mirror_config.borrow();
     let link_bytes_per_second = config.links.iter().filter_map(|link| link.rate()).min();

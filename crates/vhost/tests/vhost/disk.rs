@@ -23,6 +23,8 @@ pub(crate) struct State {
     pub rollbacks: u32,
     pub has_no_lineage: bool,
     pub executed: Vec<Request>,
+    /// Whether the server has said that the hypervisor has gone.
+    pub is_hung_up: bool,
     /// How many requests had been executed each time that another task on the server's thread got a turn.
     pub turns: Vec<usize>,
 }
@@ -121,6 +123,10 @@ impl BlockDevice for Ram {
 
     fn is_read_only(&self) -> bool {
         false
+    }
+
+    fn hang_up(&self) {
+        self.state.lock().is_hung_up = true;
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {

@@ -1,4 +1,4 @@
-//! One drive of a host hangs, and the disks on its other drive carry on.
+//! One drive of a host hangs, or the volume of some imported images, and the other disks carry on.
 
 use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_rig::{Cluster, DeviceFault, Node, Operation, TIMEOUT, wait_for, wait_until};
+use tidewater_device::Request;
+use tidewater_rig::{
+    Cluster, DeviceFault, FileSystem, Node, Operation, TIMEOUT, have_root, wait_for, wait_until,
+};
 
 use crate::drives::{import, on_two_file_systems, restart_with};
-use crate::harness::MIB;
+use crate::harness::{MIB, run_scenario, three_hosts};
 use crate::kept_copies::write_mark;
 
 /// These are more disks than an agent starts at once on one drive.
@@ -21,22 +24,41 @@ const ON_SOUND_DRIVE: [&str; 3] = ["x", "y", "z"];
 /// drive whose path the scenario gets.
 fn with_disks(scenario: impl FnOnce(&Cluster, &Path) -> Result<()>) -> Result<()> {
     on_two_file_systems("ash", |cluster, drive| {
-        let ash = cluster.node("ash");
-        let places = [
-            (&ON_HUNG_DRIVE[..], drive.clone()),
-            (&ON_SOUND_DRIVE[..], ash.data_dir()),
-        ];
-        for (disks, beside) in places {
-            for disk in disks {
-                import(cluster, disk, "ash", &beside.with_file_name(disk), MIB)?;
-                write_mark(cluster, disk, "ash", 1)?;
-            }
-        }
-        let result = catch_unwind(AssertUnwindSafe(|| scenario(cluster, &drive)));
-        // The device is repaired even after a failure, because an agent cannot end while it hangs.
-        ash.set_import_volume_fault(None)?;
-        result.unwrap_or_else(|panic| resume_unwind(panic))
+        import_and_run(cluster, &drive, scenario)
     })
+}
+
+/// Like [`with_disks`], but ash has only its `--data`, and just the images are on the other file system.
+fn with_imports(scenario: impl FnOnce(&Cluster, &Path) -> Result<()>) -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let builder = three_hosts()?.file_systems(FileSystem::Ext4, 128 * MIB);
+    run_scenario(builder.import_volumes().faulty_devices(), |cluster| {
+        import_and_run(cluster, &cluster.node("ash").import_dir(), scenario)
+    })
+}
+
+fn import_and_run(
+    cluster: &Cluster,
+    drive: &Path,
+    scenario: impl FnOnce(&Cluster, &Path) -> Result<()>,
+) -> Result<()> {
+    let ash = cluster.node("ash");
+    let places = [
+        (&ON_HUNG_DRIVE[..], drive.to_owned()),
+        (&ON_SOUND_DRIVE[..], ash.data_dir()),
+    ];
+    for (disks, beside) in places {
+        for disk in disks {
+            import(cluster, disk, "ash", &beside.with_file_name(disk), MIB)?;
+            write_mark(cluster, disk, "ash", 1)?;
+        }
+    }
+    let result = catch_unwind(AssertUnwindSafe(|| scenario(cluster, drive)));
+    // The device is repaired even after a failure, because an agent cannot end while it hangs.
+    ash.set_import_volume_fault(None)?;
+    result.unwrap_or_else(|panic| resume_unwind(panic))
 }
 
 fn hang_drive(cluster: &Cluster) -> Result<()> {
@@ -123,28 +145,73 @@ fn count_open_states(agent: &Node) -> Result<usize> {
     Ok(files.filter(|file| file.ends_with("state")).count())
 }
 
-/// Staging a write blocks its thread on a file system that has hung. Here the thread is stopped instead.
 #[test]
 fn a_stuck_nbd_thread_holds_up_no_guest_of_another_drive() -> Result<()> {
+    with_disks(stop_a_thread)
+}
+
+#[test]
+fn a_stuck_nbd_thread_holds_up_no_guest_whose_image_is_on_another_volume() -> Result<()> {
+    with_imports(stop_a_thread)
+}
+
+/// A request can block its thread on a file system that has hung. Here the thread is stopped instead.
+fn stop_a_thread(cluster: &Cluster, _: &Path) -> Result<()> {
+    let ash = cluster.node("ash");
+    let stuck = Connection::open(&ash.copy_uri(ON_HUNG_DRIVE[0]))?;
+    stuck.read(0, 512)?;
+    let thread = wait_for("the earlier connections to end", TIMEOUT, || {
+        let mut threads = ash.threads()?;
+        threads.retain(|thread| thread.name == "nbd");
+        ensure!(threads.len() == 1, "{threads:?}");
+        Ok(threads.remove(0))
+    })?;
+    // These are twice as many connections as there are threads for one drive.
+    let open = |_| {
+        let connection = Connection::open(&ash.follow_uri(ON_SOUND_DRIVE[0]))?;
+        connection.read(0, 512).map(|_| connection)
+    };
+    let connections = (0..64).map(open).collect::<Result<Vec<_>>>()?;
+
+    let _stopped = thread.stop()?;
+    let read = |connection: &Connection| connection.read_within(0, 512, TIMEOUT).map(drop);
+    connections.iter().try_for_each(read)
+}
+
+/// The controller restarts too, so that every disk needs the host's report.
+#[test]
+fn a_host_with_one_drive_starts_its_disks_while_imported_images_cannot_be_opened() -> Result<()> {
+    with_imports(|cluster, _| {
+        let (ash, controller) = (cluster.node("ash"), cluster.node("controller-0"));
+        controller.kill();
+        ash.kill();
+        hang_drive(cluster)?;
+        controller.start()?;
+        ash.start()?;
+        (ON_SOUND_DRIVE.iter()).try_for_each(|disk| write_mark(cluster, disk, "ash", 2))?;
+
+        ash.set_import_volume_fault(None)?;
+        (ON_HUNG_DRIVE.iter()).try_for_each(|disk| write_mark(cluster, disk, "ash", 2))
+    })
+}
+
+#[test]
+fn a_drive_that_leaves_a_guest_waiting_raises_alerts_until_it_answers() -> Result<()> {
     with_disks(|cluster, _| {
         let ash = cluster.node("ash");
-        let stuck = Connection::open(&ash.copy_uri(ON_HUNG_DRIVE[0]))?;
-        stuck.read(0, 512)?;
-        let thread = wait_for("the earlier connections to end", TIMEOUT, || {
-            let mut threads = ash.threads()?;
-            threads.retain(|thread| thread.name == "nbd");
-            ensure!(threads.len() == 1, "{threads:?}");
-            Ok(threads.remove(0))
-        })?;
-        // These are twice as many connections as there are threads for one drive.
-        let open = |_| {
-            let connection = Connection::open(&ash.follow_uri(ON_SOUND_DRIVE[0]))?;
-            connection.read(0, 512).map(|_| connection)
+        hang_drive(cluster)?;
+        let guest = Connection::open(&ash.copy_uri(ON_HUNG_DRIVE[0]))?;
+        guest.write(0, &[2; 512])?;
+        // Whether the client waits for long enough makes no difference to the agent's sync.
+        std::thread::spawn(move || guest.execute(Request::Flush).is_ok());
+        let firing = || {
+            let alerts = cluster.cli().alerts()?;
+            let is_firing = |kind| alerts.iter().any(|alert| alert.kind == kind);
+            anyhow::Ok(["drive_unavailable", "copy_error"].map(is_firing))
         };
-        let connections = (0..64).map(open).collect::<Result<Vec<_>>>()?;
+        wait_until("both alerts", TIMEOUT, || Ok(firing()? == [true; 2]))?;
 
-        let _stopped = thread.stop()?;
-        let read = |connection: &Connection| connection.read_within(0, 512, TIMEOUT).map(drop);
-        connections.iter().try_for_each(read)
+        ash.set_import_volume_fault(None)?;
+        wait_until("the alerts to end", TIMEOUT, || Ok(firing()? == [false; 2]))
     })
 }

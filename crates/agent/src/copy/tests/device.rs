@@ -8,6 +8,9 @@ use parking_lot::{Condvar, Mutex};
 use tidewater_volume::ByteRange;
 use tidewater_volume::storage::{Completion, Directory, File, LocalDirectory, Metadata, Operation};
 
+/// These files are never synced, so a fault that is aimed at them makes their writes wait.
+pub(super) const STAGING_LOG: &str = "stage";
+
 /// The faults of one host's device.
 #[derive(Default)]
 pub(super) struct Device {
@@ -142,6 +145,9 @@ impl File for FileOnDevice {
     }
 
     fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        if self.device.state.lock().name_prefix == STAGING_LOG {
+            self.device.wait_while_hung(&self.name);
+        }
         self.file.write_at(parts, offset)
     }
 

@@ -10,6 +10,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, Node, until};
+use super::device::STAGING_LOG;
 
 /// This is longer than the 10 s for which a standby may leave a guest's request unconfirmed.
 const LONG_HANG: Duration = Duration::from_secs(12);
@@ -90,4 +91,24 @@ async fn an_owner_that_recovers_from_a_long_hang_keeps_its_standby() {
 
     write.await.unwrap().unwrap();
     assert_eq!(ash.copy.volume.epochs().asked, epoch);
+}
+
+#[tokio::test]
+async fn a_promotion_ends_a_write_that_the_former_owners_file_system_has_blocked() {
+    let cluster = Cluster::start().await;
+    let Cluster { ash, birch, .. } = &cluster;
+    cluster.protect(birch).await;
+    ash.write(7).await.unwrap();
+    ash.execute(Request::Flush).await.unwrap();
+    // The guest's own thread is spared, because the test could not even fail if that blocked.
+    let guest = std::thread::current().id();
+    ash.device.hang_files(STAGING_LOG);
+    (ash.device).hang_when(move || std::thread::current().id() != guest);
+
+    let (written, ()) = tokio::join!(ash.write(8), async {
+        until("the write is blocked", || ash.device.is_hung()).await;
+        rescue(&cluster, birch).await;
+    });
+
+    assert!(matches!(written, Err(Error::MustDisconnect(_))));
 }

@@ -11,14 +11,16 @@ mod hung_owners;
 mod inbound;
 mod registry;
 
+use std::future::pending;
+use std::num::NonZeroU64;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tidewater_device::{Error, Request};
-use tidewater_ownership::{Change, DiskId, Timing};
+use tidewater_ownership::{AttachMode, Change, DiskId, IoLimits, Requester, Timing};
 use tidewater_volume::WriteOp;
 
 use self::cluster::{Cluster, MOVE, Node, until};
@@ -194,4 +196,52 @@ async fn a_standby_fences_its_owner_only_while_a_controller_answers() {
     cluster.registry.is_down.store(false, Ordering::Relaxed);
     until("birch serves", || birch.is_serving()).await;
     assert_eq!(birch.read().await, 7);
+}
+
+#[tokio::test]
+async fn a_destination_that_hangs_in_a_sync_stops_counting_as_in_contact() {
+    let cluster = Cluster::start().await;
+    let Cluster { ash, birch, .. } = &cluster;
+    cluster.hold_move(birch).await;
+    let mirror = ash.copy.mirror(birch.copy.id()).unwrap();
+    let is_silent = || mirror.stats().heard_at.elapsed() > Duration::from_secs(3);
+    birch.device.hang_files("image");
+    ash.write(7).await.unwrap();
+
+    until("the destination counts as silent", is_silent).await;
+
+    birch.device.repair();
+    until("the destination is in contact", || !is_silent()).await;
+}
+
+#[tokio::test]
+async fn a_fenced_guests_requests_neither_wait_for_the_disks_limit_nor_use_it_up() {
+    let cluster = Cluster::start().await;
+    let Cluster { ash, registry, .. } = &cluster;
+    let attach = async |node: &Node| {
+        let host = node.location.host.clone();
+        registry.order(&Change::Attach(host.clone(), AttachMode::Force));
+        let attachments = registry.record().attachments;
+        let gate = ash.copy.volume.gate();
+        gate.await_enforced(|it| it.includes(&attachments)).await;
+        Requester::Attached(attachments.on(&host).unwrap().number)
+    };
+    registry.order(&Change::SetIoLimits(IoLimits {
+        iops: None,
+        bytes_per_second: NonZeroU64::new(1),
+    }));
+    let old = attach(ash).await;
+    let write = || {
+        let (offset, data, fua) = (0, vec![1; 4096].into(), false);
+        (ash.copy).execute(old, Request::Write { offset, data, fua }, pending())
+    };
+    // This leaves the disk in debt for over an hour.
+    write().await.unwrap();
+    let mut waiting = pin!(write());
+    assert!(waiting.as_mut().now_or_never().is_none());
+
+    attach(&cluster.birch).await;
+
+    assert_eq!(waiting.now_or_never(), Some(Err(Error::Fenced)));
+    assert_eq!(write().now_or_never(), Some(Err(Error::Fenced)));
 }

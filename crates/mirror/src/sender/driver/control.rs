@@ -366,9 +366,13 @@ impl<'a> ControlLoop<'a> {
             stats.is_copied = is_copied;
             stats.is_yielding = is_yielding;
             stats.is_outrun = outbound.is_outrun();
+            stats.is_sync_overdue = outbound.saving_time(now) > SILENCE_TIMEOUT;
             // A stream that is waiting for tokens still counts as in contact, as long as the peer
             // has acknowledged every frame that was sent.
-            if outbound.silence(now).is_zero() && self.stream.is_established() {
+            if outbound.silence(now).is_zero()
+                && self.stream.is_established()
+                && !stats.is_sync_overdue
+            {
                 stats.heard_at = now;
             }
             if let Some(as_of) = outbound.standby_as_of() {

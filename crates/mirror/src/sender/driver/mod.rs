@@ -304,7 +304,7 @@ impl Stream<'_> {
         let is_caught_up = self.mirror.status.borrow().is_caught_up;
         let mut stats = self.mirror.stats.lock();
         stats.durable = durable;
-        if is_caught_up || self.is_established() {
+        if (is_caught_up || self.is_established()) && !stats.is_sync_overdue {
             stats.heard_at = Instant::now();
         }
     }

@@ -34,6 +34,11 @@ pub(crate) struct Checkpoints {
     unsaved: VecDeque<(u64, Mark)>,
     /// Where the newest saved checkpoint began. The peer has made everything before that durable.
     saved: Mark,
+    /// How many checkpoints the peer has acknowledged, and how many it has saved.
+    arrived_count: usize,
+    saved_count: usize,
+    /// Since when the peer has had a checkpoint to save, and has saved none.
+    owed_since: Option<Instant>,
     /// The time of the latest planning round.
     now: Instant,
 }
@@ -77,6 +82,9 @@ impl Checkpoints {
             copied_bytes: 0,
             unsaved: VecDeque::new(),
             saved: start,
+            arrived_count: 0,
+            saved_count: 0,
+            owed_since: None,
             now,
         }
     }
@@ -125,7 +133,22 @@ impl Checkpoints {
     pub(crate) fn saved(&mut self, number: u64) {
         while let Some((_, mark)) = self.unsaved.pop_front_if(|(unsaved, _)| *unsaved <= number) {
             self.saved = mark;
+            self.saved_count += 1;
+            self.owed_since = (self.arrived_count > self.saved_count).then_some(self.now);
         }
+    }
+
+    /// Records that the next checkpoint has reached the peer.
+    pub(crate) fn arrived(&mut self, now: Instant) {
+        self.arrived_count += 1;
+        if self.arrived_count > self.saved_count {
+            self.owed_since.get_or_insert(now);
+        }
+    }
+
+    /// Returns how long the peer has been working on one checkpoint.
+    pub(crate) fn owed_for(&self, now: Instant) -> Duration {
+        (self.owed_since).map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
     }
 
     /// Returns whether checkpoint `number` and all earlier ones have been saved.

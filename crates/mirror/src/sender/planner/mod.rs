@@ -321,6 +321,11 @@ impl Outbound {
         self.in_flight.silence(now)
     }
 
+    /// Returns how long the peer has been saving one checkpoint. It goes on acknowledging frames meanwhile.
+    pub fn saving_time(&self, now: Instant) -> Duration {
+        self.checkpoints.owed_for(now)
+    }
+
     /// Returns the latest time for the next planning round, if nothing happens before then.
     pub fn deadline(&self, now: Instant) -> Instant {
         match self.preparation {
@@ -500,11 +505,11 @@ impl Outbound {
                     .sync_acks()
                     .confirm(self.peer_tracker.peer(), progress);
             }
+            (AckAction::Checkpoint, ..) => self.checkpoints.arrived(now),
             (AckAction::Prepared, ..) => self.preparation = Preparation::Acknowledged,
             (
                 AckAction::Nothing
                 | AckAction::Kept
-                | AckAction::Checkpoint
                 | AckAction::Comparison
                 | AckAction::Point { .. },
                 ..,
