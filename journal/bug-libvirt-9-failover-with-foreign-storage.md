@@ -26,5 +26,4 @@ Such a VM stays down until an operator acts, even if its other storage is shared
 ## Attempts to break it
 
 Its scenarios passed again with the other fixes to libvirt in place. A TPM is state of the same kind: the failover started the VM with an empty one, and moving the VM back would have overwritten the only copy of its keys. Such a VM is now left to an operator too, at the
-cost of its automatic restart (`machines::restarts::a_vm_with_a_tpm_is_started_only_on_the_host_that_has_its_keys`). UEFI variables are still lost, which is the open defect review 70. Most VMs that have them boot
-from the template's, so they are not kept down.
+cost of its automatic restart (`machines::restarts::a_vm_with_a_tpm_is_started_only_on_the_host_that_has_its_keys`). UEFI variables were lost too, which was [review 70](bug-review-70-failover-loses-uefi-variables.md).

@@ -1,6 +1,6 @@
 # A second boot takes the disk from an idle NBD guest, or writes beside the migrated VM
 
-Date: 2027-01-05. Finding: ownership 18. Status: open.
+Date: 2027-01-05. Finding: ownership 18. Status: partly fixed.
 
 ## How it shows
 
@@ -14,5 +14,13 @@ whether a guest runs, so neither agent knows more. Any rule that fences this sec
 
 ## The other story
 
-This one has a fix left to try. A write on a connection that was opened after the newcomer was attached could mark that newcomer as a second boot. As it stands, that rule would also fence a real migration on NBD whose
-source reconnects after a restart of its agent. It has not been coded.
+The owner marked a newcomer as a second boot only if that had read. Now the leader also records that read for a newcomer that is connected, once the old host has had no guest for 15 s
+(`decide/second_boots.rs`). A later write through the old attachment then bars the migrated guest, whose memory it has outdated. The list of defects calls this part ownership 18a.
+`a_newcomer_whose_source_has_gone_counts_as_having_read` in the controller's API tests covers it, and was seen to fail without the fix.
+
+A second boot that comes sooner, or while no controller is up, is the story `soon`. On NBD it looks like a source that reconnects in the middle of a migration, and marking the newcomer at every new connection would fence
+such migrations. The old host's agent could still tell the two apart if the first hypervisor has said goodbye, and on vhost-user. It has no way yet to tell an owner on another host.
+
+## Cost
+
+If a migration's source loses its connection for more than 15 s while its agent is up, and then writes again, the migrated guest is fenced. The disk stays consistent.

@@ -24,6 +24,9 @@ pub const MIGRATED: &str = "migrated";
 /// switch. The service of an earlier version tells none of the three apart, and its output is empty.
 pub const PAST_THE_SWITCH: &str = "past the switch";
 
+/// The progress of a [`Task::Adopt`] begins with this while its copy comes no closer to its end.
+pub const NOT_CATCHING_UP: &str = "the copy is not catching up";
+
 /// What libvirt has on one host, and what the service has done.
 ///
 /// The service lists the domains after it has noted `surveyed_after` and `tasks`. So `domains` shows
@@ -55,6 +58,10 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub bypassed: BTreeSet<DiskName>,
+    /// Whether the service is stopping, and so sees no further change.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub is_last: bool,
 }
 
 /// One of libvirt's domains.
@@ -314,12 +321,26 @@ pub struct AdoptedDisk {
 pub struct Definition {
     /// The XML, as `virsh dumpxml --inactive` prints it.
     pub xml: String,
+    /// The file of the domain's UEFI variables, compressed with zstd and then in Base64. It is empty if libvirt
+    /// has yet to make that file. There is none if the domain has no variables, or they cannot be copied.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub variables: Option<String>,
 }
 
 impl Definition {
-    /// A short hash of the XML, by which a service finds out that the registry's copy is outdated.
+    /// The most that [`Definition::variables`] may hold. That is more than the keys and revocations of Secure
+    /// Boot take, and leaves room for the XML in one request.
+    pub const VARIABLES_BYTES_MAX: usize = 256 << 10;
+
+    /// A short hash of the definition, by which a service finds out that the registry's copy is outdated.
     pub fn digest(&self) -> String {
-        blake3::hash(self.xml.as_bytes()).to_hex()[..16].to_owned()
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(self.xml.as_bytes());
+        if let Some(variables) = &self.variables {
+            hasher.update(b"\0").update(variables.as_bytes());
+        }
+        hasher.finalize().to_hex()[..16].to_owned()
     }
 }
 

@@ -4,12 +4,14 @@
 //! migration and each power cut of the disk's owner, and libvirt lets no hook edit a domain as it boots. So
 //! the stored definition is rewritten whenever the name changes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_api::libvirt::{Definition, Exports, Identity, Orders};
 use tokio::time::timeout;
 
 use crate::service::Service;
+use crate::variables::{self, Known};
 use crate::virsh::Outcome;
 use crate::xml::DomainXml;
 
@@ -20,6 +22,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) async fn keep_current(service: &Service) {
     let mut orders = service.orders.subscribe();
     let mut definitions = service.definitions.subscribe();
+    let mut variables = BTreeMap::<String, Known>::new();
     loop {
         let Orders {
             residents,
@@ -27,6 +30,7 @@ pub(crate) async fn keep_current(service: &Service) {
             ..
         } = orders.borrow_and_update().clone();
         let known = definitions.borrow_and_update().clone();
+        variables.retain(|vm, _| residents.contains_key(vm));
         for (vm, resident) in &residents {
             let Some(xml) = known.get(vm) else { continue };
             let is_own = |it: &Identity| it.matches(xml.uuid.as_deref(), &xml.disk_names());
@@ -35,6 +39,16 @@ pub(crate) async fn keep_current(service: &Service) {
             }
             let definition = Definition {
                 xml: xml.text.clone(),
+                variables: match &xml.nvram {
+                    Some(nvram) => {
+                        variables
+                            .entry(vm.clone())
+                            .or_default()
+                            .refresh(nvram)
+                            .await
+                    }
+                    None => None,
+                },
             };
             if xml.with_exports(&resident.exports).is_some()
                 && let Err(error) = redefine(service, vm, &resident.exports).await
@@ -54,7 +68,11 @@ pub(crate) async fn keep_current(service: &Service) {
                 _ = definitions.changed() => {}
             }
         };
-        let _elapsed = timeout(RETRY_INTERVAL, changed).await;
+        let interval = match variables.is_empty() {
+            true => RETRY_INTERVAL,
+            false => variables::LOOK_INTERVAL,
+        };
+        let _elapsed = timeout(interval, changed).await;
     }
 }
 

@@ -9,6 +9,7 @@
 //! - `survey` lists the domains, and `tasks` carries out the tasks.
 //! - `adoption` takes over the disks that a running domain has in files or on block devices.
 //! - `definitions` copies the domains' definitions to the registry, and keeps their exports' names current.
+//!   `variables` does that for their UEFI variables.
 //! - `deferred` starts the domains that could not start by themselves while the cluster was not ready.
 //! - `service` runs those loops, and talks to the controllers.
 
@@ -21,6 +22,7 @@ mod marks;
 mod service;
 mod survey;
 mod tasks;
+mod variables;
 mod virsh;
 mod xml;
 

@@ -25,6 +25,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How long the service waits for an edit of a definition before it stops. It is a judgement.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long it tries to say that it stops. Otherwise the leader finds that out from its silence.
+const LAST_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the service's loops and tasks share.
 #[derive(Debug)]
@@ -66,6 +68,7 @@ pub async fn run(config: Config, client: Client, shutdown: impl Future<Output = 
         () = deferred::keep_starting(&service) => {}
         () = shutdown => {}
     }
+    service.report_last().await;
     // An adoption holds this while it has a guest paused, which would otherwise last until the next run.
     let _editing = timeout(STOP_TIMEOUT, service.editing.lock()).await;
 }
@@ -165,6 +168,16 @@ impl Service {
             }
             let _elapsed = timeout(REPORT_INTERVAL, reports.changed()).await;
         }
+    }
+
+    async fn report_last(&self) {
+        let Some(mut report) = self.report.borrow().clone() else {
+            return;
+        };
+        report.number += 1;
+        report.is_last = true;
+        let sent = self.client.report_domains(&self.config.host.name, &report);
+        let _unheard = timeout(LAST_REPORT_TIMEOUT, sent).await;
     }
 
     async fn follow_orders(&self) {

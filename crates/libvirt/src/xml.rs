@@ -26,6 +26,18 @@ pub(crate) struct DomainXml {
     pub has_foreign_storage: bool,
     /// Whether the guest has a TPM, whose keys only a live migration takes to another host.
     pub has_tpm: bool,
+    /// Where the guest's UEFI variables are, if it has any.
+    pub nvram: Option<Nvram>,
+}
+
+/// Where a domain keeps its UEFI variables.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Nvram {
+    File(PathBuf),
+    /// libvirt names a file when the domain first starts.
+    Unnamed,
+    /// They are on a block device or on the network.
+    Elsewhere,
 }
 
 /// How a domain reaches a disk. Each range is the place of an attribute's value in the XML.
@@ -47,7 +59,8 @@ impl DomainXml {
         let domain = document.root_element();
         let devices = || children(domain, "devices");
         let disks = || devices().flat_map(|devices| children(devices, "disk"));
-        let has_nvram = children(domain, "os").any(|os| children(os, "nvram").next().is_some());
+        let nvram = children(domain, "os").find_map(|os| children(os, "nvram").next().map(nvram));
+        let has_nvram = nvram.is_some();
         let has_tpm = devices().any(|devices| children(devices, "tpm").next().is_some());
         let all = || devices().flat_map(|devices| devices.children());
         let foreign = || all().filter(|it| is_writable(*it) && source(*it, vhost_dir).is_none());
@@ -60,6 +73,7 @@ impl DomainXml {
             disks: disks().filter_map(|disk| source(disk, vhost_dir)).collect(),
             has_foreign_storage: foreign().next().is_some(),
             has_tpm,
+            nvram,
             local_state: (foreign()
                 .any(|storage| storage.attribute("type") != Some("network"))
                 .then_some("a disk that is not Tidewater's"))
@@ -102,6 +116,17 @@ fn children<'a, 'text>(
     parent
         .children()
         .filter(move |child| child.has_tag_name(name))
+}
+
+/// Reads an `<nvram>` element, which has its file's path either as its text or in a `<source>`.
+fn nvram(element: Node) -> Nvram {
+    let source = children(element, "source").find_map(|it| it.attribute("file"));
+    let path = source.or(element.text()).map(str::trim);
+    match (element.attribute("type"), path) {
+        (None | Some("file"), None | Some("")) => Nvram::Unnamed,
+        (None | Some("file"), Some(path)) => Nvram::File(path.into()),
+        (Some(_), _) => Nvram::Elsewhere,
+    }
 }
 
 /// Whether a device gives the guest storage that it can write: a disk or a LUN of any kind, or a

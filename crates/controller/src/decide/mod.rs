@@ -23,6 +23,7 @@ mod removal;
 mod returns;
 mod revise;
 pub(crate) mod scrubbing;
+pub(crate) mod second_boots;
 mod upgrades;
 
 pub(crate) use checks::{

@@ -302,7 +302,10 @@ async fn store_definition(
     Json(definition): Json<Definition>,
 ) -> Reply<()> {
     controller.read_briefly(|cluster| machine.check(cluster, &host))?;
-    if definition.xml.len() > DEFINITION_BYTES_MAX {
+    let variables_bytes = definition.variables.as_ref().map_or(0, String::len);
+    if definition.xml.len() > DEFINITION_BYTES_MAX
+        || variables_bytes > Definition::VARIABLES_BYTES_MAX
+    {
         return Err(ApiError::invalid(format!(
             "the definition of {vm} is far too long"
         )));

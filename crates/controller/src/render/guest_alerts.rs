@@ -1,6 +1,7 @@
 //! The alerts about a host's guests, attachments and machines.
 
 use tidewater_api::AlertKind;
+use tidewater_api::libvirt::NOT_CATCHING_UP;
 use tidewater_ownership::HostName;
 
 use super::alerts::Firing;
@@ -82,6 +83,13 @@ pub(super) fn check_machines(cluster: &Cluster, host: &HostName, firing: &mut Fi
         return firing.about_host(AlertKind::VmStuck, Some(host), message);
     }
     for (vm, entry) in machines.filter(|(_, entry)| entry.host == *host) {
+        let progress = (entry.adopting()).and_then(|it| cluster.libvirt(host)?.progress(it.task));
+        if let Some(progress) = progress.filter(|it| it.starts_with(NOT_CATCHING_UP))
+            && let Some(record) = catalog.of_vm(vm).next()
+        {
+            let message = format!("the adoption of {vm} is stuck, because {progress}");
+            firing.about_disk(AlertKind::VmStuck, record, host, message);
+        }
         let keeps_failing = entry.failure.as_ref().is_some_and(|failure| {
             let evacuation = failure
                 .evacuation

@@ -67,6 +67,11 @@ pub(crate) struct VmEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub bypassed: Option<DiskName>,
+    /// Whether an adopted guest has run on while the libvirt service on `host` was down, so that a disk may
+    /// be bypassed without the registry's knowledge.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub is_unwatched: bool,
 }
 
 /// The task that resumes a guest which a migration has left paused, and carries over its mark for autostart.
@@ -176,6 +181,7 @@ impl VmEntry {
             uuid: None,
             disks: BTreeSet::new(),
             bypassed: None,
+            is_unwatched: false,
         }
     }
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use tidewater_api::libvirt::{
-    Admission, Definition, Domain, DomainState, LocalDisk, Report, Task, TaskState,
+    Admission, Definition, Domain, DomainState, LocalDisk, NOT_CATCHING_UP, Report, Task, TaskState,
 };
-use tidewater_api::{AdoptVm, AdoptionState, ClientError, Vm};
+use tidewater_api::{AdoptVm, AdoptionState, AlertKind, ClientError, Vm};
 
 use crate::cluster::{Cluster, assert_refused, name, until};
 
@@ -15,6 +15,8 @@ on_both_registries!(
     a_cancelled_adoption_goes_on_and_keeps_its_disks_until_its_host_has_confirmed_that,
     a_vm_that_is_being_adopted_is_not_let_into_another_host,
     a_definition_whose_disk_is_bypassed_is_not_used_for_a_restart,
+    an_adoption_that_does_not_catch_up_raises_an_alert,
+    an_adopted_vm_that_nothing_watched_is_not_started_by_a_failover,
 );
 
 /// Reports once that web is running with these `bypassed` disks, and that each task for which there is an
@@ -23,6 +25,16 @@ async fn report(
     cluster: &Cluster,
     bypassed: &[&str],
     answer: impl Fn(&Task) -> Option<Result<String, String>>,
+) -> Option<()> {
+    report_edited(cluster, bypassed, answer, |_| {}).await
+}
+
+/// Like [`report`], but lets `edit` change the report first.
+async fn report_edited(
+    cluster: &Cluster,
+    bypassed: &[&str],
+    answer: impl Fn(&Task) -> Option<Result<String, String>>,
+    edit: impl FnOnce(&mut Report),
 ) -> Option<()> {
     let (client, host) = (&cluster.client, name("ash"));
     let domain = Domain {
@@ -37,7 +49,7 @@ async fn report(
     let orders = client.libvirt_orders(&host, None).await.ok()?;
     let tasks = orders.tasks.iter();
     let done = tasks.filter_map(|(id, task)| Some((*id, TaskState::Done(answer(task)?))));
-    let report = Report {
+    let mut report = Report {
         incarnation: fastrand::u64(..),
         // A fresh survey of a domain without disks would have its machine forgotten.
         surveyed_after: match bypassed {
@@ -49,6 +61,7 @@ async fn report(
         tasks: done.collect(),
         ..Report::default()
     };
+    edit(&mut report);
     client.report_domains(&host, &report).await.ok()
 }
 
@@ -95,6 +108,7 @@ async fn define(cluster: &Cluster, disks: &[&str]) {
         .map(|disk| format!("<source path='/vhost/{disk}.sock'/>"));
     let definition = Definition {
         xml: sources.collect(),
+        variables: None,
     };
     let (client, host) = (&cluster.client, name("ash"));
     until(async || (client.store_definition(&host, "web", &definition).await).ok()).await;
@@ -160,4 +174,62 @@ async fn a_definition_whose_disk_is_bypassed_is_not_used_for_a_restart(cluster: 
     assert!(error.await.contains("other storage than web-vda"));
     let definition = cluster.client.definition(&name("ash"), "web").await;
     assert_refused(definition, "out of date");
+}
+
+async fn an_adoption_that_does_not_catch_up_raises_an_alert(cluster: Cluster) {
+    adopt(&cluster, &["vda"]).await.unwrap();
+    let stall = |report: &mut Report| {
+        let stalled = TaskState::Running(NOT_CATCHING_UP.to_owned());
+        report
+            .tasks
+            .values_mut()
+            .for_each(|it| *it = stalled.clone());
+    };
+    let alert = until(async || {
+        report_edited(&cluster, &[], |_| Some(Ok(String::new())), stall).await?;
+        cluster.alert(AlertKind::VmStuck).await
+    });
+    assert!(alert.await.message.contains("the adoption of web"));
+}
+
+async fn an_adopted_vm_that_nothing_watched_is_not_started_by_a_failover(mut cluster: Cluster) {
+    adopt(&cluster, &["vda"]).await.unwrap();
+    define(&cluster, &["web-vda"]).await;
+    let report = async |is_last| {
+        let edit = |report: &mut Report| (report.bypassed, report.is_last) = ([].into(), is_last);
+        report_edited(&cluster, &["web-vda"], |_| Some(Ok(String::new())), edit).await
+    };
+    until(async || {
+        report(false).await?;
+        (adoption_state(&cluster).await == AdoptionState::Completed).then_some(())
+    })
+    .await;
+    cluster.hand_over("web-vda", "birch").await;
+    until(async || report(false).await).await;
+    until(async || report(true).await).await;
+    cluster.stop_until_down("ash").await;
+
+    let (client, ash) = (&cluster.client, name("ash"));
+    client.start_failover(&ash).await.unwrap();
+    let vm = until(async || {
+        let idle = Report {
+            incarnation: fastrand::u64(..),
+            memory_bytes: 1 << 40,
+            ..Report::default()
+        };
+        client.report_domains(&name("birch"), &idle).await.ok()?;
+        let record = cluster.record("web-vda").await;
+        let enforce = cluster.agents["birch"].edit(record.owner.copy, |copy| {
+            copy.attachments = record.attachments.clone();
+        });
+        enforce.await;
+        let vm = client.failover(&ash).await.ok()?.vms.pop()?;
+        let has_left = client.vm("web").await.ok()?.host != Some(ash.clone());
+        (vm.error.is_some() || has_left).then_some(vm)
+    });
+    let error = vm.await.error.unwrap_or_default();
+    assert!(
+        error.contains("ran on while the libvirt service"),
+        "{error}"
+    );
 }

@@ -15,6 +15,7 @@ on_both_registries! {
     an_attach_does_not_respond_with_a_later_attachment_of_its_host,
     an_attach_waits_for_an_owner_that_serves_and_for_its_standby,
     a_repeated_attach_does_not_believe_a_report_from_before_it,
+    a_newcomer_whose_source_has_gone_counts_as_having_read,
     a_restored_registry_gives_an_async_standby_time_to_report_its_fences,
 }
 
@@ -116,6 +117,20 @@ async fn a_repeated_attach_does_not_believe_a_report_from_before_it(mut cluster:
     cluster.agent("ash").stop().await;
     let repeated = attach(&cluster, "birch", 1).await;
     assert_eq!(repeated.await.unwrap(), StatusCode::SERVICE_UNAVAILABLE);
+}
+
+async fn a_newcomer_whose_source_has_gone_counts_as_having_read(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    attach(&cluster, "ash", 1).await.abort();
+    attach(&cluster, "birch?mode=migrating", 2).await.abort();
+    cluster.agents["ash"].script(|report| {
+        report.sockets.insert(name("db"), Ok("/db.sock".into()));
+    });
+    cluster.agents["birch"].script(|report| {
+        report.guests.insert(name("db"), 1);
+    });
+    let marked = until(async || cluster.record("db").await.attachments.reading_newcomer());
+    assert_eq!(marked.await, AttachmentNumber(2));
 }
 
 async fn a_restored_registry_gives_an_async_standby_time_to_report_its_fences(

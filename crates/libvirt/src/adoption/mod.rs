@@ -19,8 +19,8 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tidewater_api::libvirt::{AdoptedDisk, DomainState, LocalDisk, Task};
-use tokio::time::sleep;
+use tidewater_api::libvirt::{AdoptedDisk, DomainState, LocalDisk, NOT_CATCHING_UP, Task};
+use tokio::time::{Instant, sleep};
 
 use self::definition::{Definition, Stage};
 pub(crate) use self::switch::finish_interrupted_switches;
@@ -35,6 +35,8 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The first version of libvirt that keeps `<reconnect>` on an NBD disk.
 const RECONNECTING_LIBVIRT: (u32, u32) = (9, 2);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A copy that has come no closer to its end for this long is shown as stuck. It is a judgement.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Lists the disks of `vm` that an adoption would take over, as JSON, or says why it cannot be adopted.
 pub(crate) async fn inspect(virsh: &Virsh, vm: &str, vhost_dir: &Path) -> Outcome {
@@ -172,6 +174,7 @@ async fn wind_up<'a>(
 async fn adopt_disk(run: &Run, vm: &str, target: &str) -> Outcome<()> {
     let (service, virsh) = (&run.service, &run.virsh);
     let mut has_begun = false;
+    let mut progress = Progress::new(Instant::now());
     loop {
         let disk = ordered_disk(run, target)?;
         let socket = socket_of(service, &disk);
@@ -209,7 +212,9 @@ async fn adopt_disk(run: &Run, vm: &str, target: &str) -> Outcome<()> {
                 () = until_called_off(run) => {}
             },
             Stage::Copying => {
-                run.show_progress(progress(virsh, vm, target).await);
+                let job = virsh.on(vm, "blockjob", &[target, "--info", "--raw"]).await;
+                let bytes = job_bytes(&job.unwrap_or_default());
+                run.show_progress(progress.describe(target, bytes, Instant::now()));
                 sleep(POLL_INTERVAL).await;
             }
             Stage::Mirroring => {
@@ -292,11 +297,36 @@ async fn abandon_copy(run: &Run, vm: &str, target: &str) -> Outcome<()> {
     Ok(())
 }
 
-async fn progress(virsh: &Virsh, vm: &str, target: &str) -> String {
-    let job = virsh.on(vm, "blockjob", &[target, "--info", "--raw"]).await;
-    let bytes = job_bytes(&job.unwrap_or_default());
-    let percent = bytes.and_then(|(done, all)| (done * 100).checked_div(all));
-    format!("copying {target}: {}%", percent.unwrap_or_default())
+/// How close one copy has come to its end, and when.
+struct Progress {
+    least_left: u64,
+    advanced_at: Instant,
+}
+
+impl Progress {
+    fn new(now: Instant) -> Self {
+        Self {
+            least_left: u64::MAX,
+            advanced_at: now,
+        }
+    }
+
+    /// Takes in what [`job_bytes`] has returned, and describes the copy for an operator.
+    fn describe(&mut self, target: &str, bytes: Option<(u64, u64)>, now: Instant) -> String {
+        // A job that has yet to list what it must copy has nothing to do.
+        let (done, all) = bytes.unwrap_or_default();
+        if done < all && all - done < self.least_left {
+            (self.least_left, self.advanced_at) = (all - done, now);
+        }
+        let percent = (done * 100).checked_div(all).unwrap_or_default();
+        match now - self.advanced_at < STALL_TIMEOUT {
+            true => format!("copying {target}: {percent}%"),
+            false => format!(
+                "{NOT_CATCHING_UP} with the guest's writes to {target}. Slow the guest with `virsh \
+                 blkdeviotune --live` or pause it, and check that the new disk is served"
+            ),
+        }
+    }
 }
 
 /// How much a block job has done and has to do in all, given what `blockjob --info --raw` prints.

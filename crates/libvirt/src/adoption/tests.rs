@@ -172,3 +172,21 @@ fn a_libvirt_that_cannot_reconnect_to_nbd_is_refused() {
     assert!(check("9.0.0").is_err() && check("8.10.0").is_err());
     assert!(check("9.2.0").is_ok() && check("11.0.0").is_ok());
 }
+
+#[test]
+fn a_copy_that_comes_no_closer_to_its_end_says_so() {
+    let start = Instant::now();
+    let mut progress = Progress::new(start);
+    for (seconds, done, all, is_stuck) in [
+        (0, 0, 0, false),
+        (1, 0, 1000, false),
+        (100, 900, 1000, false),
+        (130, 1900, 2050, false),
+        (161, 2900, 3010, true),
+        (162, 3000, 3010, false),
+    ] {
+        let now = start + Duration::from_secs(seconds);
+        let text = progress.describe("vda", Some((done, all)), now);
+        assert_eq!(text.starts_with(NOT_CATCHING_UP), is_stuck, "{seconds}");
+    }
+}

@@ -28,6 +28,8 @@ pub(crate) struct Run {
     id: TaskId,
     /// Whether an earlier try of a restart has defined the domain.
     has_defined: Arc<AtomicBool>,
+    /// Whether the registry's definition came without UEFI variables.
+    lacks_variables: Arc<AtomicBool>,
     /// Fires once the task has left the orders.
     pub cancelled: CancellationToken,
 }
@@ -48,6 +50,7 @@ pub(crate) async fn keep_running(service: &Arc<Service>) {
                     virsh: service.virsh.clone(),
                     id,
                     has_defined: Arc::default(),
+                    lacks_variables: Arc::default(),
                     cancelled: cancelled.clone(),
                 };
                 tokio::spawn(run.until_done());

@@ -313,15 +313,27 @@ fn a_guest_that_migrates_during_its_switch_runs_again() -> Result<()> {
 #[test]
 #[ignore = "scripts/defects runs it"]
 fn a_failover_does_not_leave_an_unreported_overlay_behind() -> Result<()> {
+    fail_over_after_a_snapshot("systemctl stop tidewater-libvirt")
+}
+
+/// The service hangs instead, and its host fails before any controller has missed it.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_failover_does_not_leave_an_overlay_of_the_last_seconds_behind() -> Result<()> {
+    fail_over_after_a_snapshot("systemctl kill --signal=STOP tidewater-libvirt")
+}
+
+/// `silence` is the command that keeps the libvirt service from seeing the snapshot.
+fn fail_over_after_a_snapshot(silence: &str) -> Result<()> {
     Site::run(|site| {
         let ash = site.host("ash");
         let web = start_on_qcow2(site, 1)?;
         operate(site, ADOPT)?;
         protect(site, "web", &["web-vda"])?;
         pause(5);
+        ash.shell(silence)?;
         ash.shell(
-            "systemctl stop tidewater-libvirt
-             virsh snapshot-create-as web --disk-only --no-metadata \
+            "virsh snapshot-create-as web --disk-only --no-metadata \
                --diskspec vda,snapshot=external,file=/srv/images/overlay.qcow2",
         )?;
         web.wait_for_more()?;
@@ -399,5 +411,36 @@ fn a_write_just_as_the_copy_begins_is_not_lost() -> Result<()> {
             "DEFECT: `vm adopt` exited 0, and the disk lacks {lost} of {all} writes"
         );
         Ok(())
+    })
+}
+
+/// QEMU's copy is limited to less than the guest writes, so it never catches up.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn an_adoption_that_does_not_catch_up_raises_an_alert() -> Result<()> {
+    Site::run(|site| {
+        let ash = site.host("ash");
+        let web = start_on_qcow2(site, 1)?;
+        ash.shell(
+            r#"cat >/usr/local/bin/virsh <<'END'
+#!/bin/sh
+case " $* " in *" blockcopy "*) exec /usr/bin/virsh "$@" --bandwidth 4096 --bytes ;; esac
+exec /usr/bin/virsh "$@"
+END
+            chmod +x /usr/local/bin/virsh"#,
+        )?;
+        operate(site, "vm adopt web --host ash")?;
+        let is_alerted =
+            || operate(site, "alerts").is_ok_and(|it| it.to_string().contains("adoption"));
+        ensure!(
+            within(120, is_alerted),
+            "DEFECT: the adoption has not ended after 120 s, and no alert says so"
+        );
+        ash.shell("virsh blockjob web vda --bandwidth 1000")?;
+        ensure!(within(60, || {
+            operate(site, "vm show web").is_ok_and(|it| it["adoption"]["state"] == "completed")
+        }));
+        ensure!(within(15, || !is_alerted()));
+        web.wait_for_boot(1)
     })
 }

@@ -209,6 +209,33 @@ fn a_source_that_resumed_unwatched_is_not_taken_for_a_success() -> Result<()> {
     })
 }
 
+/// The control of the last story: a migration by hand succeeds while the source's service is down. Its guest is
+/// paused, so that no write of it decides the verdict, and it must not boot anew.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_source_that_migrated_unwatched_is_taken_for_a_success() -> Result<()> {
+    Site::run(|site| {
+        let (ash, birch) = (site.host("ash"), site.host("birch"));
+        let web = site.start_vm("web", "ash", &["web"])?;
+        await_definition(site, "web")?;
+        for (from, to, options) in [(ash, "birch", "--undefinesource"), (birch, "cedar", "")] {
+            from.shell(&format!(
+                "systemctl stop tidewater-libvirt; virsh suspend web
+                 virsh migrate --live --p2p --persistent {options} web qemu+ssh://{to}/system
+                 systemctl start tidewater-libvirt"
+            ))?;
+            let is_there = || operate(site, "vm show web").is_ok_and(|it| it["host"] == to);
+            ensure!(
+                within(60, is_there),
+                "DEFECT: the migration to {to} is not believed"
+            );
+            site.host(to).shell("virsh resume web")?;
+            ensure!(writes_within(site, "web", "vda", 30));
+        }
+        web.wait_for_boot(1)
+    })
+}
+
 /// Cuts ash off in the last step of the migration that `begin` starts, and runs `end` there once the old
 /// guest has synced more files. The new guest must not write after that, unless it has booted anew.
 /// `recover` runs once the network has healed.

@@ -103,6 +103,13 @@ pub(super) fn decide(
              run {by_hand}"
         )));
     }
+    if machine.is_unwatched && !cluster.is_domain_active(to, vm) {
+        return Some(Err(format!(
+            "it has not booted since its adoption, and ran on while the libvirt service on {failed} was down. \
+             If a snapshot or a block copy was made meanwhile, its latest writes are in that file. Otherwise \
+             run {by_hand}"
+        )));
+    }
     let attach = [Change::Attach(to.clone(), AttachMode::Force)];
     let update = records.try_fold(restart_machine(cluster, vm, to)?, |update, record| {
         revise_within(cluster, update, record, &attach, None)

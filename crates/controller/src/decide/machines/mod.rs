@@ -44,7 +44,8 @@ use crate::cluster::Cluster;
 use crate::failure::ApiResult;
 use crate::store::{RegistryUpdate, VmEntry};
 
-/// The next step for each machine that is in transit, is being adopted, or has left its disks behind.
+/// The next step for each machine that is in transit, is being adopted, or has left its disks behind, and a
+/// note for each that nothing watches.
 pub(crate) fn advance_machines(cluster: &Cluster) -> Vec<RegistryUpdate> {
     let next = |(vm, entry): crate::store::NamedMachine| match (&entry.migration, entry.restart) {
         (Some(migration), _) => migration::advance(cluster, vm, entry, migration),
@@ -52,7 +53,8 @@ pub(crate) fn advance_machines(cluster: &Cluster) -> Vec<RegistryUpdate> {
         (None, None) if entry.adopting().is_some() => adoption::advance(cluster, vm, entry),
         (None, None) => vm_move::follow(cluster, vm, entry),
     };
-    cluster.catalog.machines.busy().filter_map(next).collect()
+    let steps = cluster.catalog.machines.busy().filter_map(next);
+    steps.chain(observation::note_unwatched(cluster)).collect()
 }
 
 /// An update that stores `new` as the entry of `vm`, provided that the present one is unchanged. A

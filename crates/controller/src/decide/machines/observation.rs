@@ -9,7 +9,7 @@ use crate::assess;
 use crate::cluster::Cluster;
 use crate::decide::revise_within;
 use crate::fleet::LibvirtStatus;
-use crate::store::{HostEntry, RegistryUpdate, Versioned, VmEntry};
+use crate::store::{HostEntry, NamedMachine, RegistryUpdate, Versioned, VmEntry};
 
 /// The updates that the latest report of `host` calls for.
 pub(crate) fn observe(cluster: &Cluster, host: &HostName) -> Vec<RegistryUpdate> {
@@ -36,6 +36,27 @@ pub(crate) fn note_service(cluster: &Cluster, host: &HostName) -> Option<Registr
         ..entry.value.clone()
     };
     Some(cluster.new_update().replace(host, Some(entry), &noted))
+}
+
+/// The updates that note the adopted guests whose host runs on without its libvirt service. A host that fails
+/// loses both at once, and its agent is missed first.
+pub(super) fn note_unwatched(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    let has_stopped = |host| cluster.libvirt(host).is_some_and(|it| it.report.is_last);
+    let hosts = (cluster.catalog.hosts.keys())
+        .filter(|host| cluster.is_up(host) && (cluster.is_libvirt_down(host) || has_stopped(host)));
+    let machines = hosts.flat_map(|host| {
+        (cluster.catalog.machines.concerning(host)).filter(move |(_, entry)| entry.host == *host)
+    });
+    let adopted =
+        machines.filter(|(_, it)| it.adoption.is_some() && it.is_running && !it.is_unwatched);
+    let note = |(vm, entry): NamedMachine| {
+        let unwatched = VmEntry {
+            is_unwatched: true,
+            ..entry.value.clone()
+        };
+        store(cluster, vm, &unwatched)
+    };
+    adopted.map(note).collect()
 }
 
 /// Makes the disks that a running domain uses part of its VM, if they belong to none, or to a machine that
@@ -119,6 +140,7 @@ fn refresh(
             let is_bypassed = |disk: &&DiskName| status.report.bypassed.contains(*disk);
             let mut current = VmEntry {
                 bypassed: domain.disks.iter().find(is_bypassed).cloned(),
+                is_unwatched: entry.is_unwatched && status.report.is_last,
                 ..described(cluster, entry, domain)
             };
             let is_done = |task| status.outcome(task).is_some_and(Result::is_ok);

@@ -35,6 +35,7 @@ pub(crate) fn restart_machine(
     let mut next = VmEntry {
         last_ran_on,
         is_absent: false,
+        is_unwatched: false,
         settling: None,
         host: to.clone(),
         migration: None,

@@ -84,6 +84,53 @@ fn a_vm_with_a_tpm_is_started_only_on_the_host_that_has_its_keys() -> Result<()>
     })
 }
 
+/// Boots `web` on ash with this `<nvram>` element, protects it on cedar, and fails ash.
+fn fail_with_nvram(cluster: &Cluster, libvirt: &Libvirt, nvram: &str) -> Result<()> {
+    let disks = libvirt.create_disks("web", "ash", &["web"], "ash")?;
+    libvirt.put_definition(
+        "web",
+        "ash",
+        &format!("{disks}</devices><os>{nvram}</os><devices>"),
+    )?;
+    libvirt.await_vm("web", "ash", "shut_off")?;
+    libvirt.virsh("ash", "start --domain web")?;
+    libvirt.await_vm("web", "ash", "running")?;
+    protect(cluster, "web", "--to cedar --sync")?;
+    fail_ash(cluster, libvirt);
+    Ok(())
+}
+
+#[test]
+fn uefi_variables_go_with_a_failover() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        let path = cluster.sandbox().path("web.fd");
+        let variables = [&b"boot entry"[..], &[0xff; 1 << 19]].concat();
+        fs::write(&path, &variables)?;
+        fail_with_nvram(
+            cluster,
+            libvirt,
+            &format!("<nvram>{}</nvram>", path.display()),
+        )?;
+        // The hosts share their files here, so this makes the file cedar's.
+        fs::write(&path, "from an earlier stay")?;
+        cluster.operate("failover --host ash --wait")?;
+        ensure!(libvirt.has("web", "cedar", "live"));
+        ensure!(fs::read(&path)? == variables, "the variables were lost");
+        Ok(())
+    })
+}
+
+#[test]
+fn only_an_operator_starts_a_vm_whose_uefi_variables_could_not_be_copied() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        let nvram = "<nvram type='block'><source dev='/dev/web'/></nvram>";
+        fail_with_nvram(cluster, libvirt, nvram)?;
+        let refusal = refused_failover(cluster)?;
+        ensure!(refusal.contains("UEFI variables"), refusal);
+        Ok(())
+    })
+}
+
 #[test]
 fn a_domain_is_left_alone_if_the_registry_has_no_definition_of_it() -> Result<()> {
     with_libvirt(|cluster, libvirt| {

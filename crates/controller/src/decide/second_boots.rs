@@ -1,0 +1,46 @@
+//! Keeps a second boot on a migration's old host from writing beside the guest that has migrated.
+//!
+//! An owner marks a newcomer as a second boot if the old attachment writes after that newcomer has read. A guest
+//! that has migrated and is idle has read nothing, but its memory is just as outdated by such a write. Only the
+//! hosts' reports show that it has arrived: its source has gone, and it is connected.
+
+use tidewater_ownership::{Change, DiskRecord, HostName, NewcomerStage, NewcomerStep};
+
+use super::revise::revise;
+use crate::cluster::Cluster;
+use crate::fleet::Seconds;
+use crate::store::RegistryUpdate;
+
+/// How long the writer's host must have had no guest. A source that has lost only its connection is back sooner,
+/// and an agent that has restarted counts its guests as present for a while. It is a judgement.
+const VACANT_SECONDS_MIN: Seconds = 15.0;
+
+/// The updates that treat each newcomer whose source has gone as one that has read.
+pub(crate) fn note_arrivals(cluster: &Cluster) -> Vec<RegistryUpdate> {
+    let hosts = (cluster.fleet.hosts.iter()).filter(|(host, _)| cluster.is_up(host));
+    let vacant = hosts.flat_map(|(host, status)| {
+        let disks = (status.vacant_since.iter())
+            .filter(|(_, since)| status.received - **since >= VACANT_SECONDS_MIN);
+        disks.filter_map(move |(disk, _)| Some((host, cluster.catalog.named(disk)?)))
+    });
+    let updates = vacant.filter_map(|(host, record)| {
+        revise(cluster, record, &[arrival(cluster, record, host)?]).ok()
+    });
+    updates.collect()
+}
+
+/// The change that marks a newcomer which has a guest, if the writer is on the host that is `vacant`.
+fn arrival(cluster: &Cluster, record: &DiskRecord, vacant: &HostName) -> Option<Change> {
+    let (writer, newcomers) = record.attachments.live().split_first()?;
+    let newcomer = newcomers
+        .last()
+        .filter(|it| it.stage == NewcomerStage::Unread)?;
+    let has_guest = (cluster.host_status(&newcomer.host)?.guests).contains_key(&record.name);
+    // The VM may have migrated past an attachment that was left behind, and be migrating on from there.
+    let has_left = writer.host == *vacant && newcomers.len() == 1;
+    (has_left && has_guest).then_some(Change::Newcomer {
+        copy: record.owner.copy,
+        attachment: newcomer.number,
+        step: NewcomerStep::MarkReading,
+    })
+}

@@ -1,0 +1,30 @@
+# A failover started an adopted VM without an overlay that had not been reported
+
+Date: 2027-01-05. Finding: review 20. Status: fixed where a survivor can know of it. The rest is open as review 100.
+
+## How it showed
+
+An adopted guest got an external snapshot while its host's libvirt service was stopped. The host then failed, and the failover started the VM without all that it had written since.
+
+## Cause
+
+That no bypassed disk had been reported passed for evidence that there was none, although nothing had been watching.
+
+## Fix
+
+The leader notes in the machine's entry that an adopted guest is *unwatched* if its host's agent reports while the libvirt service there is down. The service says so when it stops. A failover leaves such a VM to
+an operator, who can overrule that with `vm restart`. The note goes once the service reports again.
+
+## What stays open
+
+libvirt runs no hook for a snapshot, and QEMU tells the NBD server nothing: it flushes, and then sends no more writes, as an idle guest does. So if the host fails or is cut off before its service has reported or
+been missed, every survivor has seen exactly what it sees when a host with an idle guest fails. The only rule that is safe in both cases starts no VM on NBD after any failure. That would end the failover that the documents
+promise, for every adopted VM until its next boot. The overlay is not deleted, and stays on the failed host. `a_failover_does_not_leave_an_overlay_of_the_last_seconds_behind` shows this case.
+
+## Test
+
+`an_adopted_vm_that_nothing_watched_is_not_started_by_a_failover` in the controller's API tests, which was seen to fail without the fix. The scenario now shares its steps with the new one, and they are unchanged.
+
+## Cost
+
+An adopted VM that has not booted since stays down after a failover if its service was down first, as it is when a host is shut down without an evacuation. The report and the machine's entry each gain a field.
