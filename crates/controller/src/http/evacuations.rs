@@ -241,7 +241,7 @@ async fn return_evacuation(
             return Ok((cluster.new_update(), existing));
         }
         if !decide::uncordons(cluster, entry).is_empty() {
-            return Err(ApiError::conflict("a host has just changed. Try again"));
+            return Err(ApiError::unavailable("a host has just changed"));
         }
         let new = decide::reserved_return(cluster, entry)
             .ok_or_else(|| ApiError::unavailable("the evacuation has just changed"))?;
