@@ -244,6 +244,12 @@ pub enum Corruption {
         /// Where the record starts in its file.
         offset: u64,
     },
+    /// The drive has a bad sector in the file.
+    #[error("the drive cannot read or write the block at byte {offset}")]
+    BadSector {
+        /// Where the block starts in its file.
+        offset: u64,
+    },
     /// No intent log was found.
     #[error("no intent log")]
     IntentLogMissing,

@@ -187,10 +187,11 @@ impl Volume {
         self.tracker().map(|tracker| tracker.front())
     }
 
-    /// Whether any of the guests' work is waiting for this copy's own device. This never blocks.
+    /// Whether any of the guests' work is waiting for this copy's own device. Writes that the device
+    /// has refused do not count, because it has answered. This never blocks.
     pub fn is_waiting_for_device(&self) -> bool {
         self.io_wait.is_waiting()
-            || (self.tracker()).is_some_and(|tracker| tracker.has_unapplied_writes())
+            || (self.tracker()).is_some_and(|it| it.has_unapplied_writes() && it.fault().is_none())
     }
 
     /// Returns for how many earlier calls of this a guest's request has been waiting for the device, at

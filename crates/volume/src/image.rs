@@ -1,5 +1,7 @@
 //! A copy's image, which is a sparse file with the disk's raw contents.
 
+mod bad_sectors;
+
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};

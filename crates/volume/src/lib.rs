@@ -36,6 +36,7 @@ mod sync_counter;
 mod thread_shares;
 mod tracking;
 mod units;
+mod unreadable;
 mod volume;
 mod write_op;
 
@@ -60,5 +61,6 @@ pub use tracking::{
 pub use units::{
     BLOCK_BYTES, BlockRange, BlockSet, ByteRange, PackedBlocks, Runs, block_count, pieces,
 };
+pub use unreadable::UnreadableBlocks;
 pub use volume::{Activity, ChangedBlocks, FinalCheckpoint, Succession, Volume};
 pub use write_op::WriteOp;

@@ -35,6 +35,7 @@ fn tolerate<T>(result: std::io::Result<T>) {
 
 mod agent;
 mod disk;
+mod drives;
 mod failover;
 mod guest;
 mod host;
@@ -45,7 +46,8 @@ mod stream;
 mod vm;
 mod world;
 
-pub use disk::{DirectorySnapshot, Disk, Fault, ImageSnapshot, interleaved};
+pub use disk::{BadSector, DirectorySnapshot, Disk, Fault, ImageSnapshot, interleaved};
+pub use drives::Drives;
 pub use failover::explore_failover;
 pub use host::new_identity;
 pub use random::{

@@ -9,7 +9,8 @@ use tidewater_ownership::{DiskId, Position};
 use tidewater_volume::storage::{Directory, Limits, RESERVE_FILE};
 use tidewater_volume::{BLOCK_BYTES, BlockRange};
 
-use crate::disk::{Fault, IMAGE, interleaved};
+use crate::disk::{BadSector, Fault, IMAGE, interleaved};
+use crate::drives::Drives;
 use crate::host::{random_fault, refill};
 use crate::stream::Stream;
 use crate::tolerate;
@@ -59,6 +60,7 @@ pub(crate) enum Action {
     Snapshot,
     RollBack,
     Damage,
+    BadSector,
     Grow,
     ReturnStandby,
     ReturnAgain,
@@ -258,6 +260,9 @@ pub(crate) fn random_world_for(
     // A paused guest waits for the agents, so no history leaves them out.
     actions.extend([Action::StepAgents].repeat(16));
     actions.extend(more);
+    if Drives::current() == Drives::WithBadSectors {
+        actions.extend([Action::BadSector].repeat(any(&[1, 3, 10])));
+    }
     (Rc::new(RefCell::new(world)), actions)
 }
 
@@ -417,7 +422,8 @@ impl World {
             }
             // A replica that may have won the disk is an owner, whose rollback has its own test.
             Action::RollBack if self.may_have_won(peer) => {}
-            Action::Damage if host.is_some_and(|peer| self.may_have_won(peer)) => {}
+            Action::Damage | Action::BadSector
+                if host.is_some_and(|peer| self.may_have_won(peer)) => {}
             Action::RollBack => {
                 // With no snapshot, the directory comes back empty.
                 let replica = &mut self.peers[peer as usize];
@@ -427,6 +433,7 @@ impl World {
                 replica.promised = Position::default();
             }
             Action::Damage => self.damage(host),
+            Action::BadSector => self.spoil_sector(host),
             Action::StepSharing => self.step_sharing(),
             Action::StepBackup => self.step_backup(peer == Peer::Standby),
             Action::ReturnStandby => self.return_standby(),
@@ -522,6 +529,37 @@ impl World {
         let offset = fastrand::u64(..any(&[100, 2000, u64::MAX]).min(*length));
         trace!("  damage {name:?} at {offset}");
         disk.damage(name, offset);
+        if let Some(peer) = host {
+            self.peers[peer as usize].promised = Position::default();
+        }
+    }
+
+    /// Kills the agent, and puts a bad sector into any of its files but the image. Writes may still be staged.
+    fn spoil_sector(&mut self, host: Option<Peer>) {
+        self.repair(host);
+        let disk = self.disk(host).clone();
+        let mut files = disk.list();
+        files.retain(|(name, _)| {
+            name != IMAGE && name != RESERVE_FILE && !disk.sound_blocks(name).is_empty()
+        });
+        if files.is_empty() || self.host(host).has_failed() {
+            return;
+        }
+        disk.crash(Fault::Kill);
+        let (path, _) = &files[fastrand::usize(..files.len())];
+        let name = path.to_string_lossy();
+        // Like the image, these have no checksums.
+        let how = match ["spill", "undo.0", "undo.1", "undo.2"].contains(&&*name) {
+            true => BadSector::Unreadable,
+            false => any(&[BadSector::Unreadable, BadSector::Erased]),
+        };
+        let block = any(&disk.sound_blocks(path));
+        trace!("  block {block} of {name} is {how:?}");
+        disk.spoil(path, block, how);
+        Drives::note_spoilt(&name);
+        if name.starts_with("stage") || name.starts_with("intents") {
+            disk.note_dropped_writes();
+        }
         if let Some(peer) = host {
             self.peers[peer as usize].promised = Position::default();
         }

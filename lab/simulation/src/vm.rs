@@ -12,7 +12,8 @@ use std::sync::Arc;
 use tidewater_ownership::{CopyId, Cut, CutId, DiskId};
 use tidewater_volume::{StandbyGroup, take_cut};
 
-use crate::disk::Fault;
+use crate::disk::{BadSector, Fault, IMAGE};
+use crate::drives::Drives;
 use crate::guest::{Stamps, expect_equal};
 use crate::random::{Action, any, random_world_for, take_steps};
 use crate::tolerate;
@@ -190,9 +191,18 @@ impl Vm {
         self.promised = common;
     }
 
-    /// Stops the faults, and checks that the common point catches up and survives a power cut.
-    fn finish(&mut self) {
-        self.each(World::end_faults);
+    /// Has the guest overwrite a block that a standby cannot read, and so cannot save for its pins.
+    fn overwrite_bad_sector(&mut self) {
+        let world = &mut *self.disks[0].0.borrow_mut();
+        if let Some(block) = world.disk(STANDBY).sound_blocks(IMAGE.as_ref()).first() {
+            (world.disk(STANDBY)).spoil(IMAGE.as_ref(), *block, BadSector::Unreadable);
+            Drives::note_spoilt(IMAGE);
+            world.write(0..world.guest.current.len() as u64);
+            world.converge(Peer::Standby);
+        }
+    }
+
+    fn advance_common_point(&mut self) {
         // The first cut may find no room among the pins, and only cause the needless ones to be released.
         for _ in 0..2 {
             self.each(|world| world.converge(Peer::Standby));
@@ -200,6 +210,16 @@ impl Vm {
             self.each(|world| world.exchange(Peer::Standby));
             self.group().advance().expect("the disks are sound");
         }
+    }
+
+    /// Stops the faults, and checks that the common point catches up and survives a power cut.
+    fn finish(&mut self) {
+        self.each(World::end_faults);
+        if Drives::current() == Drives::WithBadSectors {
+            self.advance_common_point();
+            self.overwrite_bad_sector();
+        }
+        self.advance_common_point();
         self.each(|world| world.submit_write(&world.guest.random_write()));
         self.each(|world| world.converge(Peer::Standby));
         self.each(|world| world.crash(STANDBY, Fault::PowerCut));

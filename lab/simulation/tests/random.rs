@@ -1,11 +1,13 @@
 //! Random histories. `TIDEWATER_SEEDS=0..1000000` runs more of them.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidewater_simulation::{
-    explore, explore_backups, explore_common_points, explore_early_writes, explore_failover,
-    explore_growth, explore_owner_rollback, explore_pipelining, explore_preparation,
-    explore_returns, seeds,
+    Drives, explore, explore_backups, explore_common_points, explore_early_writes,
+    explore_failover, explore_growth, explore_owner_rollback, explore_pipelining,
+    explore_preparation, explore_returns, seeds,
 };
 
 #[test]
@@ -73,4 +75,54 @@ fn the_standbys_of_a_vm_keep_a_point_in_common() {
         histories < 100 || images >= 2 * histories,
         "too few common points came about"
     );
+}
+
+/// Every other history may drop a drive's cache, and draws from its seed to decide that.
+#[test]
+fn every_promise_holds_on_drives_that_keep_their_caches() {
+    let histories: [(u64, fn()); 10] = [
+        (3000, explore),
+        (1500, explore_pipelining),
+        (1500, explore_early_writes),
+        (1000, explore_growth),
+        (1500, explore_returns),
+        (1000, explore_preparation),
+        (2000, explore_owner_rollback),
+        (3000, explore_failover),
+        (1500, explore_backups),
+        (1500, || _ = explore_common_points()),
+    ];
+    for (count, history) in histories {
+        seeds(0..count, || drop(Drives::KeepingCaches.run(history)));
+    }
+}
+
+#[test]
+fn a_bad_sector_in_any_kind_of_file_breaks_no_promise() {
+    let histories: [fn(); 4] = [
+        explore_pipelining,
+        explore_early_writes,
+        explore_backups,
+        || {
+            explore_common_points();
+        },
+    ];
+    let spoilt = Mutex::new(BTreeSet::new());
+    for history in histories {
+        seeds(0..500, || {
+            let kinds = Drives::WithBadSectors.run(history);
+            spoilt.lock().unwrap().extend(kinds);
+        });
+    }
+    let spoilt = spoilt.into_inner().unwrap();
+    println!("these had bad sectors: {spoilt:?}");
+    let kinds = "image identity state doubt stage intents commits journal spill spill.index early \
+        changes pins undo undo.index";
+    for kind in kinds.split(' ') {
+        let is_replay = std::env::var_os("TIDEWATER_SEEDS").is_some();
+        assert!(
+            is_replay || spoilt.contains(kind),
+            "no history spoilt {kind}"
+        );
+    }
 }

@@ -23,6 +23,7 @@ const DISK_BYTES: u64 = 8 * MIB;
 struct Pair {
     owner: Arc<Volume>,
     standby: Arc<Volume>,
+    owner_disk: Disk,
     standby_disk: Disk,
     outbound: Outbound,
     inbound: Inbound,
@@ -36,8 +37,8 @@ impl Pair {
         let copy = |id, disk| {
             Arc::new(Volume::create(Arc::new(disk), &new_identity(id), DISK_BYTES).unwrap())
         };
-        let standby_disk = Disk::default();
-        let owner = copy(CopyId(1), Disk::default());
+        let (owner_disk, standby_disk) = (Disk::default(), Disk::default());
+        let owner = copy(CopyId(1), owner_disk.clone());
         let standby = copy(STANDBY, standby_disk.clone());
         for offset in (0..DISK_BYTES).step_by(1 << 20) {
             owner
@@ -60,6 +61,7 @@ impl Pair {
         let mut pair = Self {
             owner,
             standby,
+            owner_disk,
             standby_disk,
             outbound,
             inbound,
@@ -250,6 +252,40 @@ fn a_verification_rewrites_a_block_that_the_standby_cannot_read() {
     }
     let repaired = pair.standby.image().read(0..DISK_BYTES).unwrap();
     assert!(repaired.iter().all(|byte| *byte == 1));
+}
+
+#[test]
+fn a_verification_goes_past_a_block_that_the_owner_cannot_read_and_remembers_it() {
+    let mut pair = Pair::with_damaged_standby();
+    let bad_block = BlockRange::single(3 * MIB / BLOCK_BYTES + 5);
+    (pair.owner_disk).make_unreadable([bad_block.start * 8].into_iter());
+
+    let found = loop {
+        match pair.advance_verification() {
+            Some(comparison) => break comparison,
+            None => pair.exchange(),
+        }
+    };
+    (0..3).for_each(|_| pair.exchange());
+
+    assert_eq!(found.bytes_compared, DISK_BYTES - BLOCK_BYTES);
+    assert_eq!(
+        [found.bytes_unreadable, found.bytes_different],
+        [BLOCK_BYTES; 2]
+    );
+    let kept = pair.standby.image().read(0..DISK_BYTES).unwrap();
+    assert!(kept[4096..].iter().all(|byte| *byte == 1));
+
+    pair.owner_disk.crash(Fault::PowerCut);
+    pair.owner_disk.restart();
+    let owner = Arc::new(Volume::open(Arc::new(pair.owner_disk)).unwrap().unwrap());
+    owner.unreadable().retry(owner.image());
+    assert_eq!(owner.unreadable().get(), [bad_block]);
+    let (offset, data) = (bad_block.start * BLOCK_BYTES, vec![3; 4096].into());
+    (owner.write_blocking(&WriteOp::Data { offset, data })).unwrap();
+    owner.flush().unwrap();
+    owner.unreadable().retry(owner.image());
+    assert!(owner.unreadable().get().is_empty());
 }
 
 #[test]

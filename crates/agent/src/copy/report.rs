@@ -56,6 +56,11 @@ impl LocalCopy {
             }
             Validity::Live => CopyState::Replica,
         };
+        if state == CopyState::Serving && volume.unreadable().take_retry(std::time::Instant::now())
+        {
+            let volume = Arc::clone(volume);
+            tokio::task::spawn_blocking(move || volume.unreadable().retry(volume.image()));
+        }
         let activity = volume.activity();
         let write_bytes_per_second = meters.written.rate(activity.written_bytes, now);
         let fault = volume.tracker().and_then(|tracker| tracker.fault());
@@ -107,7 +112,11 @@ impl LocalCopy {
                 .map(str::to_owned)
                 .or(fault)
                 .or(status.errors.into_values().next())
-                .or_else(|| self.stale_role_error(epochs.validity)),
+                .or_else(|| self.stale_role_error(epochs.validity))
+                .or_else(|| {
+                    self.bad_sector_error()
+                        .filter(|_| state == CopyState::Serving)
+                }),
         });
 
         let differing = (status.outgoing.iter()).filter(|(_, it)| it.mirror.findings() > 0);
@@ -139,6 +148,19 @@ impl LocalCopy {
             .standbys
             .extend(standbys.filter_map(|standby| self.report_standby(standby.copy, meters, now)));
         meters.sent.retain(|peer, _| self.mirror(*peer).is_some());
+    }
+
+    /// Returns an error if a verification has found blocks that this copy cannot read.
+    fn bad_sector_error(&self) -> Option<String> {
+        let runs = self.volume.unreadable().get();
+        let offset = runs.first()?.to_bytes(u64::MAX).start;
+        let bytes: u64 = runs.iter().map(|run| run.len_bytes()).sum();
+        let disk = &self.volume.identity().name;
+        Some(format!(
+            "its drive cannot read {bytes} bytes of the image, from byte {offset} on. The standby \
+             may have the only copy of them, so run `tidewater standby promote {disk}`, and then \
+             `tidewater disk verify {disk} --repair`"
+        ))
     }
 
     /// Returns an error if the record gives this stale copy an active role, which only a restored

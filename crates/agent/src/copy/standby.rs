@@ -118,14 +118,23 @@ async fn confirm(copy: &LocalCopy, standby: CopyId) -> Option<Position> {
 }
 
 async fn check_controller(copy: &LocalCopy) -> EnrollmentEvent {
-    if copy.volume.is_waiting_for_device() {
+    // Once the record has no standby, none can take the disk, so keeping this one helps nobody.
+    let is_listed = (copy.record_cache.record()).is_none_or(|record| record.standby.is_some());
+    if is_listed && copy.volume.is_waiting_for_device() {
         tracing::debug!("the lost standby is kept while guests wait for this copy's device");
         return EnrollmentEvent::Failed;
     }
     match copy.locate().await {
         Ok(cached_record) => {
             copy.record_cache.learn(cached_record);
-            EnrollmentEvent::Finished
+            // An owner whose device refuses a write cannot hand over, so the standby must win the disk alone.
+            let is_promoting = (copy.record_cache.record())
+                .is_some_and(|it| it.moving.as_ref().is_some_and(|job| it.is_promotion(job)));
+            let has_fault = (copy.volume.tracker()).is_some_and(|it| it.fault().is_some());
+            match is_promoting && has_fault {
+                true => EnrollmentEvent::Failed,
+                false => EnrollmentEvent::Finished,
+            }
         }
         Err(error) => {
             tracing::debug!(%error, "cannot drop the lost standby without a controller");

@@ -32,6 +32,11 @@ pub(crate) enum VerifyError {
          sent. Try again when it has caught up"
     )]
     Unsettled(HostName),
+    #[error(
+        "the owner's drive cannot read {0} bytes of it, which were not compared; no other block \
+         differs. `tidewater alerts` says what to do"
+    )]
+    Unreadable(u64),
     #[error("it has no standby, or it is being moved")]
     NotScrubbable,
 }
@@ -45,18 +50,29 @@ pub(crate) async fn verify(copy: &LocalCopy, mode: VerifyMode) -> Result<Verifie
         .filter(|_| copy.has_opened())
         .ok_or(VerifyError::NotServing)?;
     let mut compared = Vec::new();
+    let mut bytes_unreadable = 0;
     for replica in record.replicas() {
         // The destination of a move that waits for its turn has been sent nothing.
         let mirror = copy.mirror(replica.copy);
         if (mirror.as_ref()).is_none_or(|mirror| !mirror.stats().is_waiting) {
             let findings = mirror.as_ref().map_or(0, |mirror| mirror.findings());
             let comparison = compare(copy, replica, mode).await?;
-            if comparison.bytes_different == 0 && (findings > 0 || record.differs(replica.copy)) {
+            bytes_unreadable = bytes_unreadable.max(comparison.bytes_unreadable);
+            let is_equal = comparison.bytes_different == 0 && comparison.bytes_unreadable == 0;
+            // A replica is called equal only if all of it was compared.
+            if comparison.bytes_different == 0 && !is_equal {
+                continue;
+            }
+            if is_equal && (findings > 0 || record.differs(replica.copy)) {
                 settle(copy, replica).await?;
                 mirror.inspect(|mirror| mirror.forget_difference(findings));
             }
             compared.push(report(replica, comparison));
         }
+    }
+    // A difference must be stored, so it comes before the bad sector, which has its own alert.
+    if bytes_unreadable > 0 && compared.iter().all(|it| it.bytes_different == 0) {
+        return Err(VerifyError::Unreadable(bytes_unreadable));
     }
     Ok(Verified {
         compared,

@@ -7,7 +7,8 @@
 //! block that it plans to send while the step is open. Those blocks and the dirty ones are left
 //! out, since the peer is getting them anew. But the peer gets only the written part of a block
 //! that the guest has written in part, so that write is laid over what the step has read. Every
-//! block that is not left out must be equal on both ends.
+//! block that is not left out must be equal on both ends. A block that this copy cannot read is
+//! left out too, and is counted.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -61,6 +62,8 @@ pub struct Comparison {
     pub bytes_compared: u64,
     /// The size of the blocks that differed.
     pub bytes_different: u64,
+    /// The size of the blocks that this copy could not read, and that were therefore not compared.
+    pub bytes_unreadable: u64,
     /// The first block that was not reached. It is the disk's number of blocks if all were.
     pub end_block: u64,
 }
@@ -92,6 +95,8 @@ pub struct StepReader {
 pub struct HashedStep {
     /// Adjacent runs of blocks, in order. A hole has no contents.
     spans: Vec<(BlockRange, Option<Contents>)>,
+    /// The blocks that are bad sectors. Their contents mean nothing.
+    unreadable: BlockSet,
     key: Key,
     data_end: u64,
     /// The newest batch of the guest's writes of which the read may have seen any part.
@@ -149,12 +154,13 @@ impl StepReader {
         let image = self.volume.image();
         let size_bytes = image.size_bytes();
         let mut spans = Vec::new();
+        let (first, mut unreadable) = (self.blocks.start, BlockSet::default());
         let mut blocks_left = STEP_BLOCKS;
         while !self.blocks.is_empty() && blocks_left > 0 && spans.len() < STEP_SPANS_MAX {
             let BlockRange { start, end } = self.blocks;
             if start < self.data_end {
                 let run = BlockRange::new(start, self.data_end.min(start + blocks_left).min(end));
-                let data = image.read(run.to_bytes(size_bytes))?;
+                let data = image.read_what_is_readable(run, &mut unreadable)?;
                 blocks_left -= run.len();
                 self.blocks.start = run.end;
                 let hashes = hashes(&self.key, &data).flatten().collect();
@@ -176,8 +182,11 @@ impl StepReader {
         // After a failed sync, what was read may be older than what the peer rightly has.
         image.check_readable()?;
         let sequence = self.peer_tracker.backlog().begun_sequence();
+        let tried = BlockRange::new(first, self.blocks.start);
+        self.volume.unreadable().note(tried, &unreadable);
         Ok(HashedStep {
             spans,
+            unreadable,
             key: self.key,
             data_end: self.data_end,
             sequence,
@@ -343,7 +352,15 @@ impl Verification {
                 && frame.len() < STEP_SPANS_MAX
             {
                 let start = self.remaining.start;
+                let rest = BlockRange::new(start, end);
+                let unreadable = hashed.unreadable.overlapping(rest).next();
+                if let Some(run) = unreadable.filter(|run| run.start == start) {
+                    self.comparison.bytes_unreadable += run.len_bytes();
+                    self.remaining.start = run.end;
+                    continue;
+                }
                 let skipped = [
+                    unreadable,
                     backlog.next_dirty(BlockRange::new(start, end)),
                     changed.overlapping(BlockRange::new(start, end)).next(),
                 ];

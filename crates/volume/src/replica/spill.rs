@@ -216,7 +216,10 @@ impl Spill {
                     unread.push(piece);
                 }
             }
-            for (piece, data) in unread.iter().zip(self.data.read_all(&unread)?) {
+            for (piece, data) in unread
+                .iter()
+                .zip(self.data.read_all_or_find_damage(&unread)?)
+            {
                 writes.extend(WriteOp::sparse(piece.start, &data));
             }
             apply(&writes)?;

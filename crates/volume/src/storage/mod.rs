@@ -8,6 +8,7 @@
 //! 512-byte sectors of unsynced writes may survive, and a change to a directory survives once the
 //! directory has been synced.
 
+mod bad_sectors;
 mod drive_cache;
 mod limits;
 mod local;
@@ -32,6 +33,7 @@ use tidewater_ownership::DiskId;
 use crate::error::VolumeError;
 use crate::units::{BLOCK_BYTES, ByteRange};
 
+pub(crate) use bad_sectors::{is_media_error, read_around, read_each_block};
 pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes};
 pub(crate) use drive_cache::{Flush, FlushWatcher};
 pub use limits::Limits;

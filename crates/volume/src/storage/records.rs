@@ -18,7 +18,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_device::Buffer;
 
-use super::{File, Reserve, is_out_of_space, may_have_lost_writes, replace_unsynced};
+use super::bad_sectors::{padding_after, write_over};
+use super::{File, Reserve, is_out_of_space, may_have_lost_writes, read_around, replace_unsynced};
 use crate::error::{Corruption, VolumeError};
 use crate::units::{BLOCK_BYTES, in_memory, pieces};
 
@@ -104,7 +105,7 @@ impl Writer {
 
     /// Like [`Writer::append`], for a file that is never synced and is read only while its page cache
     /// lasts. A record is safe there once it has been written, and the empty record that ends the same
-    /// write says so. The next record takes that one's place.
+    /// write says so. That one starts the next block, so that no damaged sector can erase both.
     pub(crate) fn append_cached(
         &mut self,
         value: &impl Serialize,
@@ -113,8 +114,9 @@ impl Writer {
         let value = postcard::to_stdvec(value).map_err(VolumeError::Encoding)?;
         let end = self.end_after(&value, payload)?;
         let header = self.header(self.end, self.end, &value, payload);
-        let proof = self.header(end, end, &[], &[]);
-        self.write_at(&[&header, &value, payload, &proof], self.end)?;
+        let proof = self.header(end.next_multiple_of(BLOCK_BYTES), end, &[], &[]);
+        let parts = [&header, &value[..], payload, padding_after(end), &proof];
+        self.write_at(&parts, self.end)?;
         self.end = end;
         Ok(())
     }
@@ -170,14 +172,31 @@ impl Writer {
     /// Makes all records durable. After an error nothing unsynced can be relied on, and the file
     /// must be started over.
     pub fn sync(&mut self) -> io::Result<()> {
-        self.restore_proof()?;
-        self.ends_with_proof = false;
-        self.file.sync()?;
-        self.durable = self.end;
+        self.sync_records()?;
         // The empty record says that the last real record is durable, so that damage to that one is
         // detected too.
         self.append_encoded(&[], &[])?;
         self.ends_with_proof = true;
+        Ok(())
+    }
+
+    /// Like [`Writer::sync`], and repeats the empty record at the start of the next block, so that no damaged
+    /// sector can erase the last real record together with its proof. Later records overwrite that one.
+    pub(crate) fn sync_and_prove_twice(&mut self) -> io::Result<()> {
+        self.sync_records()?;
+        let end = self.end_after(&[], &[])?;
+        let [near, far] = [self.end, end.next_multiple_of(BLOCK_BYTES)]
+            .map(|offset| self.header(offset, self.durable, &[], &[]));
+        self.write_at(&[&near, padding_after(end), &far], self.end)?;
+        (self.end, self.ends_with_proof) = (end, true);
+        Ok(())
+    }
+
+    fn sync_records(&mut self) -> io::Result<()> {
+        self.restore_proof()?;
+        self.ends_with_proof = false;
+        self.file.sync()?;
+        self.durable = self.end;
         Ok(())
     }
 
@@ -209,7 +228,7 @@ impl Writer {
     }
 
     fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-        match (self.file.write_at(parts, offset), &self.reserve) {
+        match (write_over(&*self.file, parts, offset), &self.reserve) {
             (Err(error), Some(reserve)) if is_out_of_space(&error) && reserve.held_bytes() > 0 => {
                 let length: u64 = parts.iter().map(|part| part.len() as u64).sum();
                 let start = offset - offset % RESERVE_STEP_BYTES;
@@ -244,11 +263,12 @@ impl Reader {
         self.offset
     }
 
-    /// The next record's value and payload, or `None` where the valid ones end.
+    /// The next record's value and payload, or `None` where the valid ones end. A bad sector is never taken
+    /// for that end, and is reported as damage.
     pub fn read<T: DeserializeOwned>(&mut self) -> io::Result<Option<(T, Bytes)>> {
         loop {
             let mut header = [0; HEADER_BYTES];
-            self.file.read_at(&mut header, self.offset)?;
+            self.read_at(&mut header, self.offset)?;
             let Some(header) = self.parse(&header, self.offset) else {
                 return Ok(None);
             };
@@ -257,8 +277,7 @@ impl Reader {
                 continue;
             }
             let mut body = Buffer::new(header.length);
-            self.file
-                .read_at(&mut body, self.offset + HEADER_BYTES as u64)?;
+            self.read_at(&mut body, self.offset + HEADER_BYTES as u64)?;
             let Ok((value, payload)) = postcard::take_from_bytes(&body) else {
                 return Ok(None);
             };
@@ -269,6 +288,14 @@ impl Reader {
             self.offset += (HEADER_BYTES + header.length) as u64;
             return Ok(Some((value, body.freeze().slice(payload_at..))));
         }
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let unreadable = read_around(&self.file, buffer, offset)?;
+        unreadable.first().map_or(Ok(()), |block| {
+            let offset = block * BLOCK_BYTES;
+            Err(Corruption::BadSector { offset }.into())
+        })
     }
 
     /// Returns a writer that appends after the last valid record. Call this once [`Reader::read`]
@@ -309,7 +336,7 @@ impl Reader {
         let mut window = vec![0; 64 << 10];
         let stride = window.len() - HEADER_BYTES + 1;
         for start in (self.offset..self.file.length()?).step_by(stride) {
-            self.file.read_at(&mut window, start)?;
+            read_around(&self.file, &mut window, start)?;
             let later = memchr::memchr_iter(salt[0], &window[..stride])
                 .map(|at| (&window[at..at + HEADER_BYTES], start + at as u64));
             let headers = later

@@ -19,7 +19,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN};
 
-use super::{Directory, File, replace_unsynced};
+use super::bad_sectors::write_over;
+use super::{Directory, File, read_around, replace_unsynced};
 use crate::error::{Corruption, VolumeError};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
@@ -65,7 +66,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
             return Ok(None);
         };
         let mut both = vec![0; 2 * COPY_BYTES];
-        file.read_at(&mut both, 0)?;
+        read_around(&file, &mut both, 0)?;
         let (revision, format, encoded) = (both.chunks(COPY_BYTES).filter_map(parse).max())
             .ok_or_else(|| Corruption::Checksum {
                 file: name.to_owned(),
@@ -155,11 +156,11 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         copy.resize(copy.len().next_multiple_of(512), 0);
         // The loss of an earlier value that was never synced no longer matters.
         replace_unsynced(&*self.file, || {
-            self.file.write_at(&[&copy], 0)?;
+            write_over(&*self.file, &[&copy], 0)?;
             if copy.len() > 512 {
                 self.file.sync()?;
             }
-            self.file.write_at(&[&copy], COPY_BYTES as u64)
+            write_over(&*self.file, &[&copy], COPY_BYTES as u64)
         })
     }
 }

@@ -25,7 +25,9 @@ use tidewater_device::Buffer;
 use tidewater_ownership::Sequence;
 
 use crate::error::{Corruption, VolumeError};
-use crate::storage::{Directory, File, Operation, block_on, reuse_or_create};
+use crate::storage::{
+    Directory, File, Operation, block_on, is_media_error, read_each_block, reuse_or_create,
+};
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
 use crate::write_op::WriteOp;
 
@@ -144,7 +146,14 @@ pub(super) fn read(
     // The last record may not be durable yet, and recovery is about to rely on it.
     crate::storage::sync_and_evict(&*file)?;
     let length = file.length()?.min(FILE_BYTES_MAX);
-    let log = block_on(file.submit(Operation::Read(0..length)))?.freeze();
+    let (log, unreadable) = match block_on(Arc::clone(&file).submit(Operation::Read(0..length))) {
+        Err(error) if is_media_error(&error) => {
+            let mut log = Buffer::new(in_memory(length));
+            let unreadable = read_each_block(&file, &mut log, 0)?;
+            (log.freeze(), unreadable)
+        }
+        log => (log?.freeze(), Vec::new()),
+    };
     let mut batches = Vec::new();
     let mut next_offset = 0;
     for offset in (0..length).step_by(in_memory(BLOCK_BYTES)) {
@@ -163,6 +172,10 @@ pub(super) fn read(
         }
         next_offset += copies * length;
         batches.push(decode(&body).ok_or(Corruption::ImpossibleStagedWrite)?);
+    }
+    // A bad sector just after the last record and a later one may have been the two copies of another.
+    if (unreadable.iter().rev().skip(1)).any(|block| block * BLOCK_BYTES == next_offset) {
+        return Err(VolumeError::CommitLogDamaged.into());
     }
     Ok(batches)
 }

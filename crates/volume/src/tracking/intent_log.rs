@@ -178,7 +178,7 @@ impl IntentLog {
         let mut writer = self.current.take().ok_or(VolumeError::IntentLogBroken)?;
         append(&mut writer, entries)?;
         prepare(&mut writer, &*self.directory)?;
-        writer.sync()?;
+        writer.sync_and_prove_twice()?;
         self.current = Some(writer);
         if let Some(successor) = &self.successor {
             successor.tail.lock().extend_from_slice(entries);
@@ -339,7 +339,7 @@ impl Successor {
             prepare(writer, &*self.directory)?;
         }
         if writer.length() > length_before {
-            writer.sync()?;
+            writer.sync_and_prove_twice()?;
         }
         Ok(())
     }

@@ -33,6 +33,7 @@ mod intent_log;
 mod mirror_queue;
 mod peer_tracker;
 mod recovery;
+mod refused_writes;
 mod replayed_bitmap;
 mod rewrites;
 mod samples;

@@ -10,6 +10,7 @@ use tidewater_ownership::{CopyId, Sequence};
 use super::backlog::ResumeState;
 use super::commit_log;
 use super::intent_log::{Entry, RecoveredLog, file_name};
+use super::refused_writes::{apply_committed, apply_unflushed};
 use super::replayed_bitmap::ReplayedBitmap;
 use super::staging_log::Batch;
 use crate::error::Corruption;
@@ -76,8 +77,7 @@ pub(crate) fn replay_commits(
     {
         return Err(Corruption::StagedWriteOutsideDisk.into());
     }
-    image.apply_all_from_reserve(&writes)?;
-    image.sync()?;
+    apply_committed(directory, image, salt, writes)?;
     Ok(intents)
 }
 
@@ -169,7 +169,7 @@ pub(crate) fn recover(
     }
     // A second power cut may take the staging log away. So no write may be put over a later one, even
     // for a moment.
-    image.apply_all_from_reserve(&logged_writes)?;
+    apply_unflushed(image, state, &logged_writes)?;
 
     let last = replay.sequence;
     for sequence in last.next().through(last.plus(2)) {
@@ -179,7 +179,7 @@ pub(crate) fn recover(
             log.append(&entry, &[])?;
             log.sync()?;
             replay.step(entry);
-            image.apply_all_from_reserve(&writes)?;
+            apply_unflushed(image, state, &writes)?;
         }
     }
     image.sync()?;

@@ -14,7 +14,7 @@ use super::intent_log::Entry;
 use crate::error::Corruption;
 use crate::storage::{
     Directory, File, Reader, Reservation, Reserve, Writer, is_corrupt, is_out_of_space,
-    reuse_or_create,
+    read_around, reuse_or_create,
 };
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory, overlap};
 use crate::write_op::WriteOp;
@@ -114,7 +114,8 @@ impl Batch {
         let mut batch = Self::new(sequence);
         if let Some(file) = directory.open(Path::new(STAGING_FILES[file_index(sequence)]))? {
             let mut reader = Reader::new(file, salt.wrapping_add(sequence.0));
-            while let Some((bytes, payload)) = reader.read()? {
+            let end_at_damage = |error| is_corrupt(&error).then_some(None).ok_or(error);
+            while let Some((bytes, payload)) = reader.read().or_else(end_at_damage)? {
                 let write = WriteOp::from_record(bytes, payload);
                 let write = write
                     .filter(|write| batch.cost_bytes + write.cost_bytes() <= BATCH_COST_BYTES_MAX);
@@ -136,14 +137,15 @@ impl Batch {
         };
         let salt = salt.wrapping_add(sequence.0);
         let mut first_salt = [0; 8];
-        file.read_at(&mut first_salt, 0)?;
+        read_around(&file, &mut first_salt, 0)?;
         // A later batch has begun to take the file over.
         if u64::from_le_bytes(first_salt) == salt.wrapping_add(STAGING_FILES.len() as u64) {
             return Ok(false);
         }
         let mut reader = Reader::new(file, salt);
-        while reader.read::<ByteRange>()?.is_some() {}
-        match reader.finish() {
+        let read = std::iter::from_fn(|| reader.read::<ByteRange>().transpose())
+            .try_for_each(|record| record.map(drop));
+        match read.and_then(|()| reader.finish()) {
             Err(error) if is_corrupt(&error) => Ok(true),
             result => result.map(|_| false),
         }

@@ -33,6 +33,7 @@ use crate::sync_ack::SyncAckWaiter;
 use crate::thread_shares::ThreadShares;
 use crate::tracking::{Backpressure, Tracker};
 use crate::units::{BLOCK_BYTES, block_count};
+use crate::unreadable::UnreadableBlocks;
 use crate::write_op::WriteOp;
 
 /// Holds the path that was given to [`Volume::seed_from`].
@@ -62,6 +63,7 @@ pub struct Volume {
     state: Arc<StateFile>,
     doubt: DoubtFile,
     notes: NotesFile,
+    unreadable: UnreadableBlocks,
     image: Arc<Image>,
     replica: Replica,
     gate: Gate,
@@ -204,6 +206,7 @@ impl Volume {
         Ok(Some(Self {
             open_id: directory.salt()?,
             notes,
+            unreadable: UnreadableBlocks::open(&directory)?,
             lost_writes: (state.get().cache == Cache::Lost).into(),
             is_image_rolled_back: fit == Fit::RolledBack,
             tracker: RwLock::new(tracker),
@@ -404,6 +407,11 @@ impl Volume {
         &self.notes
     }
 
+    /// Returns the blocks of the image that verifications could not read.
+    pub fn unreadable(&self) -> &UnreadableBlocks {
+        &self.unreadable
+    }
+
     /// Starts tracking writes, unless they are tracked already, and runs `with` before tracking can
     /// stop again. The caller uses `with` to add its peer.
     pub fn track<T>(&self, with: impl FnOnce(&Arc<Tracker>) -> io::Result<T>) -> io::Result<T> {
@@ -518,6 +526,7 @@ impl Volume {
         let _switching = self.switching.lock();
         self.attachments.close();
         self.notes.close();
+        self.unreadable.close();
         self.doubt.close();
         let was_open = self.state.check_open().is_ok();
         let result = self.flush_and_record_losses();

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
+use tidewater_api::StandbyState;
 use tidewater_device::Request;
 use tidewater_rig::{DeviceFault, FileSystem, Operation, TIMEOUT, have_root, wait_for, wait_until};
 
@@ -88,6 +89,37 @@ fn a_write_that_the_image_refuses_for_a_while_is_still_read_and_moves_with_the_d
 
         cluster.operate(&format!("move complete {} --wait", job.id))?;
         guest.execute(Request::Flush)?;
+        ensure!(guest.read(0, 4096)?[0] == 2, "the write was lost");
+        Ok(())
+    })
+}
+
+/// The owner cannot hand over. It must not drop its standby either, once that has fenced it.
+#[test]
+fn a_promotion_takes_the_disk_from_an_image_that_refuses_a_write() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?
+        .namespaces()
+        .file_systems(FileSystem::Ext4, 512 * MIB);
+    run_scenario(hosts.faulty_devices(), |cluster| {
+        let (ash, cli) = (cluster.node("ash"), cluster.cli());
+        cli.disk_create("db", 16 * MIB, "ash")?;
+        let guest = Connection::open(&ash.follow_uri("db"))?;
+        guest.write(0, &[1; 8192])?;
+        guest.execute(Request::Flush)?;
+        cli.standby_add("db", &["--to", "birch", "--sync"])?;
+        cli.wait_for_standby("db", StandbyState::Current)?;
+        let image = cluster.image("db", "ash")?;
+        ash.break_device(DeviceFault::FailingIn(Operation::Write, vec![image]))?;
+        guest.write(0, &[2; 4096])?;
+        wait_until("the image to refuse the write", TIMEOUT, || {
+            Ok((ash.log()?).contains("cannot apply the guest's staged writes"))
+        })?;
+
+        cli.standby_promote("db")?;
+        let guest = Connection::open(&cluster.node("birch").copy_uri("db"))?;
         ensure!(guest.read(0, 4096)?[0] == 2, "the write was lost");
         Ok(())
     })

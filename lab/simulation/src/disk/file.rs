@@ -12,6 +12,8 @@ use tidewater_volume::storage::{Completion, File, Operation, UnsyncedWrites, is_
 use super::inode::Inode;
 use super::{Disk, IMAGE, TURNS_MAX, index};
 
+const EIO: i32 = 5;
+
 #[derive(Debug)]
 pub(super) struct Handle {
     pub disk: Disk,
@@ -139,8 +141,8 @@ impl File for Handle {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        const EIO: i32 = 5;
-        if self.is_unreadable(offset..offset + buffer.len() as u64) {
+        let bytes = offset..offset + buffer.len() as u64;
+        if self.is_unreadable(bytes.clone()) || self.with(|inode| inode.refuses_read(bytes)) {
             return Err(io::Error::from_raw_os_error(EIO));
         }
         self.operate(|inode| inode.read(buffer, offset))
@@ -151,6 +153,9 @@ impl File for Handle {
     fn write_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
         let data = parts.concat();
         let end = offset + data.len() as u64;
+        if self.with(|inode| inode.refuses_write(offset..end)) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         let was_up = !self.disk.is_down();
         let result = self
             .disk

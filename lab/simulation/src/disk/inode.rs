@@ -1,6 +1,6 @@
 //! One file: what reads see, what the device holds, and the changes between the two.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -39,6 +39,10 @@ pub(super) struct Inode {
     unsynced: Vec<Change>,
     /// The blocks that were allocated on request. They look like holes until they are written.
     preallocated: RangeSet,
+    /// The blocks that cannot be read until they have been written whole.
+    pub unreadable: BTreeSet<u64>,
+    /// The blocks that cannot be written until they have been punched, and so get another place.
+    pub unwritable: BTreeSet<u64>,
 }
 
 impl Content {
@@ -135,10 +139,48 @@ impl Inode {
         }
     }
 
+    /// Returns the blocks that hold data.
+    pub(super) fn blocks(&self) -> BTreeSet<u64> {
+        BTreeSet::from_iter((self.cached.sectors.keys()).map(|sector| sector / BLOCK_SECTORS))
+    }
+
+    pub(super) fn refuses_read(&self, bytes: ByteRange) -> bool {
+        let blocks = BlockRange::covering(bytes);
+        self.unreadable.iter().any(|block| blocks.contains(*block))
+    }
+
+    /// A write to a part of a block has to read the rest.
+    pub(super) fn refuses_write(&self, bytes: ByteRange) -> bool {
+        let (blocks, whole) = (BlockRange::covering(bytes.clone()), self.whole_in(bytes));
+        let partial = self.unreadable.iter().filter(|it| !whole.contains(it));
+        (partial.chain(&self.unwritable)).any(|block| blocks.contains(*block))
+    }
+
+    /// Returns the blocks of which the file has nothing outside `bytes`.
+    fn whole_in(&self, bytes: ByteRange) -> Range<u64> {
+        let end = match bytes.end >= self.length() {
+            true => bytes.end.div_ceil(BLOCK_BYTES),
+            false => bytes.end / BLOCK_BYTES,
+        };
+        bytes.start.div_ceil(BLOCK_BYTES)..end
+    }
+
+    /// Makes a block read as zeroes, both on the device and in the page cache. The length stays.
+    pub(super) fn erase(&mut self, block: u64) {
+        for number in block * BLOCK_SECTORS..(block + 1) * BLOCK_SECTORS {
+            if self.cached.sectors.contains_key(&number) {
+                self.change(Change::Sector(number, Some(Arc::new([0; 512]))));
+            }
+        }
+        self.sync();
+    }
+
     pub(super) fn write(&mut self, data: &[u8], offset: u64) {
         if data.is_empty() {
             return;
         }
+        let whole = self.whole_in(offset..offset + data.len() as u64);
+        self.unreadable.retain(|block| !whole.contains(block));
         if offset + data.len() as u64 > self.length() {
             self.set_length(offset + data.len() as u64);
         }
@@ -155,6 +197,9 @@ impl Inode {
 
     /// As on a real file system, only whole blocks become holes.
     pub(super) fn punch(&mut self, bytes: ByteRange) {
+        let whole = self.whole_in(bytes.clone());
+        self.unreadable.retain(|block| !whole.contains(block));
+        self.unwritable.retain(|block| !whole.contains(block));
         self.preallocated
             .remove(bytes.start.div_ceil(BLOCK_BYTES)..bytes.end / BLOCK_BYTES);
         let numbers = bytes.start / SECTOR_BYTES..bytes.end / SECTOR_BYTES;
@@ -176,6 +221,7 @@ impl Inode {
 
     pub(super) fn set_length(&mut self, length: u64) {
         if length < self.length() {
+            self.unreadable.split_off(&length.div_ceil(BLOCK_BYTES));
             self.preallocated
                 .remove(length.div_ceil(BLOCK_BYTES)..u64::MAX);
         }

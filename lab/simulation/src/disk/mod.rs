@@ -41,6 +41,17 @@ pub enum Fault {
     Full,
 }
 
+/// What is wrong with one block of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BadSector {
+    /// It reads as zeroes.
+    Erased,
+    /// It cannot be read until all of it has been written again.
+    Unreadable,
+    /// It cannot be written until it has been punched.
+    Unwritable,
+}
+
 /// One simulated directory, with the device under it. Clones refer to the same directory.
 #[derive(Clone, Debug, Default)]
 pub struct Disk(Arc<Mutex<State>>);
@@ -370,6 +381,30 @@ impl Disk {
         files.inodes[files.names[name]].damage(offset);
     }
 
+    /// Returns the blocks of a file that hold data, or none if it has an unreadable one already.
+    pub fn sound_blocks(&self, name: &Path) -> Vec<u64> {
+        let files = &self.0.lock().files;
+        let inode = &files.inodes[files.names[name]];
+        Vec::from_iter((inode.blocks().into_iter()).filter(|_| inode.unreadable.is_empty()))
+    }
+
+    /// Puts a bad sector into one block of a file.
+    pub fn spoil(&self, name: &Path, block: u64, how: BadSector) {
+        let state = &mut *self.0.lock();
+        state.is_harmed = true;
+        let inode = &mut state.files.inodes[state.files.names[name]];
+        match how {
+            BadSector::Erased => inode.erase(block),
+            BadSector::Unreadable => drop(inode.unreadable.insert(block)),
+            BadSector::Unwritable => drop(inode.unwritable.insert(block)),
+        }
+    }
+
+    /// Says that unflushed writes may be gone at the next restart, which the copy must then admit.
+    pub(crate) fn note_dropped_writes(&self) {
+        self.0.lock().has_dropped_writes = true;
+    }
+
     pub(crate) fn snapshot(&self) -> Files {
         self.0.lock().files.clone()
     }
@@ -446,6 +481,7 @@ impl Disk {
         let state = &mut *self.0.lock();
         if let Some(image) = state.files.names.get(Path::new(IMAGE))
             && state.crash.is_none()
+            && crate::Drives::current() != crate::Drives::KeepingCaches
             && fastrand::bool()
         {
             state.has_undone_writes |= state.files.inodes[*image].drop_sectors();

@@ -10,7 +10,8 @@
 //! before its blocks are durable in that pin's undo file.**
 //!
 //! A standby that has no space for an undo file gives up its pins. It would otherwise be stuck for good,
-//! since only a newer common point frees that space, and it could not be promoted either.
+//! since only a newer common point frees that space, and it could not be promoted either. The same goes for
+//! a bad sector that keeps an old block from being saved.
 
 mod undo;
 
@@ -286,13 +287,17 @@ impl Pins {
         })
     }
 
-    /// Runs a step that changes the files. If that finds no space, all pins are given up.
+    /// Runs a step that changes the files. If that finds no space or a bad sector, all pins are given up.
     fn change(&mut self, step: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
         if std::mem::replace(&mut self.is_unknown, true) {
             return Err(VolumeError::Recovering.into());
         }
         match step(self) {
             Ok(()) => self.is_unknown = false,
+            Err(error) if is_corrupt(&error) => {
+                tracing::error!(%error, "a standby cannot keep its common point");
+                self.discard_all()?;
+            }
             Err(error) if is_out_of_space(&error) => {
                 tracing::error!(%error, "a standby has no space to keep its common point");
                 self.discard_all()?;

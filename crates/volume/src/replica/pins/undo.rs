@@ -6,10 +6,10 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tidewater_ownership::PINS_MAX;
 
-use crate::error::VolumeError;
+use crate::error::{Corruption, VolumeError};
 use crate::image::Image;
 use crate::replica::spill::Spill;
-use crate::storage::Directory;
+use crate::storage::{Directory, is_media_error};
 use crate::units::{BlockRange, BlockSet, ByteRange, block_count, overlap, pieces};
 use crate::write_op::WriteOp;
 
@@ -124,11 +124,23 @@ impl Undo {
     /// Copies `pieces` of `image` into the file. They are not durable before [`Undo::sync`].
     pub(super) fn save(&self, pieces: &[ByteRange], image: &Image) -> io::Result<()> {
         let mut old = Vec::new();
-        for (piece, data) in pieces.iter().zip(image.read_all(pieces)?) {
+        for (piece, data) in pieces.iter().zip(image.read_all_or_find_damage(pieces)?) {
             old.extend(WriteOp::sparse(piece.start, &data));
         }
         let mut saved = self.saved.write();
-        saved.as_mut().ok_or(VolumeError::Closed)?.put_all(&old)
+        let saved = saved.as_mut().ok_or(VolumeError::Closed)?;
+        let is_refused = |result: &io::Result<()>| result.as_ref().is_err_and(is_media_error);
+        let mut result = saved.put_all(&old);
+        if is_refused(&result) {
+            result = saved.put_all(&old);
+        }
+        match pieces.first().filter(|_| is_refused(&result)) {
+            Some(piece) => Err(Corruption::BadSector {
+                offset: piece.start,
+            }
+            .into()),
+            None => result,
+        }
     }
 
     /// Makes the saved blocks durable, and updates `state`, which the caller must then store.

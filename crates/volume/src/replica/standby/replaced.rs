@@ -70,6 +70,5 @@ impl Replica {
 
 /// Returns whether `error` says that the device or the file system cannot produce some blocks.
 pub fn is_unreadable(error: &io::Error) -> bool {
-    const EIO: i32 = 5;
-    error.raw_os_error() == Some(EIO)
+    crate::storage::is_media_error(error)
 }

@@ -14,11 +14,12 @@ use super::pipeline::{Pipeline, Sealing};
 use super::{Logs, LogsGuard, Tracker};
 use crate::crash;
 use crate::error::VolumeError;
-use crate::storage::{block_on, is_blocking, on_blocking_thread, unblock};
+use crate::storage::{block_on, is_blocking, is_media_error, on_blocking_thread, unblock};
 use crate::tracking::backlog::AppliedBatch;
 use crate::tracking::intent_log::Entry;
 use crate::tracking::staging_log::Batch;
 use crate::units::BLOCK_BYTES;
+use crate::write_op::WriteOp;
 
 /// Writes that wait for room in the staging log are woken each time this much has reached the image.
 const ROOM_STEP_BYTES: u64 = 128 << 10;
@@ -210,7 +211,9 @@ impl Tracker {
         };
         let writes: Vec<_> = writes.cloned().collect();
         Self::save_for_instants(&peer_trackers, &writes).await;
-        self.image.write_from_reserve(&writes, on_landed).await?;
+        if let Err(error) = self.image.write_from_reserve(&writes, on_landed).await {
+            return Err(self.give_up_if_lasting(writes, error).await);
+        }
 
         let mut cost_bytes = self.pipeline.lock().applied_cost_bytes();
         for batch in batches {
@@ -229,6 +232,22 @@ impl Tracker {
         self.advance(|pipeline| pipeline.note_applied(last, Instant::now()));
         peer_trackers.iter().for_each(|peer| peer.notify());
         Ok(())
+    }
+
+    /// Follows the `error` with which the image has refused `writes`. If a few bad sectors have done so for
+    /// long, the copy is opened anew, and its recovery gets past them.
+    async fn give_up_if_lasting(&self, writes: Vec<WriteOp>, error: io::Error) -> io::Error {
+        if !is_media_error(&error) || !self.pipeline.lock().take_lasting_refusal() {
+            return error;
+        }
+        let image = Arc::clone(&self.image);
+        unblock(move || {
+            if (image.apply_around_bad_sectors(&writes)).is_ok_and(|lacking| !lacking.is_empty()) {
+                image.fail_for_refused_write(&error);
+            }
+            error
+        })
+        .await
     }
 
     /// Makes every applied batch durable.

@@ -29,6 +29,9 @@ const BATCH_DELAY: Duration = Duration::from_millis(5);
 const SYNC_INTERVAL: Duration = Duration::from_millis(2200);
 /// The pause after a batch could not be logged or applied.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// A write that the image has refused this often, which takes 25 s, is taken to have met a bad sector.
+/// Guests are then disconnected, so an error that passes gets time to do so. The value is a judgement.
+const REFUSALS_MAX: u32 = 125;
 
 /// One of the steps of a batch that need I/O.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +115,8 @@ pub(super) struct Pipeline {
     unsynced_since: Option<Instant>,
     /// The failures of [`Stage::Log`] and [`Stage::Apply`], each until a retry succeeds.
     faults: [Option<Fault>; 2],
+    /// How often in a row the task has failed at [`Stage::Apply`].
+    refusals: u32,
     /// Present while the tracker has a task.
     schedule: Option<Schedule>,
     is_halted: bool,
@@ -146,6 +151,7 @@ impl Pipeline {
             apply_wanted: Sequence::ZERO,
             unsynced_since: Some(now),
             faults: [None, None],
+            refusals: 0,
             schedule: None,
             is_halted: false,
         }
@@ -392,6 +398,7 @@ impl Pipeline {
         self.applied = sequence;
         self.landed_bytes = 0;
         self.faults[Stage::Apply as usize] = None;
+        self.refusals = 0;
         self.want_sync(now);
     }
 
@@ -416,6 +423,15 @@ impl Pipeline {
     pub(super) fn fail_apply(&mut self, error: &io::Error) {
         self.landed_bytes = 0;
         self.faults[Stage::Apply as usize] = Some(Fault::of(error));
+    }
+
+    /// Whether the logged batches have been refused for long. If so, the count starts over.
+    pub(super) fn take_lasting_refusal(&mut self) -> bool {
+        let is_lasting = self.refusals >= REFUSALS_MAX;
+        if is_lasting {
+            self.refusals = 0;
+        }
+        is_lasting
     }
 
     /// Makes sure that no stage is due ever again.
@@ -454,6 +470,7 @@ impl Pipeline {
 
     /// Records the end of a stage that the task has started.
     pub(super) fn end_stage(&mut self, stage: Stage, has_succeeded: bool, now: Instant) {
+        self.refusals += u32::from(stage == Stage::Apply && !has_succeeded);
         let not_before = match stage {
             _ if has_succeeded => Due::Now,
             Stage::Log | Stage::Apply => Due::At(now + RETRY_INTERVAL),

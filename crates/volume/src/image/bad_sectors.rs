@@ -1,0 +1,131 @@
+//! Reads and writes an image so that a bad sector costs only its own block.
+
+use std::io;
+
+use bytes::Bytes;
+
+use super::{Image, whole_blocks_in};
+use crate::error::Corruption;
+use crate::storage::{is_media_error, read_each_block};
+use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, in_memory, overlap, within};
+use crate::write_op::{WriteOp, net_effect};
+
+/// An image that refuses more blocks than this has a drive that fails as a whole, and that may take them
+/// all later. The value is a judgement.
+const REFUSED_BLOCKS_MAX: usize = 256;
+
+impl Image {
+    /// Like [`Image::read`], with zeroes for bad sectors. It also returns the numbers of their blocks.
+    pub(crate) fn read_around_bad_sectors(
+        &self,
+        bytes: ByteRange,
+    ) -> io::Result<(Vec<u8>, Vec<u64>)> {
+        match self.read(bytes.clone()) {
+            Err(error) if is_media_error(&error) => {
+                let mut data = vec![0; in_memory(bytes.end - bytes.start)];
+                let unreadable = read_each_block(&self.file, &mut data, bytes.start)?;
+                Ok((data, unreadable))
+            }
+            data => Ok((data?, Vec::new())),
+        }
+    }
+
+    /// Reads `blocks`, with zeroes for those that the drive cannot read, which are added to `unreadable`.
+    pub fn read_what_is_readable(
+        &self,
+        blocks: BlockRange,
+        unreadable: &mut BlockSet,
+    ) -> io::Result<Vec<u8>> {
+        let bytes = blocks.to_bytes(self.size_bytes());
+        let (data, bad) = match self.read_around_bad_sectors(bytes.clone()) {
+            Err(error) if is_media_error(&error) => {
+                let zeroes = vec![0; in_memory(bytes.end - bytes.start)];
+                (zeroes, blocks.numbers().collect())
+            }
+            read => read?,
+        };
+        (bad.into_iter()).for_each(|block| unreadable.insert(BlockRange::single(block)));
+        Ok(data)
+    }
+
+    /// Like [`Image::read_all`], but reports a bad sector as damage, since another try would not help.
+    pub(crate) fn read_all_or_find_damage(&self, pieces: &[ByteRange]) -> io::Result<Vec<Bytes>> {
+        let read_again = |piece: &ByteRange| {
+            let (data, unreadable) = self.read_around_bad_sectors(piece.clone())?;
+            match unreadable.first().map(|block| block * BLOCK_BYTES) {
+                Some(offset) => Err(Corruption::BadSector { offset }.into()),
+                None => Ok(data.into()),
+            }
+        };
+        match self.read_all(pieces) {
+            Err(error) if is_media_error(&error) => pieces.iter().map(read_again).collect(),
+            result => result,
+        }
+    }
+
+    /// Makes as much of `writes` as the drive takes, after it has refused them together. Returns the parts
+    /// that the image still lacks, each of which lies within one block. It blocks.
+    pub(crate) fn apply_around_bad_sectors(&self, writes: &[WriteOp]) -> io::Result<Vec<WriteOp>> {
+        let mut lacking = Vec::new();
+        for write in net_effect(writes) {
+            if self.apply_from_reserve(&write).is_ok() {
+                continue;
+            }
+            for part in parts_of(&write) {
+                match self.apply_from_reserve(&part) {
+                    Err(error) if is_media_error(&error) && part.blocks().len() == 1 => {
+                        if lacking.len() == REFUSED_BLOCKS_MAX {
+                            return Err(error);
+                        } else if !self.holds(&part) {
+                            lacking.push(part);
+                        }
+                    }
+                    result => result?,
+                }
+            }
+        }
+        Ok(lacking)
+    }
+
+    fn holds(&self, write: &WriteOp) -> bool {
+        self.read(write.bytes()).is_ok_and(|found| {
+            let mut wanted = found.clone();
+            write.overlay(&mut wanted, write.bytes().start);
+            found == wanted
+        })
+    }
+
+    /// Writes the block at `offset` to another place on the drive. Its old contents go first, so `data`
+    /// must be durable elsewhere.
+    pub(crate) fn relocate(&self, offset: u64, data: Bytes) -> io::Result<()> {
+        (self.reserve).spend(0, || self.file.punch(offset..offset + BLOCK_BYTES))?;
+        self.apply_from_reserve(&WriteOp::Data { offset, data })
+    }
+
+    /// Treats the image as if a sync had failed, so that its copy is opened anew and admits a loss.
+    pub(crate) fn fail_for_refused_write(&self, error: &io::Error) {
+        (self.failure).get_or_init(|| format!("the drive keeps refusing a write: {error}"));
+        self.store_failure();
+    }
+}
+
+/// Cuts data into its blocks, and a trim into its hole and the parts of blocks at its ends.
+fn parts_of(write: &WriteOp) -> Vec<WriteOp> {
+    let bytes = write.bytes();
+    let Some(data) = write.data() else {
+        let hole = whole_blocks_in(&bytes);
+        let parts = [bytes.start..hole.start, hole.end..bytes.end, hole];
+        return Vec::from_iter(
+            parts
+                .into_iter()
+                .filter(|it| !it.is_empty())
+                .map(WriteOp::zero),
+        );
+    };
+    let blocks = write.blocks().numbers().map(BlockRange::single);
+    let parts = blocks.filter_map(|block| overlap(&block.to_bytes(bytes.end), &bytes));
+    Vec::from_iter(parts.map(|part| WriteOp::Data {
+        offset: part.start,
+        data: data.slice(within(&part, bytes.start)),
+    }))
+}

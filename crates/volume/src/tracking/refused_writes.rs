@@ -1,0 +1,87 @@
+//! What recovery does with a write that the image refuses because of a bad sector.
+//!
+//! A write that was never flushed is given up, as after a failed sync. One in the commit log may have
+//! been flushed, so its block is moved to another place on the drive.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use crate::image::Image;
+use crate::state::{Cache, StateFile};
+use crate::storage::{Directory, Slot, is_media_error};
+use crate::units::in_memory;
+use crate::write_op::WriteOp;
+
+/// Holds the block that is being moved, because the commit log may have only a part of it.
+const RELOCATION_FILE: &str = "relocation";
+/// The salt of the commit log that was being replayed, the block's offset, and its contents.
+type Relocation = (u64, u64, Vec<u8>);
+
+/// Applies writes from the staging log, or else stores that some are lost. Any that were flushed are
+/// in the image already. The intent log lists their blocks, so replicas are sent what the image has.
+pub(super) fn apply_unflushed(
+    image: &Arc<Image>,
+    state: &StateFile,
+    writes: &[WriteOp],
+) -> io::Result<()> {
+    let lacking = apply(image, writes)?;
+    let Some(first) = lacking.first() else {
+        return Ok(());
+    };
+    let (blocks, offset) = (lacking.len(), first.bytes().start);
+    tracing::error!(
+        blocks,
+        offset,
+        "the drive refuses unflushed writes, which are given up"
+    );
+    state.update(|state| state.cache = Cache::Lost)
+}
+
+/// Makes the writes of the commit log that has this `salt` durable in the image.
+pub(super) fn apply_committed(
+    directory: &dyn Directory,
+    image: &Arc<Image>,
+    salt: u64,
+    mut writes: Vec<WriteOp>,
+) -> io::Result<()> {
+    let name = Path::new(RELOCATION_FILE);
+    let stored = Slot::<Relocation>::open(directory, name)?.map(|(_, stored)| stored);
+    let has_file = stored.is_some();
+    if let Some((_, offset, data)) = stored.filter(|(of_log, offset, data)| {
+        *of_log == salt && offset.saturating_add(data.len() as u64) <= image.size_bytes()
+    }) {
+        let data = data.into();
+        writes.insert(0, WriteOp::Data { offset, data });
+    }
+    let lacking = apply(image, &writes)?;
+    image.sync()?;
+    // The block of an earlier attempt goes first, because the file may have its only copy.
+    let mut order = Vec::from_iter(&lacking);
+    order.sort_by_key(|part| !writes[0].blocks().contains(part.blocks().start));
+    for part in order {
+        let block = part.blocks().to_bytes(image.size_bytes());
+        tracing::warn!(offset = block.start, "moving a block off a bad sector");
+        let mut data = match part.bytes() == block {
+            true => vec![0; in_memory(block.end - block.start)],
+            false => image.read(block.clone())?,
+        };
+        (writes.iter()).for_each(|write| write.overlay(&mut data, block.start));
+        let relocation: Relocation = (salt, block.start, data);
+        Slot::create(directory, name, &relocation)?;
+        image.relocate(block.start, relocation.2.into())?;
+        image.sync()?;
+    }
+    if has_file || !lacking.is_empty() {
+        directory.remove(name)?;
+    }
+    Ok(())
+}
+
+/// Applies `writes`, and returns the parts that bad sectors have kept from the image.
+fn apply(image: &Arc<Image>, writes: &[WriteOp]) -> io::Result<Vec<WriteOp>> {
+    match image.apply_all_from_reserve(writes) {
+        Err(error) if is_media_error(&error) => image.apply_around_bad_sectors(writes),
+        result => result.map(|()| Vec::new()),
+    }
+}

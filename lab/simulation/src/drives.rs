@@ -1,0 +1,41 @@
+//! Chooses the drives of a history, so that a new kind of fault leaves the draws of other histories alone.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+/// How the drives of a history can fail, apart from each [`crate::Fault`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Drives {
+    /// A failed sync costs only its own file writes.
+    KeepingCaches,
+    /// A failed sync may also make the drive drop its cache.
+    #[default]
+    DroppingCaches,
+    /// The files beside the image also get bad sectors.
+    WithBadSectors,
+}
+
+thread_local! {
+    static CURRENT: Cell<Drives> = Cell::default();
+    static SPOILT: RefCell<BTreeSet<String>> = RefCell::default();
+}
+
+impl Drives {
+    /// Runs `history` on such drives. Returns the kinds of file that got a bad sector, which are their
+    /// names without any number.
+    pub fn run<T>(self, history: impl FnOnce() -> T) -> BTreeSet<String> {
+        let outer = CURRENT.replace(self);
+        history();
+        CURRENT.set(outer);
+        SPOILT.take()
+    }
+
+    pub(crate) fn current() -> Self {
+        CURRENT.get()
+    }
+
+    pub(crate) fn note_spoilt(name: &str) {
+        let parts = name.split('.').filter(|part| part.parse::<u8>().is_err());
+        SPOILT.with_borrow_mut(|kinds| kinds.insert(Vec::from_iter(parts).join(".")));
+    }
+}

@@ -1,0 +1,181 @@
+//! One bad sector costs that sector, and not the disk. Whatever it does cost is admitted.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_simulation::Peer::Destination;
+use tidewater_simulation::{BadSector, Disk, Fault, World, seeds};
+use tidewater_volume::storage::{Limits, block_on};
+use tidewater_volume::{BLOCK_BYTES, Volume};
+
+const IMAGE: &str = "image";
+
+/// Returns a world whose owner has three flushed blocks, and tracks its writes for a move.
+fn moving() -> World {
+    let limits = Limits {
+        commit_log_bytes: 32 * BLOCK_BYTES,
+        ..Limits::default()
+    };
+    let mut world = World::new(24, 0..0, limits);
+    world.write(0..24);
+    assert!(world.flush());
+    world.converge(Destination);
+    world
+}
+
+fn contents(volume: &Arc<Volume>) -> Vec<u8> {
+    block_on(volume.read(0..volume.size_bytes()))
+        .unwrap()
+        .to_vec()
+}
+
+/// Ends the owner with `fault`, and returns its disk and what the guest had written.
+fn end(world: World, fault: Fault) -> (Disk, Vec<u8>) {
+    let (disk, written) = (world.disk(None).clone(), contents(world.volume(None)));
+    disk.crash(fault);
+    drop(world);
+    disk.restart();
+    (disk, written)
+}
+
+fn open(disk: &Disk) -> Arc<Volume> {
+    Arc::new(Volume::open(Arc::new(disk.clone())).unwrap().unwrap())
+}
+
+/// Spoils each block of each file of the owner that `prepare` leaves, in turn, and has `check` open the copy.
+fn with_each_block_spoilt(
+    prepare: impl Fn() -> (Disk, Vec<u8>) + Sync,
+    how: BadSector,
+    check: impl Fn(&str, &Arc<Volume>, &[u8]) + Sync,
+) {
+    seeds(0..3, || {
+        let seed = fastrand::get_seed();
+        let (sound, _) = prepare();
+        for (name, _) in sound.list().iter().filter(|(name, _)| name != IMAGE) {
+            for block in sound.sound_blocks(name) {
+                fastrand::seed(seed);
+                let (disk, written) = prepare();
+                disk.spoil(name, block, how);
+                check(&name.to_string_lossy(), &open(&disk), &written);
+            }
+        }
+    });
+}
+
+fn staged() -> (Disk, Vec<u8>) {
+    let mut world = moving();
+    world.write(0..1);
+    world.write(8..24);
+    end(world, Fault::Kill)
+}
+
+#[test]
+fn staged_writes_that_go_with_a_bad_sector_are_admitted_after_a_kill() {
+    for how in [BadSector::Erased, BadSector::Unreadable] {
+        with_each_block_spoilt(staged, how, |name, volume, written| {
+            assert!(
+                volume.lost_writes() || contents(volume) == written,
+                "{name}"
+            );
+        });
+    }
+}
+
+/// The destination would otherwise never be sent the blocks of the last batch.
+#[test]
+fn an_erased_end_of_the_intent_log_does_not_pass_for_a_torn_write() {
+    seeds(0..3, || {
+        let seed = fastrand::get_seed();
+        for block in 0..2 {
+            fastrand::seed(seed);
+            let mut world = moving();
+            // These entries fill the log's first block.
+            let log = |disk: &Disk| {
+                let mut names = disk.list().into_iter().map(|(name, _)| name);
+                (names.find(|name| name.to_string_lossy().starts_with("intents"))).unwrap()
+            };
+            let is_short = |disk: &Disk| disk.used_bytes(&log(disk)).len() < 4000;
+            while is_short(world.disk(None)) {
+                world.write(0..1);
+                world.volume(None).apply_staged().unwrap();
+            }
+            for _ in 0..20 {
+                world.write(8..9);
+                world.volume(None).apply_staged().unwrap();
+            }
+            let disk = world.disk(None).clone();
+            let last = disk.used_bytes(&log(&disk)).last().unwrap() / BLOCK_BYTES;
+            let reached = world.volume(None).sent_position();
+            let (disk, _) = end(world, Fault::Kill);
+            disk.spoil(&log(&disk), last - block, BadSector::Erased);
+            assert!(open(&disk).sent_position() >= reached);
+        }
+    });
+}
+
+#[test]
+fn an_unreadable_sector_beside_the_image_costs_no_flushed_write() {
+    let flushed = || {
+        let mut world = moving();
+        for sector in 0..7 {
+            world.write(sector..sector + 1);
+            assert!(world.flush());
+        }
+        end(world, Fault::PowerCut)
+    };
+    with_each_block_spoilt(flushed, BadSector::Unreadable, |name, volume, written| {
+        assert!(contents(volume) == written, "{name}");
+    });
+}
+
+#[test]
+fn a_write_that_a_bad_sector_keeps_refusing_is_given_up_and_the_rest_is_served() {
+    seeds(0..10, || {
+        let mut world = moving();
+        let volume = Arc::clone(world.volume(None));
+        let old = contents(&volume);
+        (world.disk(None)).spoil(Path::new(IMAGE), 1, BadSector::Unwritable);
+        world.write(0..24);
+        let mut task = volume.tracker().unwrap().task().unwrap();
+        let mut now = Instant::now();
+        for round in 0..200 {
+            now += Duration::from_secs(1);
+            task.start_due(now);
+            while block_on(task.finish_one(|| now)) {}
+            if round == 50 {
+                assert!(!volume.lost_writes(), "an error may yet pass");
+                assert!(!volume.is_waiting_for_device(), "the device has answered");
+            }
+        }
+        assert!(volume.image().failure().is_some());
+        drop((task, volume));
+
+        let (disk, mut expected) = end(world, Fault::Kill);
+        expected[4096..8192].copy_from_slice(&old[4096..8192]);
+        let volume = open(&disk);
+        assert!(volume.lost_writes() && contents(&volume) == expected);
+    });
+}
+
+#[test]
+fn a_flushed_write_is_moved_off_a_bad_sector_whenever_the_power_fails() {
+    seeds(0..150, || {
+        let mut world = moving();
+        for sector in 0..7 {
+            world.write(sector..sector + 1);
+            assert!(world.flush());
+        }
+        for block in [1, 2] {
+            (world.disk(None)).spoil(Path::new(IMAGE), block, BadSector::Unwritable);
+        }
+        world.write(15..17);
+        assert!(world.flush(), "the commit log takes the write");
+        let (disk, written) = end(world, Fault::PowerCut);
+
+        disk.arm(Fault::PowerCut, fastrand::u32(..120));
+        drop(Volume::open(Arc::new(disk.clone())));
+        disk.restart();
+        assert!(contents(&open(&disk)) == written);
+    });
+}
