@@ -27,4 +27,4 @@ in this way: if the second write failed too, the old data would be gone, and the
 ## Cost
 
 Each write to such a sector costs 25 s of refused writes, and then the disk's guests their connections, even if the sector would have come back later. The file `relocation` is new, and exists only
-during a recovery. A copy still cannot be opened if a committed write covers a part of a block that can be neither written nor read.
+during a recovery. If another sector of the same block cannot be read, the copy is not opened, because that sector would turn into zeroes.

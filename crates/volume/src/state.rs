@@ -215,7 +215,7 @@ impl StateFile {
         }
         // What was read may be what a failed sync left in the cache. Storing it also gives the file the
         // present format before any log is written, so that an older version refuses the copy.
-        slot.store(&state)?;
+        slot.store_anywhere(&**directory, Path::new(STATE_FILE), &state)?;
         if has_marker {
             directory.remove(marker)?;
             directory.sync()?;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_simulation::Peer::Destination;
 use tidewater_simulation::{BadSector, Disk, Fault, World, seeds};
-use tidewater_volume::storage::{Limits, block_on};
+use tidewater_volume::storage::{Directory, Limits, block_on};
 use tidewater_volume::{BLOCK_BYTES, Volume};
 
 const IMAGE: &str = "image";
@@ -178,4 +178,34 @@ fn a_flushed_write_is_moved_off_a_bad_sector_whenever_the_power_fails() {
         disk.restart();
         assert!(contents(&open(&disk)) == written);
     });
+}
+
+#[test]
+fn a_state_file_is_moved_off_a_sector_that_cannot_be_written() {
+    let (disk, written) = staged();
+    disk.spoil(Path::new("state"), 0, BadSector::Unwritable);
+    assert!(contents(&open(&disk)) == written);
+}
+
+#[test]
+fn a_commit_log_is_moved_off_a_sector_that_cannot_be_written() {
+    let mut world = moving();
+    let commit = |world: &mut World| {
+        (0..12).all(|sector| {
+            world.write(sector..sector + 1);
+            world.flush()
+        })
+    };
+    assert!(commit(&mut world));
+    world.volume(None).close().unwrap();
+    let disk = world.disk(None).clone();
+    disk.spoil(Path::new("commits"), 0, BadSector::Unwritable);
+    world.crash(None, Fault::Kill);
+    // A commit that fails on a real drive counts in this way.
+    disk.fail_syncs();
+    let neighbour = disk.create(Path::new("neighbour")).unwrap();
+    neighbour.sync().unwrap_err();
+    disk.heal();
+
+    assert!(commit(&mut world));
 }

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN};
 
 use super::bad_sectors::write_over;
-use super::{Directory, File, read_around, replace_unsynced};
+use super::{Directory, File, is_media_error, read_around, replace_unsynced};
 use crate::error::{Corruption, VolumeError};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
@@ -101,7 +101,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         let mut opened = Self::open(directory, name)?;
         // The first value was synced before the file got its name.
         if let Some((slot, value)) = opened.as_mut().filter(|(slot, _)| slot.revision > 1) {
-            slot.store_large(value)?;
+            slot.store_anywhere(directory, name, value)?;
         }
         Ok(opened)
     }
@@ -136,6 +136,24 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
     pub fn store_large(&mut self, value: &T) -> io::Result<()> {
         self.write(value, COPY_BYTES)?;
         self.file.sync()
+    }
+
+    /// Like [`Slot::store_large`], but puts a new file in the place of one that has a bad sector.
+    pub(crate) fn store_anywhere(
+        &mut self,
+        directory: &dyn Directory,
+        name: &Path,
+        value: &T,
+    ) -> io::Result<()> {
+        match self.store_large(value) {
+            Err(error) if is_media_error(&error) => {
+                tracing::warn!(%error, file = %name.display(), "moving a file off a bad sector");
+                *self = Self::create(directory, name, value)?;
+                // A file that was last changed by anything but a write is taken for a restored one.
+                self.store_large(value)
+            }
+            result => result,
+        }
     }
 
     fn write(&mut self, value: &T, bytes_max: usize) -> io::Result<()> {
@@ -190,7 +208,7 @@ impl<T: Serialize + DeserializeOwned> LazySlot<T> {
     ) -> io::Result<()> {
         match self {
             Self::Absent => *self = Self::Open(Slot::create(directory, name, value)?),
-            Self::Open(slot) => slot.store_large(value)?,
+            Self::Open(slot) => slot.store_anywhere(directory, name, value)?,
             Self::Closed => return Err(VolumeError::Closed.into()),
         }
         Ok(())

@@ -63,12 +63,20 @@ impl CommitLog {
     /// Starts the file over. The caller must store `salt` in the state file before it appends.
     pub(super) fn create(directory: &dyn Directory, salt: u64) -> io::Result<Self> {
         let length = directory.limits().commit_log_bytes;
-        let file = reuse_or_create(directory, Path::new(COMMIT_LOG_FILE))?;
+        let name = Path::new(COMMIT_LOG_FILE);
+        let file = reuse_or_create(directory, name)?;
+        // A commit that meets a bad sector counts as a failed flush, so the file is tried out after one.
+        let is_suspect = (file.unsynced_writes()).is_some_and(|it| it.cache().failures() > 0);
         // A durable write to blocks that were never written would wait for the file system's journal.
-        if file.length()? < length {
+        if file.length()? < length || is_suspect {
             let mut zeroes = Buffer::new(in_memory(length));
             zeroes.fill(0);
-            block_on(Arc::clone(&file).submit(Operation::write(0, zeroes.freeze())))?;
+            let written = block_on(Arc::clone(&file).submit(Operation::write(0, zeroes.freeze())));
+            // The file is kept, so that the next one does not get its blocks.
+            if written.as_ref().is_err_and(is_media_error) {
+                directory.rename(name, &name.with_extension("bad"))?;
+            }
+            written?;
         }
         file.sync()?;
         directory.sync()?;

@@ -7,10 +7,12 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use tidewater_device::SECTOR_BYTES;
+
 use crate::image::Image;
 use crate::state::{Cache, StateFile};
 use crate::storage::{Directory, Slot, is_media_error};
-use crate::units::in_memory;
+use crate::units::{in_memory, pieces, within};
 use crate::write_op::WriteOp;
 
 /// Holds the block that is being moved, because the commit log may have only a part of it.
@@ -62,10 +64,13 @@ pub(super) fn apply_committed(
     for part in order {
         let block = part.blocks().to_bytes(image.size_bytes());
         tracing::warn!(offset = block.start, "moving a block off a bad sector");
-        let mut data = match part.bytes() == block {
-            true => vec![0; in_memory(block.end - block.start)],
-            false => image.read(block.clone())?,
-        };
+        let mut data = vec![0; in_memory(block.end - block.start)];
+        // The bad sector may be unreadable too, so only those are read that no write replaces.
+        for sector in pieces(block.clone(), SECTOR_BYTES) {
+            if !writes.iter().any(|it| it.bytes().contains(&sector.start)) {
+                data[within(&sector, block.start)].copy_from_slice(&image.read(sector.clone())?);
+            }
+        }
         (writes.iter()).for_each(|write| write.overlay(&mut data, block.start));
         let relocation: Relocation = (salt, block.start, data);
         Slot::create(directory, name, &relocation)?;

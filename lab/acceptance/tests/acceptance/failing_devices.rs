@@ -5,9 +5,10 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::Connection;
-use tidewater_api::StandbyState;
 use tidewater_device::Request;
-use tidewater_rig::{DeviceFault, FileSystem, Operation, TIMEOUT, have_root, wait_for, wait_until};
+use tidewater_rig::{
+    DeviceFault, FileSystem, Operation, StandbyState, TIMEOUT, have_root, wait_for, wait_until,
+};
 
 use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
 
