@@ -48,7 +48,8 @@ pub use image::Image;
 pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
-    CommonPoint, EarlyWrites, Replica, SnapshotReader, StandbyChanges, StandbyGroup, is_unreadable,
+    CommonPoint, EarlyWrites, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader,
+    StandbyChanges, StandbyGroup, is_unreadable,
 };
 pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint};
 pub use storage::{block_on, unblock};

@@ -215,6 +215,10 @@ impl BlockBitmap {
         self.0.count() * BLOCK_BYTES
     }
 
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        self.0.memory_bytes() as u64
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

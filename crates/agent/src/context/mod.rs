@@ -30,6 +30,7 @@ use tidewater_api::agent::RegistryMark;
 use tidewater_mirror::{Arrivals, Compression, CpuShare, Downlink, MoveQueue, PriorityTokenBucket};
 use tidewater_ownership::HostName;
 use tidewater_transport::Security;
+use tidewater_volume::ReaderBudget;
 use tidewater_volume::storage::Reserve;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -71,6 +72,8 @@ pub(crate) struct Context {
     pub forwarding: Forwarding,
     pub guests: Guests,
     pub common_points: CommonPoints,
+    /// Bounds what the readers of this host's standbys hold.
+    pub readers: Arc<ReaderBudget>,
     /// The space that is set aside under `--data`.
     pub reserve: Arc<Reserve>,
     pub drives: Drives,
@@ -102,6 +105,7 @@ impl Context {
             forwarding: Forwarding::default(),
             guests: Guests::default(),
             common_points: CommonPoints::default(),
+            readers: Arc::default(),
             config,
             security,
             client,

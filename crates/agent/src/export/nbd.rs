@@ -11,6 +11,7 @@ use tidewater_nbd::{Peer, Refusal};
 use tidewater_ownership::{
     AttachmentNumber, BackupId, DiskId, DiskName, DiskRecord, Requester, Role, WriteSession,
 };
+use tidewater_volume::READERS_BYTES_MAX;
 use tokio::time::timeout;
 
 use super::backup::BackupDevice;
@@ -30,9 +31,6 @@ use crate::threads;
 /// How long a guest waits for an agent that is starting, or a copy that is being made. It is a
 /// judgement.
 const TIMEOUT: Duration = Duration::from_secs(4);
-/// A snapshot reader is disconnected once the standby holds back this much newer data for it. The
-/// limit is a judgement.
-const PINNED_BYTES_MAX: u64 = 4 << 30;
 
 /// The exports that this host offers to the NBD server.
 #[derive(Debug)]
@@ -341,8 +339,11 @@ impl Exports {
             )));
         }
         await_standby_group(&self.0, &record).await;
-        match copy.open_point(PINNED_BYTES_MAX).await {
-            Ok(Some(snapshot)) => Ok((Kind::Snapshot(SnapshotDevice(snapshot)), group)),
+        match copy.open_point(READERS_BYTES_MAX).await {
+            Ok(Some(snapshot)) => {
+                self.0.context.readers.admit(record.id, &snapshot);
+                Ok((Kind::Snapshot(SnapshotDevice(snapshot)), group))
+            }
             Ok(None) if record.needs_common_point() => Err(Refusal::Unavailable(format!(
                 "the standby of {name} has no point in common with its VM's other standbys yet"
             ))),

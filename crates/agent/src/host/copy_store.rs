@@ -45,6 +45,8 @@ pub(crate) enum StoreError {
     SourceGone,
     #[error("that copy has no point to recover from")]
     NoRecoveryPoint,
+    #[error("the copy to recover from has just grown; try again")]
+    SourceHasGrown,
     #[error("the recovery was interrupted, and its common point is no longer held; try again")]
     CommonPointGone,
     #[error("its file system allows no file so large. Give a smaller size")]
@@ -282,7 +284,9 @@ impl CopyStore {
         source.apply_staged()?;
         let image = self.begin_filling(copy, record.size_bytes)?;
         let size_bytes = (snapshot.as_ref()).map_or(source.size_bytes(), |it| it.size_bytes());
-        let size_bytes = size_bytes.min(record.size_bytes);
+        if size_bytes > record.size_bytes {
+            return Err(StoreError::SourceHasGrown);
+        }
         let mut offset = 0;
         while offset < size_bytes {
             let extents = match &snapshot {

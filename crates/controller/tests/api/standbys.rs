@@ -22,6 +22,7 @@ on_both_registries! {
     a_standby_that_lost_its_point_is_seeding_and_offers_nothing,
     a_standby_that_fell_silent_while_seeding_stays_seeded_when_its_owner_forgets_it,
     without_its_owner_an_async_standby_is_recovered_from_and_never_promoted,
+    a_standby_that_could_not_grow_is_recovered_at_its_own_size,
     a_sync_standby_is_promoted_over_a_dead_owner_and_its_move,
     a_promotion_that_loses_its_owner_is_withdrawn_even_if_nobody_waits,
     the_second_of_two_overlapping_promotions_succeeds_and_promotes_nothing_back,
@@ -299,6 +300,25 @@ async fn without_its_owner_an_async_standby_is_recovered_from_and_never_promoted
     assert_eq!(new.owner.as_str(), "birch");
     assert!(new.recovered_from.unwrap().age_seconds.unwrap() >= 4.0);
     assert_eq!(cluster.record("db").await.owner.host.as_str(), "ash");
+}
+
+async fn a_standby_that_could_not_grow_is_recovered_at_its_own_size(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    let size_bytes = cluster.record("db").await.size_bytes / 2;
+    cluster.agents["birch"].script(move |report| {
+        for copy in (report.copies.iter_mut()).filter(|copy| copy.name == name("db")) {
+            (copy.size_bytes, copy.error) = (size_bytes, Some("File too large".into()));
+        }
+    });
+    until(async || cluster.alert(AlertKind::StandbyError).await).await;
+    cluster.stop_until_down("ash").await;
+    let recover = RecoverDisk {
+        new_name: name("new"),
+        from: None,
+    };
+    let new = cluster.client.recover_disk(&name("db"), &recover).await;
+    assert_eq!(new.unwrap().size_bytes, size_bytes);
 }
 
 async fn a_sync_standby_is_promoted_over_a_dead_owner_and_its_move(mut cluster: Cluster) {

@@ -8,8 +8,9 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use tidewater_device::{Error, Extent};
-use tidewater_ownership::{CopyId, Position};
+use tidewater_ownership::{CopyId, DiskId, Position};
 
+use super::ReaderBudget;
 use super::pins::Undo;
 use crate::error::VolumeError;
 use crate::extents::extents;
@@ -57,6 +58,8 @@ pub struct SnapshotReader {
     undo: Option<Arc<Undo>>,
     /// The only blocks that will be read, if the reader is a stream's.
     kept: OnceLock<Arc<BlockBitmap>>,
+    /// Present if the reader is a tenant's, with the disk that it counts for.
+    budget: OnceLock<(Arc<ReaderBudget>, DiskId)>,
 }
 
 /// Where a piece of old data ends in the disk, and where it starts in a reader's file.
@@ -156,6 +159,7 @@ impl SnapshotReader {
             disconnected: OnceLock::new(),
             undo,
             kept: OnceLock::new(),
+            budget: OnceLock::new(),
         }))
     }
 
@@ -188,6 +192,29 @@ impl SnapshotReader {
     /// Tells a stream's reader that `blocks` will not be read again.
     pub(crate) fn release(&self, blocks: BlockRange) {
         self.kept.get().inspect(|kept| kept.clear(blocks));
+    }
+
+    pub(super) fn count_against(&self, budget: Arc<ReaderBudget>, disk: DiskId) {
+        self.budget.get_or_init(|| (budget, disk));
+    }
+
+    pub(super) fn pinned_bytes(&self) -> u64 {
+        self.pinned_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Estimates the memory that the reader uses. The nodes of its index are about half full.
+    pub(super) fn memory_bytes(&self) -> u64 {
+        let index_bytes = 2 * self.pieces.lock().len() * size_of::<(u64, SavedPiece)>();
+        self.saved.memory_bytes() + index_bytes as u64
+    }
+
+    /// Like [`Self::disconnect`], for a caller that must not wait for this reader's drive.
+    pub(super) fn disconnect_without_waiting(self: Arc<Self>, why: &'static str) {
+        self.disconnected.get_or_init(|| why.to_owned());
+        let thread = std::thread::Builder::new().name("disconnect".into());
+        if let Err(error) = thread.spawn(move || self.disconnect(why)) {
+            tracing::debug!(%error, "a snapshot's space stays in use until its reader has gone");
+        }
     }
 
     /// Returns the recovery point that this reader sees.
@@ -286,9 +313,14 @@ impl SnapshotReader {
     /// Saves what `writes` are about to overwrite. If that fails, the reader is disconnected, so that
     /// no write ever fails because of a reader. It blocks.
     pub(crate) fn prepare_for(&self, writes: &[WriteOp]) {
+        let saved_bytes = self.saved.set_bytes();
         if let Err(error) = self.save(writes) {
             tracing::warn!(%error, "cannot keep a snapshot, so its reader is disconnected");
             self.disconnect(&error.to_string());
+        } else if let Some((budget, disk)) = self.budget.get()
+            && self.saved.set_bytes() > saved_bytes
+        {
+            budget.enforce(*disk);
         }
     }
 
@@ -363,6 +395,7 @@ impl SnapshotReader {
         self.disconnected.get_or_init(|| why.to_owned());
         let _saving = self.saving.lock();
         self.pieces.lock().clear();
+        self.saved.clear(self.saved.whole_disk());
         if let Err(error) = self.file.set_length(0) {
             tracing::debug!(%error, "a snapshot's space stays in use until its reader has gone");
         }

@@ -8,17 +8,21 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::crash;
 use crate::error::Corruption;
 use crate::image::Image;
 use crate::state::Staging;
 use crate::storage::{Directory, Reader, Writer, sync_and_evict};
 use crate::units::{
-    BlockBitmap, BlockRange, BlockSet, ByteRange, Runs, block_count, overlap, pieces, within,
+    BLOCK_BYTES, BlockBitmap, BlockRange, BlockSet, ByteRange, Runs, block_count, overlap, within,
 };
 use crate::write_op::WriteOp;
 
 pub(super) const SPILL_FILES: [&str; 2] = ["spill", "spill.index"];
+
+/// The payload of a record of the index whose runs are durable in the image, and are no longer staged.
+const APPLIED: &[u8] = b"applied";
+/// Staged blocks are read back in pieces of at most this size.
+pub(super) const PIECE_BYTES: u64 = 1 << 20;
 
 /// The staged blocks, and an index file that lists them for recovery after a crash.
 #[derive(Debug)]
@@ -81,11 +85,15 @@ impl Spill {
         let present = BlockBitmap::new(block_count(size_bytes));
         let mut reader = Reader::new(Arc::clone(&index), salt);
         while reader.offset() < index_bytes {
-            let (runs, _) = reader.read::<Runs>()?.ok_or(Corruption::SpillIndex)?;
+            let (runs, payload) = reader.read::<Runs>()?.ok_or(Corruption::SpillIndex)?;
             let runs = runs
                 .iter()
                 .filter_map(|run| run.overlap(present.whole_disk()));
-            runs.for_each(|run| present.set(run));
+            match &payload[..] {
+                [] => runs.for_each(|run| present.set(run)),
+                APPLIED => runs.for_each(|run| present.clear(run)),
+                _ => return Err(Corruption::SpillIndex.into()),
+            }
         }
         // Whatever follows must not be taken for the continuation of what is written next.
         index.set_length(reader.offset())?;
@@ -194,38 +202,53 @@ impl Spill {
             .min(image.size_bytes() - image.allocated_bytes())
     }
 
-    /// Has `apply` write the staged blocks to the image, about `step_bytes` at a time.
-    pub(super) fn apply_to_image(
-        &self,
-        mut apply: impl FnMut(&[WriteOp]) -> io::Result<()>,
-        step_bytes: u64,
-    ) -> io::Result<()> {
-        let runs = self.present.runs(self.present.whole_disk());
-        let mut pieces = runs
-            .flat_map(|run| pieces(self.bytes(run), 1 << 20))
-            .peekable();
-        while pieces.peek().is_some() {
-            let mut writes = Vec::new();
-            let mut unread = Vec::new();
-            let mut bytes = 0;
-            while let Some(piece) = pieces.next_if(|_| bytes < step_bytes) {
-                bytes += piece.end - piece.start;
-                if self.data.is_hole(&piece)? {
-                    writes.push(WriteOp::zero(piece));
-                } else {
-                    unread.push(piece);
-                }
+    /// Reads about `step_bytes` of the staged blocks from block `from` on, and advances that past them.
+    /// Returns no writes once none is left.
+    pub(super) fn read_from(&self, from: &mut u64, step_bytes: u64) -> io::Result<Vec<WriteOp>> {
+        let mut writes = Vec::new();
+        let mut unread = Vec::new();
+        let mut bytes = 0;
+        while bytes < step_bytes
+            && let Some(piece) = self.first_piece_from(*from)
+        {
+            *from = piece.end;
+            let piece = self.bytes(piece);
+            bytes += piece.end - piece.start;
+            if self.data.is_hole(&piece)? {
+                writes.push(WriteOp::zero(piece));
+            } else {
+                unread.push(piece);
             }
-            for (piece, data) in unread
-                .iter()
-                .zip(self.data.read_all_or_find_damage(&unread)?)
-            {
-                writes.extend(WriteOp::sparse(piece.start, &data));
-            }
-            apply(&writes)?;
-            crash::point("spill-while-folding");
         }
-        Ok(())
+        for (piece, data) in unread
+            .iter()
+            .zip(self.data.read_all_or_find_damage(&unread)?)
+        {
+            writes.extend(WriteOp::sparse(piece.start, &data));
+        }
+        Ok(writes)
+    }
+
+    fn first_piece_from(&self, block: u64) -> Option<BlockRange> {
+        let (blocks, end) = (PIECE_BYTES / BLOCK_BYTES, self.present.whole_disk().end);
+        // The first search is short, because finding the end of a long run would take long each time.
+        let near = self
+            .present
+            .next_run(BlockRange::new(block, end.min(block + blocks)));
+        let run = near.or_else(|| self.present.next_run(BlockRange::new(block, end)))?;
+        run.before(run.start + blocks)
+    }
+
+    /// Frees the space of `blocks`, which must be durable in the image. `store` must durably record the
+    /// new staging, because a hole that is still listed would stand for zeroes.
+    pub(super) fn release(
+        &mut self,
+        blocks: BlockRange,
+        store: impl FnOnce(Staging) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.index.append(&vec![blocks], APPLIED)?;
+        store(self.sync(true)?)?;
+        self.data.file().punch(self.bytes(blocks))
     }
 
     fn add(&mut self, blocks: BlockRange) {

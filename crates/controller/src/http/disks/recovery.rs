@@ -56,17 +56,13 @@ async fn recover_disk(
             from.is_unfinished = decide::is_unfinished(cluster, source);
             from.may_be_overtaken = may_be_overtaken(cluster, old, source);
         }
-        // A kept copy may have grown without the registry's knowledge.
-        let copy_bytes = cluster
-            .copy_report(source)
-            .map_or(0, |copy| copy.size_bytes);
         let origin = Origin::Recovery { from: source.copy };
         let name = request.new_name.clone();
         let owner = new_copy_on(&source.host);
         let new = new_record(
             cluster,
             name,
-            old.size_bytes.max(copy_bytes),
+            recovered_size_bytes(cluster, old, source),
             origin,
             owner,
             None,
@@ -84,6 +80,23 @@ async fn recover_disk(
         recovered_from: Some(from),
         ..disk
     }))
+}
+
+/// Returns the size of a disk that is made from the copy of `old` at `source`.
+///
+/// A kept copy may have grown without the registry's knowledge. A copy that is smaller than its disk keeps
+/// its size, because its file system may allow no more, unless it is a standby that is about to grow.
+pub(in crate::http) fn recovered_size_bytes(
+    cluster: &Cluster,
+    old: &DiskRecord,
+    source: &CopyLocation,
+) -> u64 {
+    let is_standby = old.standby_locations().any(|standby| standby == source);
+    match cluster.copy_report(source).filter(|it| it.size_bytes > 0) {
+        Some(copy) if is_standby && copy.error.is_none() => copy.size_bytes.max(old.size_bytes),
+        Some(copy) => copy.size_bytes,
+        None => old.size_bytes,
+    }
 }
 
 /// Deletes an old copy of a disk now, to free its space. That is the copy which a move left behind,

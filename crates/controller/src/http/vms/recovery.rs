@@ -20,6 +20,7 @@ use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
 use crate::http::disks::creation::{await_created, insertion, new_record};
+use crate::http::disks::recovery::recovered_size_bytes;
 use crate::http::reply::{Reply, Shared};
 use crate::store::{RegistryUpdate, Versioned};
 use crate::{assess, clock, decide, render};
@@ -225,7 +226,7 @@ fn new_disks(
         let new = new_record(
             cluster,
             name,
-            old.size_bytes,
+            recovered_size_bytes(cluster, old, source),
             origin,
             new_copy_on(host),
             Some(new_name.to_string()),

@@ -251,6 +251,11 @@ impl Journal {
         touched_bytes.min(self.unsealed.end - self.unsealed.start)
     }
 
+    /// Returns the space that the writes since the last recovery point take.
+    pub(super) fn unsealed_bytes(&self) -> u64 {
+        self.unsealed.end - self.unsealed.start
+    }
+
     /// Whether most of a long catch-up consists of data that it has since overwritten.
     pub(super) fn is_catch_up_wasteful(&self) -> bool {
         let bytes_max = 2 * self.catch_up_distinct_bytes() + self.limits.catch_up_slack_bytes;
@@ -397,6 +402,14 @@ impl Journal {
             bytes: self.unsealed.end,
         });
         Ok(())
+    }
+
+    /// Forgets the checkpoints inside an unfinished catch-up, so that [`Journal::rewind`] drops all of
+    /// it. [`Journal::staging`] must be stored before that.
+    pub(super) fn forget_catch_up(&mut self) {
+        self.saved = self
+            .saved
+            .min(Some(self.current.place(self.unsealed.start)));
     }
 
     /// Drops the writes after the last checkpoint of an unfinished catch-up. Returns false, and does

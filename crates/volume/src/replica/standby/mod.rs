@@ -7,6 +7,7 @@ mod points;
 mod promoted;
 mod reload;
 mod replaced;
+mod room;
 
 pub use replaced::is_unreadable;
 
@@ -304,6 +305,11 @@ impl Replica {
     /// Like [`Replica::apply_all`], on a drive that is shared. Staged writes do not wait for their
     /// turn, because a guest may be waiting for them.
     pub fn apply_in_turns(&self, writes: Vec<WriteOp>, turns: &CopyQueue) -> io::Result<()> {
+        let bytes = writes.iter().map(WriteOp::cost_bytes).sum();
+        self.or_start_over(bytes, self.stage(writes, turns))
+    }
+
+    fn stage(&self, writes: Vec<WriteOp>, turns: &CopyQueue) -> io::Result<()> {
         self.wait_for_folding()?;
         let must_spill = self.run_step(|inner| {
             self.admit_write(inner, writes.iter().map(WriteOp::cost_bytes).sum())?;
@@ -316,7 +322,7 @@ impl Replica {
                     if journal.is_catching_up() && journal.is_sync_due() {
                         journal.sync()?;
                     }
-                    return Ok(journal.is_catch_up_wasteful());
+                    return self.must_spill(journal);
                 }
             }
             Ok(false)
@@ -355,7 +361,7 @@ impl Replica {
                 .check()
                 .and_then(|()| self.image.read_shared(bytes));
         }
-        self.run_image_step(|folder, inner| {
+        let read = self.run_image_step(|folder, inner| {
             let blocks = BlockRange::covering(bytes.clone());
             match &inner.area {
                 StagingArea::Journal(journal) if journal.first_of_catch_up_in(blocks).is_some() => {
@@ -373,7 +379,8 @@ impl Replica {
                 spill.overlay(&mut buffer, bytes.start)?;
             }
             Ok(Ok(buffer.into()))
-        })?
+        });
+        self.or_start_over(0, read)?
     }
 
     pub(crate) fn set_seed(&self, seed: &Arc<Image>) {
@@ -597,9 +604,8 @@ impl Replica {
 /// of the disks that its host owns cannot. So it leaves them as much free space as the reserve has,
 /// which grows with what the host owns.
 pub(super) fn expect_room(directory: &dyn Directory, bytes: u64) -> io::Result<()> {
-    let headroom_bytes = directory.reserve().wanted_bytes().max(HEADROOM_BYTES_MIN);
     let free_bytes = directory.free_bytes()?;
-    let needed_bytes = bytes + headroom_bytes;
+    let needed_bytes = bytes + headroom_bytes(directory);
     if free_bytes < needed_bytes {
         return Err(VolumeError::NoHeadroom {
             needed_bytes,
@@ -608,4 +614,8 @@ pub(super) fn expect_room(directory: &dyn Directory, bytes: u64) -> io::Result<(
         .into());
     }
     Ok(())
+}
+
+fn headroom_bytes(directory: &dyn Directory) -> u64 {
+    directory.reserve().wanted_bytes().max(HEADROOM_BYTES_MIN)
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::{Points, Replica, StagingArea, expect_room};
+use super::{Points, Replica, StagingArea};
 use crate::replica::early::{self, EARLY_FILE, EarlyWrites};
 use crate::replica::journal::Journal;
 use crate::state::{RecoveryPoint, Staging};
@@ -17,7 +17,7 @@ impl Replica {
     pub fn seal_point(&self, point: RecoveryPoint, durably: bool) -> io::Result<()> {
         // A stream's first point follows the blocks that the file lists, and so makes it needless.
         let replaces_list = self.has_early_file.load(SeqCst);
-        self.seal(point, durably || replaces_list, None)?;
+        self.or_start_over(0, self.seal(point, durably || replaces_list, None))?;
         self.remove_early_file()
     }
 
@@ -44,7 +44,7 @@ impl Replica {
             let is_new_point = newest.is_none_or(|newest| newest.position != point.position);
             match &mut inner.area {
                 StagingArea::Spill(spill) => {
-                    expect_room(&*self.directory, spill.apply_bytes_max(&self.image))?;
+                    self.expect_room_to_apply(spill)?;
                     self.store_point(point, spill.sync(true)?)?;
                     // Whoever comes next must first apply the spill to the image.
                     inner.area = StagingArea::Unknown;

@@ -150,6 +150,8 @@ impl Replica {
         match staging {
             Staging::Nothing | Staging::CutOver => Ok((None, StagingArea::Empty)),
             Staging::Journal { salt, first, saved } => {
+                // A crash during a catch-up's move may have left the files at its other end.
+                self.remove_files(SPILL_FILES)?;
                 let journal = Journal::open(directory, size_bytes, salt, first, saved)?;
                 self.empty_journal(folder, journal)
             }
@@ -158,14 +160,12 @@ impl Replica {
                 index_bytes,
                 is_sealed,
             } => {
+                self.remove_files(JOURNAL_FILES)?;
                 let spill = Spill::open(directory, SPILL_FILES, size_bytes, salt, index_bytes)?;
                 if !is_sealed {
                     return Ok((None, StagingArea::Spill(spill)));
                 }
-                spill.apply_to_image(
-                    |writes| folder.apply_all(writes),
-                    directory.limits().fold_bytes,
-                )?;
+                self.apply_spill(folder, spill)?;
                 Ok((None, StagingArea::Empty))
             }
         }

@@ -1,0 +1,121 @@
+//! Lets a catch-up end on any host that has room for its blocks once, and a little more.
+//!
+//! The journal is the faster place, but it keeps every version of a block, and is freed only as a whole.
+//! So a catch-up leaves it while there is still room for that, and the spill is freed as it is applied.
+
+use std::io;
+use std::path::Path;
+
+use super::{Folder, Replica, StagingArea, expect_room, headroom_bytes};
+use crate::crash;
+use crate::error::VolumeError;
+use crate::replica::journal::Journal;
+use crate::replica::spill::{PIECE_BYTES, Spill};
+use crate::storage::is_out_of_space;
+use crate::units::{BLOCK_BYTES, BlockRange};
+
+impl Replica {
+    /// Whether the journal's catch-up should move to the spill now. On a host that is short of space it
+    /// does so once it has taken a third, so that the move leaves a third to the host's other standbys.
+    pub(super) fn must_spill(&self, journal: &Journal) -> io::Result<bool> {
+        if !journal.is_catching_up() || journal.is_catch_up_wasteful() {
+            return Ok(journal.is_catching_up());
+        }
+        Ok(!self.has_room(2 * journal.unsealed_bytes())?
+            && self.has_room(journal.catch_up_distinct_bytes())?)
+    }
+
+    /// Passes on the `result` of a step that was to stage `bytes`. If that has found no room, and there would
+    /// be some with the journal's catch-up in the spill, the catch-up is dropped with its checkpoint.
+    /// The recovery point stays, and the next stream compares hashes.
+    pub(super) fn or_start_over<T>(&self, bytes: u64, result: io::Result<T>) -> io::Result<T> {
+        let cause = (result.as_ref().err()).and_then(|error| error.get_ref()?.downcast_ref());
+        match cause {
+            Some(VolumeError::NoHeadroom { free_bytes, .. })
+                if self.is_own_journal_in_the_way(bytes, *free_bytes) => {}
+            _ => return result,
+        }
+        tracing::warn!("a standby's catch-up has run out of room in the journal, and starts over");
+        self.forget_checkpoint()?;
+        self.run_step(|inner| {
+            if let StagingArea::Journal(journal) = &mut inner.area {
+                journal.forget_catch_up();
+                (self.state).update(|state| state.staging = journal.staging())?;
+                journal.rewind()?;
+            }
+            Ok(())
+        })?;
+        result
+    }
+
+    fn is_own_journal_in_the_way(&self, bytes: u64, free_bytes: u64) -> bool {
+        let waste_bytes = match &self.inner.lock().area {
+            StagingArea::Journal(journal) if journal.is_catching_up() => {
+                // Nothing is gained while earlier points, or a few writes, are what lacks the room.
+                if journal.unsealed_bytes() < self.spill_step_bytes().max(journal.foldable_bytes())
+                {
+                    return false;
+                }
+                journal.unsealed_bytes() - journal.catch_up_distinct_bytes()
+            }
+            _ => return false,
+        };
+        let needed_bytes = headroom_bytes(&*self.directory) + 2 * self.spill_step_bytes();
+        free_bytes + waste_bytes >= needed_bytes + bytes
+    }
+
+    /// Fails unless the image has room for all of `spill`, or for a step at a time if that will do.
+    pub(super) fn expect_room_to_apply(&self, spill: &Spill) -> io::Result<()> {
+        let whole = expect_room(&*self.directory, spill.apply_bytes_max(&self.image));
+        let suffices = whole.as_ref().is_err_and(is_out_of_space)
+            && self.has_room(2 * self.spill_step_bytes())?
+            && self.can_free_parts_of_files()?;
+        if suffices { Ok(()) } else { whole }
+    }
+
+    /// Applies a sealed spill to the image. If both do not fit, the spill is freed on the way.
+    pub(super) fn apply_spill(&self, folder: &mut Folder, mut spill: Spill) -> io::Result<()> {
+        let must_release = !self.has_room(spill.apply_bytes_max(&self.image))?;
+        let (mut applied, mut applied_bytes) = (BlockRange::default(), 0);
+        loop {
+            let writes = spill.read_from(&mut applied.end, self.directory.limits().fold_bytes)?;
+            if writes.is_empty() {
+                return Ok(());
+            }
+            folder.apply_all(&writes)?;
+            crash::point("spill-while-folding");
+            applied_bytes += (writes.iter().map(|it| it.payload().len() as u64)).sum::<u64>();
+            // Each release costs three syncs, so it waits until about half of the room is used.
+            if must_release
+                && applied_bytes > 0
+                && !self.has_room(applied_bytes + self.spill_step_bytes())?
+            {
+                self.image.sync()?;
+                spill.release(applied, |staging| {
+                    self.state.update(|state| state.staging = staging)
+                })?;
+                (applied.start, applied_bytes) = (applied.end, 0);
+            }
+        }
+    }
+
+    /// Returns the most that one step of applying a spill writes.
+    fn spill_step_bytes(&self) -> u64 {
+        self.directory.limits().fold_bytes + PIECE_BYTES
+    }
+
+    fn has_room(&self, bytes: u64) -> io::Result<bool> {
+        Ok(self.directory.free_bytes()? >= bytes + headroom_bytes(&*self.directory))
+    }
+
+    /// Finds out whether the file system can punch holes.
+    fn can_free_parts_of_files(&self) -> io::Result<bool> {
+        let name = Path::new("probe");
+        let file = self.directory.create(name)?;
+        self.directory.remove(name)?;
+        file.write_at(&[&[1]], 0)?;
+        file.set_length(PIECE_BYTES + BLOCK_BYTES)?;
+        file.punch(0..PIECE_BYTES)?;
+        Ok(file.seek_data(0)?.is_none())
+    }
+}
