@@ -25,4 +25,4 @@ None.
 
 ## Attempts to break it
 
-The change was read again, and both stories were run again. Nothing new was found. Until the leader learns of the failure, the disks that exist are listed, and one that is attached by then stays.
+The change was read again, and both stories were run again. Nothing new was found. Until the leader learns of the failure, the disks that exist are listed, but [they can no longer be attached](bug-new-disk-of-unfinished-recovery-is-attached.md).

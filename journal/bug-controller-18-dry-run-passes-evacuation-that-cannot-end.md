@@ -12,7 +12,7 @@ The check is one round of planning, which puts off a standby whose disk must mov
 
 ## Fix
 
-The forecast also looks for a host for each such standby, other than the disk's destination. It does not add up the space of several such standbys.
+The forecast also looks for a host for each such standby, other than the disk's destination.
 
 ## Test
 
@@ -24,4 +24,4 @@ None.
 
 ## Attempts to break it
 
-The change was read again, and the story was run again. Nothing new was found. Each standby is checked by itself, so several that fit only one at a time still pass.
+The change was read again, and the story was run again. Nothing new was found. Each standby was checked by itself, which was [mended later](bug-new-dry-run-does-not-add-up-standbys.md).

@@ -1,7 +1,9 @@
 //! What the planner would do if an evacuation were ordered.
 
+use std::collections::BTreeMap;
+
 use super::PlannerInput;
-use crate::planner::{self, MachineWait, Plan, Sites, Wait};
+use crate::planner::{self, MachineWait, Plan, Sites, StandbyPlacer, Wait};
 
 /// The planner's first round for a proposed evacuation, together with those that are under way.
 pub(crate) struct Forecast {
@@ -23,15 +25,23 @@ impl Forecast {
         } = input;
         let mut plan = planner::plan(sites.clone(), disks);
         // The planner places a standby only after its disk has moved, and needs a further host then.
+        let mut put_off = BTreeMap::<_, Vec<_>>::new();
         for disk in &plan.disks {
-            let is_put_off =
-                disk.standby_must_leave && disk.job.is_some() && disk.replacement.is_none();
-            if is_put_off && let Err(why) = planner::place_standbys(&plan.sites, &[disk]) {
-                plan.waiting.retain(|(waiting, _)| *waiting != disk.id);
-                plan.waiting
-                    .push((disk.id, Wait::NoStandbyHost(why.to_string())));
+            if disk.standby_must_leave && disk.job.is_some() && disk.replacement.is_none() {
+                let unit = disk.vm.as_ref().filter(|_| disk.is_in_unit);
+                let group = put_off.entry(unit.ok_or(disk.id)).or_default();
+                group.push(disk.clone());
             }
         }
+        let mut placer = StandbyPlacer::without_reserve(plan.sites.clone());
+        let mut waiting = BTreeMap::from_iter(plan.waiting);
+        for group in put_off.values() {
+            if let Err(why) = placer.place(group, &[]) {
+                let wait = Wait::NoStandbyHost(why.to_string());
+                waiting.extend(group.iter().map(|disk| (disk.id, wait.clone())));
+            }
+        }
+        plan.waiting = Vec::from_iter(waiting);
         let departures = planner::plan_migrations(
             &mut plan.sites,
             &plan.disks,

@@ -1,6 +1,6 @@
 //! The rules that every change by a controller keeps to, beyond those of the disk record itself.
 
-use tidewater_ownership::{Change, CopyLocation, DiskRecord, Role};
+use tidewater_ownership::{Change, CopyLocation, DiskRecord, Epoch, Origin, Role};
 use tidewater_version::Version;
 
 use super::checks::expect_settled;
@@ -30,6 +30,7 @@ pub(crate) fn revise(
 /// - A seed that was never used is a stale copy again.
 /// - A copy that was only prepared is discarded when its move ends.
 /// - A migrated guest whose memory may be out of date does not become the writer.
+/// - A disk of a VM that is being recovered is not attached before all are made.
 /// - A copy is not discarded while a disk is being recovered from it.
 pub(crate) fn revise_within(
     cluster: &Cluster,
@@ -40,6 +41,9 @@ pub(crate) fn revise_within(
 ) -> ApiResult<RegistryUpdate> {
     expect_settled(cluster, record)?;
     let refuse = |why| ApiError::conflict(format!("cannot change disk {}: {why}", record.name));
+    if changes.iter().any(|it| matches!(it, Change::Attach(..))) {
+        expect_whole_recovery(cluster, record)?;
+    }
     let mut changes = changes.to_vec();
     if changes.iter().any(|it| {
         matches!(
@@ -97,4 +101,23 @@ pub(crate) fn revise_within(
         }
     }
     Ok(update)
+}
+
+/// Refuses a disk that was recovered together with another which has not been made yet. If that one fails, the
+/// disk is deleted with it, so that no partial VM is left.
+fn expect_whole_recovery(cluster: &Cluster, record: &DiskRecord) -> ApiResult<()> {
+    let Origin::CommonPoint { cut: own, .. } = record.origin else {
+        return Ok(());
+    };
+    let mut siblings = record.vm.iter().flat_map(|vm| cluster.catalog.of_vm(vm));
+    let unfinished = siblings.find(|other| {
+        other.epoch == Epoch::UNINITIALIZED
+            && matches!(other.origin, Origin::CommonPoint { cut, .. } if cut == own)
+    });
+    unfinished.map_or(Ok(()), |other| {
+        Err(ApiError::conflict(format!(
+            "cannot attach {}: {} is still being recovered with it. Wait for `tidewater vm recover` to end",
+            record.name, other.name
+        )))
+    })
 }

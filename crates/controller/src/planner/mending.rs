@@ -28,6 +28,11 @@ impl StandbyPlacer {
         Self(sites)
     }
 
+    /// Like [`StandbyPlacer::new`], for standbys that an operator wants moved, which may take all of a host's space.
+    pub fn without_reserve(sites: Sites) -> Self {
+        Self(sites)
+    }
+
     /// Chooses one host for the standbys of all `disks`, and counts their data as promised to it. That
     /// host is the first of `preferred` that can take them. A disk that has its standby there needs nothing, and
     /// neither does one whose replacement is there. So no preferred host may have a copy that is out of service.

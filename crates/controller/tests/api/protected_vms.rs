@@ -2,10 +2,10 @@
 
 use tidewater_api::agent::{CopyReport, CopyState, Report};
 use tidewater_api::*;
-use tidewater_ownership::{Cut, CutId};
+use tidewater_ownership::{AttachMode, Cut, CutId};
 
 use crate::agent::claim;
-use crate::cluster::{Cluster, move_to, name, until};
+use crate::cluster::{Cluster, assert_refused, move_to, name, until};
 
 on_both_registries! {
     standbys_that_their_host_has_not_opened_yet_are_behind_under_any_leader,
@@ -203,6 +203,8 @@ async fn a_recovery_that_fails_after_its_request_has_gone_leaves_no_disk(mut clu
     request.abort();
     let birch = cluster.agent("birch");
     (birch.compare_and_swap(&made, claim(&made)).await).unwrap();
+    let attach = (birch.client).attach_disk(&made.name, &birch.name, AttachMode::default());
+    assert_refused(attach.await, "new-web-log is still being recovered");
     let fail = |copy: &mut CopyReport| copy.error = Some("interrupted".to_owned());
     birch.edit(failed.owner.copy, fail).await;
 

@@ -6,6 +6,7 @@ use tidewater_api::agent::Report;
 use tidewater_api::*;
 use tidewater_ownership::{Change, DiskRecord};
 
+use crate::agent::ALLOCATED_BYTES;
 use crate::cluster::{Cluster, move_to, name, until};
 use crate::evacuations::{evacuation_until, of};
 use crate::protected_vms::{DISKS, protect, protected_vm, with_common_point};
@@ -20,6 +21,7 @@ on_both_registries! {
     a_return_takes_along_a_standby_that_its_unit_has_gained,
     an_evacuation_whose_entry_fills_most_of_a_transaction_can_be_returned,
     a_replacement_that_cannot_be_reached_is_blocked_and_then_redirected,
+    a_dry_run_adds_up_the_standbys_that_leave_after_their_disks,
     a_queued_move_of_a_vm_gives_up_on_a_dead_host,
     the_standbys_of_a_vm_win_their_disks_in_one_transaction,
 }
@@ -221,6 +223,25 @@ async fn a_replacement_that_cannot_be_reached_is_blocked_and_then_redirected(clu
     until_completed(&cluster, ordered).await;
     let standby = cluster.standby_until("db", |_| true).await;
     assert_eq!(standby.host.as_str(), "aspen");
+}
+
+async fn a_dry_run_adds_up_the_standbys_that_leave_after_their_disks(cluster: Cluster) {
+    for disk in ["first", "second"] {
+        cluster.create_for(Some("web"), disk, "ash").await;
+        cluster.protect(disk, Some("aspen"), false).await;
+    }
+    let request = StartEvacuation {
+        hosts: vec![name("ash"), name("aspen")],
+        dry_run: true,
+        ..Default::default()
+    };
+    // Each disk needs a copy on both of the other hosts.
+    for (room, blocked) in [(5 * ALLOCATED_BYTES / 2, 0), (3 * ALLOCATED_BYTES / 2, 1)] {
+        cluster.agents["beech"].script(move |report| report.free_bytes = room);
+        until(async || (cluster.host("beech").await.free_bytes == room).then_some(())).await;
+        let plan = cluster.client.evacuate(&request).await.unwrap();
+        assert_eq!(plan.blocked.len(), blocked, "{:?}", plan.blocked);
+    }
 }
 
 async fn a_queued_move_of_a_vm_gives_up_on_a_dead_host(mut cluster: Cluster) {
