@@ -23,6 +23,9 @@ Direct I/O reports a medium error as `ENODATA`, and not as `EIO`, so that and it
 `an_unreadable_sector_beside_the_image_costs_no_flushed_write` spoils every block of an owner's files in turn. `a_bad_sector_in_any_kind_of_file_breaks_no_promise` is a new random run
 that erases blocks, or makes them unreadable, in every kind of file. Both were seen to fail with the fix switched off.
 
+More seeds of that run found a standby that never caught up again: an unreadable block of its unfinished spill failed every later step of each stream that compared it. The block now
+counts as different, and is sent again. `a_block_of_the_spill_that_cannot_be_read_does_not_end_the_stream` failed before that.
+
 ## Cost
 
 None without a bad sector. A file of one block has no other data to try, so a passing read error there is taken for damage if it outlasts two reads.

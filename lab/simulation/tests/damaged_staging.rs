@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_mirror::{Content, CutoverMessage, Inbound, Message, Span, Step};
 use tidewater_ownership::{CopyId, Epoch, MoveId, Position, Sequence};
-use tidewater_simulation::{Disk, Fault, new_identity};
+use tidewater_simulation::{BadSector, Disk, Fault, new_identity};
 use tidewater_volume::storage::Limits;
 use tidewater_volume::{BLOCK_BYTES, Checkpoint, RecoveryPoint, Volume};
 
@@ -108,6 +108,21 @@ fn a_point_is_not_acknowledged_if_its_spill_is_damaged() {
     standby.disk.damage("spill.index".as_ref(), 0);
     standby.seal(1).unwrap_err();
     standby.assert_starts_over();
+}
+
+/// A comparison reads the block, and must be able to ask for it again on the same stream.
+#[test]
+fn a_block_of_the_spill_that_cannot_be_read_does_not_end_the_stream() {
+    let mut standby = Standby::catching_up();
+    standby.volume.replica().read(0..BLOCK_BYTES).unwrap();
+    (standby.disk).spoil("spill".as_ref(), 0, BadSector::Unreadable);
+    standby.volume.replica().read(0..BLOCK_BYTES).unwrap_err();
+    let blocks = Message::Blocks(vec![Span {
+        bytes: 0..BLOCK_BYTES,
+        content: Content::Data,
+    }]);
+    standby.apply(blocks, vec![2; 4096]).unwrap();
+    standby.seal(1).unwrap();
 }
 
 #[test]

@@ -376,7 +376,10 @@ impl Replica {
                 Err(unreadable) => return Ok(Err(unreadable)),
             };
             if let StagingArea::Spill(spill) = &inner.area {
-                spill.overlay(&mut buffer, bytes.start)?;
+                match spill.overlay(&mut buffer, bytes.start) {
+                    Err(unreadable) if is_unreadable(&unreadable) => return Ok(Err(unreadable)),
+                    result => result?,
+                }
             }
             Ok(Ok(buffer.into()))
         });
