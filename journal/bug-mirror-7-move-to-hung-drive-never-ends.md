@@ -12,7 +12,7 @@ A replica saves checkpoints beside its stream, so it went on answering pings, an
 
 ## Fix
 
-A replica that has been saving one checkpoint for 10 s is out of contact, whatever else it answers. That time begins when it acknowledges the checkpoint's frame, so a slow link does not count.
+A move's destination that has been saving one checkpoint for 10 s is out of contact, whatever else it answers. That time begins when it acknowledges the checkpoint's frame, so a slow link does not count.
 The move then shows an error, gives up its place among its host's moves, raises `move_stuck` after a minute, and fails at its `--give-up` time.
 
 The stream is not ended, although the finding advised that. The replica could take no new stream until its sync had ended, and a drive that is only slow must be left to finish. The source's list of

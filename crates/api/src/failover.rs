@@ -1,6 +1,6 @@
 //! Gets one final response from a list of controllers, any of which may be dead, paused or cut off.
 //!
-//! A *try* is one request to one controller, and a *pass* tries each controller at most once. A
+//! A *try* is one request to one controller, and a *pass* tries each controller in turn. A
 //! response is *final* if it is a success or a refusal. When a controller is slow or unhealthy, its
 //! try is left running and the next controller is asked as well. The first final response counts. A
 //! slow registry therefore delays a request, but does not make every try time out. This is safe
@@ -41,6 +41,9 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(12);
 const RETRY_TIMEOUT_IF_NOT_SENT: Duration = Duration::from_secs(2);
 /// How often a host that has left its first controller checks whether it can return.
 const RETURN_INTERVAL: Duration = Duration::from_secs(20);
+/// An operator's request that has had no response for this long is sent again, and then after twice as
+/// long each time, in case only its connection has failed. It is longer than any long poll.
+const REPEAT_AFTER: Duration = Duration::from_secs(30);
 /// The pause between two passes.
 const PASS_DELAY: Duration = Duration::from_millis(200);
 
@@ -54,6 +57,15 @@ pub(crate) enum RetryPolicy {
     /// A try lasts as long as its controller stays healthy, and passes are repeated for long enough
     /// to outlast an election. A change carries a request id, so it is made at most once.
     WaitForLeader,
+    /// The same, but the request is not repeated while its controller stays healthy, because each try
+    /// would start long work of its own.
+    WaitForWork,
+}
+
+impl RetryPolicy {
+    fn waits_for_leader(self) -> bool {
+        matches!(self, Self::WaitForLeader | Self::WaitForWork)
+    }
 }
 
 /// The controllers that a client knows, and its connections to them.
@@ -66,6 +78,8 @@ pub(crate) struct Controllers {
     /// The index of the controller to ask first. Subscribers are also notified when a brief try
     /// times out, which ends the long polls, because they may be waiting on the same controller.
     preferred: watch::Sender<usize>,
+    /// This is [`REPEAT_AFTER`], except in tests.
+    repeat_after: Duration,
 }
 
 /// Why one try did not succeed.
@@ -103,6 +117,7 @@ impl Controllers {
             security: security.clone(),
             urls,
             preferred: watch::Sender::new(0),
+            repeat_after: REPEAT_AFTER,
         }
     }
 
@@ -137,8 +152,7 @@ impl Controllers {
         path: &str,
         fill: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, ClientError> {
-        let id = (policy == RetryPolicy::WaitForLeader && method != Method::GET)
-            .then(uuid::Uuid::new_v4);
+        let id = (policy.waits_for_leader() && method != Method::GET).then(uuid::Uuid::new_v4);
         let build = |url: &str, is_retry: bool| {
             let mut request = fill(self.http().request(method.clone(), format!("{url}{path}")));
             if let Some(id) = id {
@@ -174,7 +188,7 @@ impl Controllers {
             } else {
                 RETRY_TIMEOUT_IF_NOT_SENT
             };
-            if policy != RetryPolicy::WaitForLeader || since.elapsed() > retry_for {
+            if !policy.waits_for_leader() || since.elapsed() > retry_for {
                 let effect = if may_have_arrived && id.is_some() {
                     "The change may still take effect: look before trying again"
                 } else if was_answered {
@@ -194,7 +208,7 @@ impl Controllers {
         }
     }
 
-    /// Tries each controller at most once, beginning with the preferred one. Sets
+    /// Tries each controller once, beginning with the preferred one, and repeats a slow try. Sets
     /// `may_have_arrived` once a try may have reached a controller, which makes all later tries
     /// retries.
     async fn pass(
@@ -210,8 +224,11 @@ impl Controllers {
         let mut reasons = Vec::new();
         let mut was_answered = false;
         let mut overlapped = false;
+        let (mut latest, mut repeated) = (first, None);
+        let mut repeat_after = self.repeat_after;
         loop {
-            let newest = untried.next();
+            let newest = repeated.take().or_else(|| untried.next());
+            latest = newest.unwrap_or(latest);
             if let Some(index) = newest {
                 overlapped |= !attempts.is_empty();
                 let is_retry = *may_have_arrived || overlapped;
@@ -226,6 +243,11 @@ impl Controllers {
                     None => return Err(NoFinalResponse { reasons, was_answered }),
                 },
                 () = self.until_next_try(policy, newest) => continue,
+                () = sleep(repeat_after), if policy == RetryPolicy::WaitForLeader => {
+                    repeat_after = repeat_after.saturating_mul(2);
+                    repeated = Some(latest);
+                    continue;
+                }
             };
             was_answered |= matches!(outcome, Err(TryFailure::Unavailable(_)));
             let response = match outcome {
@@ -233,7 +255,7 @@ impl Controllers {
                 // A controller stores only the refusal of a retry. After the refusal of a first
                 // try, a try that overlaps it could still take effect.
                 Err(TryFailure::Refused(refusal))
-                    if policy == RetryPolicy::WaitForLeader && overlapped && !is_retry =>
+                    if policy.waits_for_leader() && overlapped && !is_retry =>
                 {
                     *may_have_arrived = true;
                     reasons.push(format!("{}: {refusal}", self.urls[index]));
@@ -262,7 +284,7 @@ impl Controllers {
     async fn until_next_try(&self, policy: RetryPolicy, index: Option<usize>) {
         match (policy, index) {
             (RetryPolicy::Brief, Some(_)) => sleep(HEAD_START).await,
-            (RetryPolicy::WaitForLeader, Some(index)) => {
+            (RetryPolicy::WaitForLeader | RetryPolicy::WaitForWork, Some(index)) => {
                 self.until_unhealthy(index, HEAD_START).await
             }
             (RetryPolicy::Poll, _) | (_, None) => std::future::pending().await,
@@ -310,7 +332,9 @@ impl Controllers {
                     () = sleep(POLL_TIMEOUT) => {}
                     _ = preferred.changed() => {}
                 },
-                RetryPolicy::WaitForLeader => self.until_unhealthy(index, HEALTH_TIMEOUT).await,
+                RetryPolicy::WaitForLeader | RetryPolicy::WaitForWork => {
+                    self.until_unhealthy(index, HEALTH_TIMEOUT).await
+                }
             }
         };
         tokio::select! {
@@ -387,5 +411,45 @@ fn classify(error: &reqwest::Error) -> TryFailure {
         TryFailure::NotSent(cause.to_string())
     } else {
         TryFailure::NoResponse(cause.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    /// Answers one request, unless it is the first try of a change.
+    async fn withhold_first_try(connection: TcpStream) -> std::io::Result<()> {
+        let (mut connection, mut head) = (BufReader::new(connection), String::new());
+        while connection.read_line(&mut head).await? > "\r\n".len() {}
+        if head.starts_with("POST") && !head.contains(RETRY_HEADER) {
+            std::future::pending::<()>().await;
+        }
+        let body = serde_json::to_string(&RegistryMark::default())?;
+        let head = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length:";
+        let response = format!("{head} {}\r\n\r\n{body}", body.len());
+        connection.write_all(response.as_bytes()).await
+    }
+
+    #[tokio::test]
+    async fn a_request_is_repeated_if_a_healthy_controllers_response_never_arrives() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            while let Ok((connection, _)) = listener.accept().await {
+                tokio::spawn(withhold_first_try(connection));
+            }
+        });
+        let controllers = Controllers {
+            repeat_after: Duration::from_millis(100),
+            ..Controllers::new(&[address], &Security::insecure())
+        };
+
+        let called = controllers.call(RetryPolicy::WaitForLeader, Method::POST, "/", |it| it);
+
+        timeout(REPEAT_AFTER, called).await.unwrap().unwrap();
     }
 }

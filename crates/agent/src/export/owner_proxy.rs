@@ -236,7 +236,10 @@ impl OwnerProxy {
         while let Ok(route) = self.search(failed.take()).await {
             let ended = async {
                 match &*route {
-                    Route::Local(copy, _) => copy.await_replaced().await,
+                    Route::Local(copy, _) => tokio::select! {
+                        () = copy.await_replaced() => {}
+                        () = copy.await_closed() => {}
+                    },
                     Route::Remote(remote, _) => remote.client.disconnected().await,
                 }
             };

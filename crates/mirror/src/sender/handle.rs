@@ -85,7 +85,7 @@ pub struct MirrorStats {
     pub is_waiting: bool,
     /// When the peer last showed that it works. At first it is when the mirror was created.
     pub heard_at: Instant,
-    /// Whether the peer has been saving one checkpoint for so long that its drive may have hung. Its
+    /// Whether a move's destination has been saving one checkpoint for so long that its drive may have hung. Its
     /// other replies then do not show that it works.
     pub is_sync_overdue: bool,
     /// The position that the peer last reported as durable.

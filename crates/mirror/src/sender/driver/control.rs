@@ -366,7 +366,9 @@ impl<'a> ControlLoop<'a> {
             stats.is_copied = is_copied;
             stats.is_yielding = is_yielding;
             stats.is_outrun = outbound.is_outrun();
-            stats.is_sync_overdue = outbound.saving_time(now) > SILENCE_TIMEOUT;
+            // A standby may take long to fold a catch-up, and its lag already says how it is doing.
+            stats.is_sync_overdue =
+                mirror.purpose == Purpose::Move && outbound.saving_time(now) > SILENCE_TIMEOUT;
             // A stream that is waiting for tokens still counts as in contact, as long as the peer
             // has acknowledged every frame that was sent.
             if outbound.silence(now).is_zero()
