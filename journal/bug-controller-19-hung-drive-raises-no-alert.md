@@ -13,13 +13,13 @@ The agent's check only looked up a path and opened a file, which the kernel answ
 ## Fix
 
 Once a second the agent looks for guests' requests that wait for a copy's device (`volume/io_wait.rs`). One that has waited for 10 s raises `copy_error`, also for an imported image on another volume.
-One that has waited for a second has the drive probed with a durable write. If that takes 10 s, the drive raises `drive_unavailable` and takes no new copies until the probe ends, even if its guests have left meanwhile.
+One that has waited for a second has the drive probed with a durable write, and so has a copy that takes that long to be made. If that takes 10 s, the drive raises `drive_unavailable` and takes no new copies until the probe ends, even if its guests have left meanwhile.
 
-A drive that no guest uses is not probed, so that an idle host makes no syncs. A standby there raises `standby_lag`, and a move to it raises `move_stuck`.
+A drive that nothing uses is not probed, so that an idle host makes no syncs. A standby there raises `standby_lag`, and a move to it raises `move_stuck`.
 
 ## Test
 
-`hung_drives::a_drive_that_leaves_a_guest_waiting_raises_alerts_until_it_answers`, which was seen to fail on 19d6aebb, and a test of the rule in `volume/io_wait.rs`.
+`hung_drives::a_drive_that_leaves_a_guest_waiting_raises_alerts_until_it_answers` and `a_drive_that_hangs_while_a_disk_is_made_on_it_raises_an_alert`, which were seen to fail on 19d6aebb, and a test of the rule in `volume/io_wait.rs`.
 
 ## Cost
 

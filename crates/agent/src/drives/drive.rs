@@ -90,6 +90,8 @@ pub(crate) struct Drive {
     /// Limits how many copies start at once, so that an agent's start needs no thread for every disk.
     /// Each drive has its own, because copies on a drive that hangs would keep theirs.
     pub start_permits: Semaphore,
+    /// Whoever is making a copy here holds a clone of this, so that a drive which hangs meanwhile is noticed.
+    pub making: Arc<()>,
     /// Holds the lock that keeps other agents out.
     directory: fs::File,
     id: OnceLock<DriveId>,
@@ -208,6 +210,7 @@ impl Candidate {
             device: self.directory.metadata()?.dev(),
             reserve,
             start_permits: Semaphore::new(STARTS_AT_ONCE),
+            making: Arc::default(),
             directory: self.directory,
             id: (self.label.as_ref()).map_or_else(OnceLock::new, |label| label.id.into()),
             label: self.label.into(),

@@ -498,6 +498,7 @@ impl Disk {
         make: impl FnOnce(CopyStore) -> Result<Volume, StoreError> + Send + 'static,
     ) -> Result<Stored, StoreError> {
         let store = CopyStore::new(&self.context, &drive);
+        let _making = Arc::clone(&drive.making);
         let volume = unblock(move || make(store)).await?;
         Ok(Stored { volume, drive })
     }

@@ -88,13 +88,18 @@ pub(crate) async fn watch(host: Arc<Host>, mount: usize) {
 }
 
 /// Notices the guests' requests that the drive's copies leave waiting. That may be the fault of the drive or
-/// of an imported image's volume, so it sets `is_slow`, which has the drive itself probed.
+/// of an imported image's volume, so it sets `is_slow`, which has the drive itself probed. So does a copy
+/// that is slow to be made.
 async fn watch_requests(host: &Host, mount: usize, is_slow: &AtomicBool) {
+    let mut was_making = false;
     loop {
         sleep(INTERVAL).await;
         let Some(drive) = host.context.drives.attached_at(mount) else {
             continue;
         };
+        let is_making = Arc::strong_count(&drive.making) > 1;
+        is_slow.fetch_or(is_making && was_making, Ordering::Relaxed);
+        was_making = is_making;
         for disk in host.disks() {
             let copies = disk.copies.borrow().clone();
             for copy in copies.values().filter(|it| Arc::ptr_eq(&it.drive, &drive)) {

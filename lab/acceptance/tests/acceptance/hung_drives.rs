@@ -13,7 +13,7 @@ use tidewater_rig::{
 };
 
 use crate::drives::{import, on_two_file_systems, restart_with};
-use crate::harness::{MIB, run_scenario, three_hosts};
+use crate::harness::{ClusterExt, MIB, run_scenario, three_hosts};
 use crate::kept_copies::write_mark;
 
 /// These are more disks than an agent starts at once on one drive.
@@ -213,5 +213,24 @@ fn a_drive_that_leaves_a_guest_waiting_raises_alerts_until_it_answers() -> Resul
 
         ash.set_import_volume_fault(None)?;
         wait_until("the alerts to end", TIMEOUT, || Ok(firing()? == [false; 2]))
+    })
+}
+
+#[test]
+fn a_drive_that_hangs_while_a_disk_is_made_on_it_raises_an_alert() -> Result<()> {
+    on_two_file_systems("ash", |cluster, drive| {
+        let image = drive.with_file_name("new");
+        fs::write(&image, vec![1; 1 << 20])?;
+        hang_drive(cluster)?;
+        let line = format!("disk import new --path {} --host ash", image.display());
+        let mut importing = cluster.begin(&line)?;
+
+        let alerted = wait_until("the alert", TIMEOUT, || {
+            Ok((cluster.alert_kinds()?.iter()).any(|kind| kind == "drive_unavailable"))
+        });
+
+        cluster.node("ash").set_import_volume_fault(None)?;
+        importing.wait()?;
+        alerted
     })
 }
