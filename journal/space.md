@@ -66,9 +66,9 @@ of the reserve, and the looping process took up to 6 MiB more. On the 64 MiB tmp
 
 ## Limits
 
-- ext4 keeps 5% of its blocks for root by default. If root fills those too, blocks that an unprivileged agent frees go to root's share, so
-  the reserve cannot be used. The agent warns at start, and the guide says to use `tune2fs -m 0`. This follows from how ext4 counts, and was not run.
-- A file system that copies on write needs new blocks for an overwrite, so none of this holds on Btrfs or ZFS.
+- ext4 keeps 5% of its blocks for root by default, and blocks that an unprivileged agent frees may go to those. The agent then
+  [does without its reserve](bug-history-6-root-fills-ext4.md), which is slower.
+- A file system that copies on write needs new blocks for an overwrite. [On Btrfs](bug-history-7-full-btrfs.md) the agent turns that off for its own files.
 - An image that was imported from another file system has no reserve. Each tracked write to it allocates first, at the cost in the table.
   The alerts watch only the file system under `--data`.
 

@@ -329,10 +329,12 @@ impl Volume {
                 {
                     must_block = true;
                 }
-                // Applying the staged writes may free space or allocate this write's blocks, so the
-                // write gets a second try.
+                // Snapshots must give their space back, and applying the staged writes may free some or
+                // allocate this write's blocks. So the write gets a second try.
                 (Err(error), tracker) if is_out_of_space(&error) && !has_lacked_space => {
                     has_lacked_space = true;
+                    self.run_blocking(|volume| volume.image().reclaim_space())
+                        .await;
                     if let Some((tracker, _)) = tracker {
                         tracker.make_all_room().await?;
                     }

@@ -42,6 +42,8 @@ pub(crate) trait Preserver: Send + Sync {
     /// Saves what `writes` are about to change. They must not be made after an error. It blocks.
     fn preserve(&self, writes: &[WriteOp]) -> io::Result<()>;
 }
+/// The free space that a write needs if its image is copied on write. It is twice what a disk can stage.
+const COPY_ON_WRITE_HEADROOM_BYTES: u64 = 16 << 20;
 
 /// Reads, writes and syncs a copy's image. Any number of threads may use it.
 ///
@@ -455,6 +457,14 @@ impl Image {
     /// Makes sure that `bytes` have their blocks, so that a later write to them needs no free space.
     /// Returns `false` if the file system gives out blocks only for a write.
     pub(crate) fn allocate(&self, bytes: ByteRange) -> io::Result<bool> {
+        // No block can be set aside in such a file, so writes stop while those before them still fit.
+        if self.allocation.copies_on_write {
+            self.reserve.refill()?;
+            return match self.file.free_bytes()? >= COPY_ON_WRITE_HEADROOM_BYTES {
+                true => Ok(true),
+                false => Err(io::ErrorKind::StorageFull.into()),
+            };
+        }
         // A full XFS refuses to allocate even the blocks that a file already has.
         if self.has_blocks(bytes.clone())? {
             return Ok(true);
@@ -482,7 +492,7 @@ impl Image {
     /// Whether every block of `bytes` holds data that no other file shares. This asks about each block,
     /// because a search for the next hole may walk the whole file.
     pub(crate) fn has_blocks(&self, bytes: ByteRange) -> io::Result<bool> {
-        if self.allocation.hides_holes {
+        if self.allocation.hides_holes || self.allocation.copies_on_write {
             return Ok(false);
         }
         for block in BlockRange::covering(bytes.clone()).numbers() {
@@ -510,6 +520,11 @@ impl Image {
     /// Like [`Image::apply`], for consecutive `parts` of data.
     pub(crate) fn fill(&self, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
         block_on(async { self.submit_write(offset, parts).await })
+    }
+
+    /// See [`Reserve::reclaim`].
+    pub(crate) fn reclaim_space(&self) {
+        self.reserve.reclaim();
     }
 
     /// Whether a write may take new blocks without first asking the host's reserve.

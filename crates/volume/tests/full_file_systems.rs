@@ -38,9 +38,7 @@ impl Drive {
         }
         let directory = LocalDirectory(root.path().join("mounted"));
         let reserve = Arc::new(Reserve::open(Arc::new(directory)).unwrap());
-        if let Err(error) = reserve.resize(RESERVE_BYTES) {
-            assert_eq!(error.kind(), io::ErrorKind::Unsupported);
-        }
+        reserve.resize(RESERVE_BYTES).unwrap();
         Some(Self { root, reserve })
     }
 
@@ -188,13 +186,132 @@ fn zeroing_parts_of_shared_blocks_does_not_use_the_reserve_up() {
     }
 }
 
+/// Starts to track an owner on a file system that is full already, as a move does, and overwrites its data.
+fn expect_tracking_to_work(volume: &Arc<Volume>) {
+    volume.track(|_| Ok(())).unwrap();
+    volume.store_attachments(&Default::default()).unwrap();
+    for _ in 0..10 {
+        volume.write_blocking(&first_mebibyte()).unwrap();
+        volume.flush().unwrap();
+    }
+}
+
+fn first_mebibyte() -> WriteOp {
+    let data = vec![7; 1 << 20].into();
+    WriteOp::Data { offset: 0, data }
+}
+
+#[test]
+fn tracking_starts_on_a_file_system_that_is_out_of_inodes() {
+    let Some(drive) = Drive::new("mkfs.ext4 -b 4096 -m 0 -N 128", 64) else {
+        return;
+    };
+    (drive.reserve.keep_spares(&drive.path(), 16, Some(false))).unwrap();
+    let volume = drive.owner(MIB, false);
+    let create = |number: u32| fs::File::create(drive.path().join(number.to_string()));
+    assert!(is_out_of_space(
+        &(0..).find_map(|number| create(number).err()).unwrap()
+    ));
+    expect_tracking_to_work(&volume);
+}
+
+#[test]
+fn an_owner_does_without_a_reserve_whose_blocks_it_would_not_get() {
+    for is_tracked in [false, true] {
+        let Some(drive) = Drive::new("mkfs.ext4 -b 4096 -m 0", 128) else {
+            return;
+        };
+        (drive.reserve.keep_spares(&drive.path(), 16, Some(true))).unwrap();
+        let volume = drive.owner(8 * MIB, is_tracked);
+        volume.write_blocking(&first_mebibyte()).unwrap();
+        volume.write_blocking(&block_at(4 * MIB)).unwrap();
+        // This stands for root's share, which swallows whatever the reserve frees.
+        drive.reserve.resize(0).unwrap();
+        drive.fill();
+        volume.flush().unwrap();
+        expect_tracking_to_work(&volume);
+    }
+}
+
+#[test]
+fn without_fallocate_a_reserve_is_kept_all_the_same() {
+    if let Some(drive) = Drive::new("mkfs.ext3 -b 4096 -m 0", 32) {
+        let volume = drive.owner(MIB, false);
+        volume.write_blocking(&first_mebibyte()).unwrap();
+        drive.fill();
+        expect_tracking_to_work(&volume);
+    }
+}
+
+#[test]
+fn a_full_btrfs_takes_overwrites_and_opens_its_copy_again() {
+    if let Some(drive) = Drive::new("mkfs.btrfs", 256) {
+        let volume = drive.owner(MIB, false);
+        volume.write_blocking(&first_mebibyte()).unwrap();
+        volume.close().unwrap();
+        drop(volume);
+        drive.fill();
+        let volume = Arc::new(Volume::open(drive.directory()).unwrap().unwrap());
+        volume.write_blocking(&first_mebibyte()).unwrap();
+        expect_tracking_to_work(&volume);
+    }
+}
+
+#[test]
+fn a_full_btrfs_refuses_the_writes_that_it_would_have_to_copy() {
+    let Some(drive) = Drive::new("mkfs.btrfs", 256) else {
+        return;
+    };
+    // The image was made by another program, and another file shares the blocks of the state.
+    drive.run("yes | head -c 64M > image");
+    let volume = drive.owner(64 * MIB, true);
+    drive.run("touch saved && chattr +C saved && cp --reflink=always state saved");
+    drive.fill();
+    let write_at = |offset| WriteOp::Data {
+        offset,
+        data: vec![7; 1 << 16].into(),
+    };
+    let written = write_until_refused(&volume, (0..64 * MIB).step_by(1 << 16).map(write_at));
+    assert!(written.len() < 1024);
+    volume.close().unwrap();
+    drop(volume);
+    let volume = Volume::open(drive.directory()).unwrap().unwrap();
+    assert!(volume.is_tracked() && !volume.lost_writes());
+}
+
+#[test]
+fn an_idle_snapshot_gives_its_space_to_the_guest_of_another_disk() {
+    let Some(drive) = Drive::new("mkfs.ext4 -b 4096 -m 0", 128) else {
+        return;
+    };
+    let volume = drive.owner(MIB, false);
+    volume.write_blocking(&first_mebibyte()).unwrap();
+    let snapshot = volume.open_owner_snapshot(u64::MAX).unwrap();
+    volume.write_blocking(&first_mebibyte()).unwrap();
+    volume.flush().unwrap();
+    drive.run("mkdir other");
+    let directory = Arc::new(WithReserve {
+        directory: LocalDirectory(drive.path().join("other")),
+        reserve: Arc::clone(&drive.reserve),
+    });
+    let other = Arc::new(Volume::create(directory, &common::identity(), MIB).unwrap());
+    drive.reserve.reclaim();
+    assert_eq!(snapshot.failure(), None);
+
+    drive.fill();
+    other.write_blocking(&block_at(0)).unwrap();
+    assert!(snapshot.failure().is_some());
+}
+
 #[test]
 fn without_fallocate_only_the_writes_that_fit_are_acknowledged() {
     let Some(drive) = Drive::new("mkfs.ext3 -b 4096 -m 0", 32) else {
         return;
     };
+    // An image that is imported from another file system has no reserve.
+    drive.reserve.resize(0).unwrap();
     let volume = drive.owner(64 * MIB, true);
-    // This gives the logs their blocks, as the reserve would elsewhere.
+    // This gives the logs their blocks.
     let write_at = |offset| WriteOp::Data {
         offset,
         data: vec![7; 1 << 16].into(),

@@ -21,6 +21,12 @@ const LOG_BYTES: u64 = 4 << 20;
 const BASE_BYTES: u64 = 2 * LOG_BYTES;
 /// A host stages at most 128 MiB of writes, and their reservations may take half of the reserve.
 const STAGING_BYTES_MAX: u64 = 256 << 20;
+/// A disk that is moved makes about this many files: its logs, its notes, and those of a retired copy.
+const SPARES_PER_DISK: usize = 8;
+/// Two disks move at a time.
+const SPARES_MIN: usize = 2 * SPARES_PER_DISK;
+/// With their blocks these take 272 MiB. Each disk that has left frees more, once it is discarded.
+const SPARES_MAX: usize = 256;
 
 /// The size of the reserve, given the space that is taken by each disk which the host owns.
 fn wanted_bytes(disks: &[u64], capacity_bytes: u64) -> u64 {
@@ -39,16 +45,34 @@ fn wanted_bytes(disks: &[u64], capacity_bytes: u64) -> u64 {
 /// Sets the least amount aside before any copy is opened, unless an earlier run has left more.
 pub(crate) fn prepare(config: &Config, drive: &Drive) -> io::Result<()> {
     let space = Space::of(&drive.path)?;
-    // Even with no share for root, ext4 keeps up to 16 MiB for itself.
-    if space.root_only_bytes > 16 << 20 && !rustix::process::geteuid().is_root() {
+    if is_withheld(&space) == Some(true) {
         tracing::warn!(
             path = ?drive.path,
-            "this file system keeps blocks for root. If a process of root's fills \
-             those, the agent cannot use its reserve. The guide says how to prevent that"
+            "this file system keeps blocks for root, so the agent cannot rely on its reserve, and \
+             tracked writes to new blocks are slower. The guide says how to prevent that"
         );
     }
     let least_bytes = (config.reserve).unwrap_or(wanted_bytes(&[], space.capacity_bytes));
-    (drive.reserve).resize(least_bytes.max(drive.reserve.held_bytes()))
+    let resized = (drive.reserve).resize(least_bytes.max(drive.reserve.held_bytes()));
+    resized.and(keep_spares(drive, &space, 0))
+}
+
+/// Whether the blocks that the agent frees could go to root's share, and so be lost to it.
+fn is_withheld(space: &Space) -> Option<bool> {
+    match rustix::process::geteuid().is_root() {
+        true => Some(false),
+        false => space.has_share_for_root,
+    }
+}
+
+/// Keeps enough spare files on a drive on which the host owns `disks` disks.
+fn keep_spares(drive: &Drive, space: &Space, disks: usize) -> io::Result<()> {
+    // A spare file may have 1 MiB of blocks, and a small file system gives up about a sixteenth.
+    let affordable = usize::try_from(space.capacity_bytes >> 24).unwrap_or(usize::MAX);
+    let wanted = (SPARES_MIN + SPARES_PER_DISK * disks).min(affordable);
+    let count = wanted.clamp(SPARES_MIN, SPARES_MAX);
+    let root = std::path::absolute(&drive.path)?;
+    drive.reserve.keep_spares(&root, count, is_withheld(space))
 }
 
 /// Keeps the reserve of the drive at one of the paths whole, and in proportion to the disks that the host
@@ -78,6 +102,7 @@ pub(crate) async fn keep_reserve(host: Arc<Host>, mount: usize) {
 
 fn resize(host: &Host, drive: &Arc<Drive>) -> io::Result<()> {
     let (config, reserve) = (&host.context.config, &drive.reserve);
+    reserve.reclaim();
     let mut owners = host.copies();
     owners.retain(|copy| Arc::ptr_eq(&copy.drive, drive));
     owners.retain(|copy| copy.may_own() && !copy.volume.gate().is_refusing());
@@ -85,14 +110,15 @@ fn resize(host: &Host, drive: &Arc<Drive>) -> io::Result<()> {
         .iter()
         .map(|copy| copy.volume.image().allocated_bytes())
         .collect();
-    let in_proportion = wanted_bytes(&disks, Space::of(&drive.path)?.capacity_bytes);
+    let space = Space::of(&drive.path)?;
+    let in_proportion = wanted_bytes(&disks, space.capacity_bytes);
     let mut bytes = config.reserve.unwrap_or(in_proportion);
     // Until every copy knows whether it owns its disk, the list above may be far too short.
     let is_opening = host.disks().iter().any(|disk| !disk.opened.is_cancelled());
     if is_opening || host.copies().iter().any(|copy| copy.is_undecided()) {
         bytes = bytes.max(reserve.wanted_bytes());
     }
-    reserve.resize(bytes)
+    (reserve.resize(bytes)).and(keep_spares(drive, &space, disks.len()))
 }
 
 #[cfg(test)]

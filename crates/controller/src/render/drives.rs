@@ -84,8 +84,8 @@ pub(super) fn space_alert(cluster: &Cluster, host: &HostName) -> Option<(AlertKi
     };
     let problem = if kind == AlertKind::HostFull {
         format!(
-            "the file system of {place} is full. Guests' writes that need new space fail, and \
-             standbys and moves to {place} wait"
+            "the file system of {place} is full, or out of inodes. Guests' writes that need new \
+             space fail, and standbys and moves to {place} wait"
         )
     } else {
         format!(

@@ -5,6 +5,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_device::{Error, Extent};
@@ -16,7 +17,7 @@ use crate::error::VolumeError;
 use crate::extents::extents;
 use crate::image::Image;
 use crate::state::RecoveryPoint;
-use crate::storage::{Directory, File, Operation, block_on, may_have_lost_writes};
+use crate::storage::{Borrower, Directory, File, Operation, block_on, may_have_lost_writes};
 use crate::units::{
     BlockBitmap, BlockRange, BlockSet, ByteRange, block_count, overlap, pieces, within,
 };
@@ -24,9 +25,15 @@ use crate::write_op::WriteOp;
 
 /// About this much old data is read at a time, to be saved for a reader.
 const SAVE_BYTES: u64 = 4 << 20;
+/// At most this many pieces are read at a time. That keeps a drive busy, and each needs a buffer of its own.
+const SAVE_PIECES: usize = 128;
 /// A reader is disconnected when its file system has less free space than this, or than the host's
 /// reserve. That is what a replica leaves free too.
 const HEADROOM_BYTES_MIN: u64 = 8 << 20;
+/// How long a request for a reader's space waits for a save, whose image may be on a volume that hangs.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A reader lists at most about this many pieces, which take 1 MiB of memory.
+const PIECES_MAX: usize = 1 << 14;
 
 /// A read-only view of a standby or an owner at one instant, for example for a backup.
 ///
@@ -45,9 +52,12 @@ pub struct SnapshotReader {
     /// no name, so its space is freed with the reader.
     file: Arc<dyn File>,
     saved: BlockBitmap,
-    /// The pieces in `file`, by their offset in the disk. A saved block that is in none was a hole.
+    /// The pieces in `file`, by their offset in the disk.
     pieces: Mutex<BTreeMap<u64, SavedPiece>>,
-    /// How much of `file` is in use.
+    /// Once there are [`PIECES_MAX`] of those, later data is saved here. Each block is at its offset in the
+    /// disk, so it takes no memory. A saved block that is in neither file was a hole.
+    overflow: OnceLock<Image>,
+    /// How much of the two files is in use.
     pinned_bytes: AtomicU64,
     pinned_bytes_max: u64,
     /// Held while blocks are saved. A caller that has given up its wait for that may have left it running.
@@ -145,7 +155,7 @@ impl SnapshotReader {
         let size_bytes = (undo.as_ref()).map_or(image.size_bytes(), |undo| undo.size_bytes());
         let file = directory.create(name)?;
         directory.remove(name)?;
-        Ok(Arc::new(Self {
+        let reader = Arc::new(Self {
             point,
             image: Arc::clone(image),
             directory: Arc::clone(directory),
@@ -153,6 +163,7 @@ impl SnapshotReader {
             file,
             saved: BlockBitmap::new(block_count(size_bytes)),
             pieces: Mutex::default(),
+            overflow: OnceLock::new(),
             pinned_bytes: 0.into(),
             pinned_bytes_max,
             saving: Mutex::default(),
@@ -160,7 +171,11 @@ impl SnapshotReader {
             undo,
             kept: OnceLock::new(),
             budget: OnceLock::new(),
-        }))
+        });
+        directory
+            .reserve()
+            .add_borrower(Arc::<Self>::downgrade(&reader));
+        Ok(reader)
     }
 
     /// Opens a reader for the stream to `peer`. Its instant is that of [`Self::begin_to_keep`], and only the
@@ -233,7 +248,11 @@ impl SnapshotReader {
         // the time of this read is found below.
         let mut buffer = self.image.read(bytes.clone())?;
         for saved in self.saved_in(&bytes) {
-            buffer[within(&saved, bytes.start)].fill(0);
+            let target = &mut buffer[within(&saved, bytes.start)];
+            match self.overflow.get() {
+                Some(overflow) => target.copy_from_slice(&overflow.read_shared(saved.clone())?),
+                None => target.fill(0),
+            }
             let mut rest = saved;
             while let Some((piece, file_offset)) = self.first_piece_in(&rest) {
                 let read = Operation::Read(file_offset..file_offset + (piece.end - piece.start));
@@ -284,8 +303,10 @@ impl SnapshotReader {
     /// Returns the first part of `bytes` that this reader does not take from the image.
     pub(crate) fn first_old_data_in(&self, bytes: &ByteRange) -> io::Result<Option<ByteRange>> {
         let own = self.first_piece_in(bytes).map(|(piece, _)| piece);
-        let both = own.into_iter().chain(self.first_undone_in(bytes)?);
-        Ok(both.min_by_key(|part| part.start))
+        let overflow = self.overflow.get();
+        let overflown = overflow.and_then(|overflow| overflow.data_in(bytes.clone()).next());
+        let all = [own, overflown.transpose()?, self.first_undone_in(bytes)?];
+        Ok(all.into_iter().flatten().min_by_key(|part| part.start))
     }
 
     /// Returns the first part of `bytes` for which old data is saved, and its offset in the file.
@@ -346,7 +367,7 @@ impl SnapshotReader {
                 for piece in pieces(data?, 1 << 20) {
                     unread_bytes += piece.end - piece.start;
                     unread.push(piece);
-                    if unread_bytes >= SAVE_BYTES {
+                    if unread_bytes >= SAVE_BYTES || unread.len() >= SAVE_PIECES {
                         self.save_data(&std::mem::take(&mut unread))?;
                         unread_bytes = 0;
                     }
@@ -372,14 +393,38 @@ impl SnapshotReader {
         if pieces.is_empty() {
             return Ok(());
         }
-        let data = self.image.read_all(pieces)?.concat();
-        block_on(Arc::clone(&self.file).submit(Operation::write(file_offset, data.into())))?;
+        let data = self.image.read_all(pieces)?;
+        if self.pieces.lock().len() >= PIECES_MAX {
+            let writes = pieces.iter().zip(data).map(|(piece, data)| WriteOp::Data {
+                offset: piece.start,
+                data,
+            });
+            return self.overflow()?.apply_all(&Vec::from_iter(writes));
+        }
+        let write = Operation::write(file_offset, data.concat().into());
+        block_on(Arc::clone(&self.file).submit(write))?;
         let mut saved = self.pieces.lock();
         for &ByteRange { start, end } in pieces {
             saved.insert(start, SavedPiece { end, file_offset });
             file_offset += end - start;
         }
         Ok(())
+    }
+
+    /// Returns the overflow file, and makes it if there is none. Only the holder of `saving` may ask.
+    fn overflow(&self) -> io::Result<&Image> {
+        if let Some(overflow) = self.overflow.get() {
+            return Ok(overflow);
+        }
+        let name = format!("frozen.{:x}", self.directory.salt()?);
+        let file = self.directory.create(name.as_ref())?;
+        self.directory.remove(name.as_ref())?;
+        file.set_length(self.size_bytes)?;
+        Ok((self.overflow).get_or_init(|| Image::new(file, self.size_bytes, None)))
+    }
+
+    fn files(&self) -> impl Iterator<Item = &dyn File> {
+        std::iter::once(&*self.file).chain(self.overflow.get().map(Image::file))
     }
 
     fn expect_room(&self, bytes: u64) -> io::Result<()> {
@@ -396,7 +441,8 @@ impl SnapshotReader {
         let _saving = self.saving.lock();
         self.pieces.lock().clear();
         self.saved.clear(self.saved.whole_disk());
-        if let Err(error) = self.file.set_length(0) {
+        self.pinned_bytes.store(0, Ordering::Relaxed);
+        if let Err(error) = self.files().try_for_each(|file| file.set_length(0)) {
             tracing::debug!(%error, "a snapshot's space stays in use until its reader has gone");
         }
     }
@@ -405,8 +451,11 @@ impl SnapshotReader {
     pub fn failure(&self) -> Option<&str> {
         let disconnected = self.disconnected.get().map(String::as_str);
         // The saved blocks are never synced.
-        let dropped =
-            || may_have_lost_writes(&*self.file).then_some("its drive has failed a flush");
+        let dropped = || {
+            self.files()
+                .any(may_have_lost_writes)
+                .then_some("its drive has failed a flush")
+        };
         (disconnected.or_else(|| self.image.failure())).or_else(dropped)
     }
 
@@ -415,5 +464,21 @@ impl SnapshotReader {
             let why = format!("the snapshot has been given up: {why}");
             Err(Error::MustDisconnect(why))
         })
+    }
+}
+
+impl Borrower for SnapshotReader {
+    fn give_back_if_short(&self) {
+        if self.expect_room(0).is_ok() {
+            return;
+        }
+        // The lock makes a second caller wait until the space is really free.
+        let saving = self.saving.try_lock_for(SAVE_TIMEOUT);
+        if saving.is_some_and(|_saving| self.pinned_bytes.load(Ordering::Relaxed) > 0)
+            && let Err(error) = self.expect_room(0)
+        {
+            tracing::warn!(%error, "cannot keep a snapshot, so its reader is disconnected");
+            self.disconnect(&error.to_string());
+        }
     }
 }

@@ -43,7 +43,7 @@ pub use queue::{DEPENDENT_JOBS_MAX, block_on, has_io_uring, is_blocking, poll_ri
 pub(crate) use queue::{Worker, on_blocking_thread};
 pub(crate) use range_lock::Access;
 pub use records::{Reader, Writer};
-pub(crate) use reserve::Reservation;
+pub(crate) use reserve::{Borrower, Reservation};
 pub use reserve::{RESERVE_FILE, Reserve, WithReserve};
 pub(crate) use slot::LazySlot;
 pub use slot::Slot;
@@ -130,6 +130,12 @@ pub trait File: Debug + Send + Sync {
     /// Like [`File::allocate`], but also gives the file its own copy of the blocks that are shared.
     fn unshare(&self, _bytes: ByteRange) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Returns the space on the file's file system that is available to this process.
+    fn free_bytes(&self) -> io::Result<u64> {
+        let space = rustix::fs::fstatvfs(self.descriptor().ok_or(io::ErrorKind::Unsupported)?)?;
+        Ok(space.f_bavail * space.f_frsize)
     }
 
     /// Returns the file's descriptor, if it has one.
@@ -240,6 +246,8 @@ pub struct Allocation {
     pub unit_bytes: u64,
     /// Whether the file has holes that [`File::seek_data`] takes for data, as on NFS 3.
     pub hides_holes: bool,
+    /// Whether every write needs new blocks, even one over data that no other file shares.
+    pub copies_on_write: bool,
 }
 
 impl Default for Allocation {
@@ -247,6 +255,7 @@ impl Default for Allocation {
         Self {
             unit_bytes: BLOCK_BYTES,
             hides_holes: false,
+            copies_on_write: false,
         }
     }
 }
@@ -348,7 +357,7 @@ pub(crate) fn is_corrupt(error: &io::Error) -> bool {
 pub(crate) fn reuse_or_create(directory: &dyn Directory, name: &Path) -> io::Result<Arc<dyn File>> {
     match directory.open(name)? {
         Some(file) => Ok(file),
-        None => directory.reserve().spend(0, || directory.create(name)),
+        None => directory.reserve().create(directory, name, u64::MAX),
     }
 }
 

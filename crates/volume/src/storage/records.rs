@@ -221,8 +221,15 @@ impl Writer {
         let step = self.end.clamp(step_bytes_min, 1 << 20);
         if self.prepared < self.end + step / 4 {
             let from = self.prepared.max(self.end);
-            self.write_at(&[&vec![0; in_memory(step)]], from)?;
+            match self.write_at(&[&vec![0; in_memory(step)]], from) {
+                // The records themselves may still fit.
+                Err(error) if is_out_of_space(&error) => return Ok(()),
+                result => result?,
+            }
             self.prepared = from + step;
+            if let Some(reserve) = &self.reserve {
+                reserve.allocate_ahead(&*self.file, self.prepared);
+            }
         }
         Ok(())
     }
@@ -234,9 +241,13 @@ impl Writer {
                 let start = offset - offset % RESERVE_STEP_BYTES;
                 let end = (offset + length).next_multiple_of(RESERVE_STEP_BYTES);
                 for piece in pieces(start..end, RESERVE_STEP_BYTES) {
-                    reserve.spend(RESERVE_STEP_BYTES, || self.file.allocate(piece.clone()))?;
+                    match reserve.spend(RESERVE_STEP_BYTES, || self.file.allocate(piece.clone())) {
+                        Err(error) if error.kind() == io::ErrorKind::Unsupported => break,
+                        result => result?,
+                    }
                 }
-                self.file.write_at(parts, offset)
+                // Btrfs may still want room, for data that it has kept in the file's inode so far.
+                reserve.spend(length, || self.file.write_at(parts, offset))
             }
             (result, _) => result,
         }

@@ -2,13 +2,14 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
 
-use parking_lot::ReentrantMutex;
+use parking_lot::{Mutex, ReentrantMutex};
 
+use super::local::{SPARE_BYTES, Spares};
 use super::{Allocation, Directory, File, Limits, Metadata, is_out_of_space};
-use crate::units::BLOCK_BYTES;
+use crate::units::{BLOCK_BYTES, ByteRange, in_memory, pieces};
 
 /// The name of the reserve's file, in the directory that is given to [`Reserve::open`].
 pub const RESERVE_FILE: &str = "reserve";
@@ -16,6 +17,8 @@ pub const RESERVE_FILE: &str = "reserve";
 /// This much is freed on top of what an operation writes, for the file system's own metadata, and
 /// twice as much at each further attempt. It starts low because another process may take the rest.
 const METADATA_BYTES: u64 = 16 << 10;
+/// The reserve is allocated this much at a time, because Btrfs frees no part of an extent before all of it.
+const PIECE_BYTES: u64 = 256 << 10;
 /// How often space is freed for one operation. This bounds what is lost to a process that takes
 /// every block as soon as it is free.
 const ATTEMPTS_MAX: usize = 8;
@@ -28,6 +31,10 @@ const ATTEMPTS_MAX: usize = 8;
 ///
 /// All other writes may take new blocks only while the reserve is *whole*, which means that it has
 /// its full size. So space that becomes free goes to the reserve first.
+///
+/// A reserve is *withheld* if the blocks that it frees may go to somebody else for good, as to root's share
+/// of an ext4. Nothing is then promised from it. Logs have their blocks ahead of time, and a new one
+/// takes the place of a spare file that has some.
 ///
 /// The default reserve has no file. It is always whole, and has nothing to give.
 #[derive(Debug, Default)]
@@ -42,6 +49,16 @@ pub struct Reserve {
     held_bytes: AtomicU64,
     /// The sum of all live [`Reservation`]s.
     reserved_bytes: AtomicU64,
+    /// Empty until [`Reserve::keep_spares`] is first called. Only the holder of `resizing` locks it.
+    spares: Mutex<Option<Spares>>,
+    is_withheld: AtomicBool,
+    borrowers: Mutex<Vec<Weak<dyn Borrower>>>,
+}
+
+/// Something that may use free space only until the guests need it, as a snapshot does.
+pub(crate) trait Borrower: Send + Sync {
+    /// Frees what it holds if the file system is about to be full. It blocks.
+    fn give_back_if_short(&self);
 }
 
 /// Part of a [`Reserve`] that is promised to a write which is acknowledged before it reaches the
@@ -113,6 +130,82 @@ impl Reserve {
         self.refill()
     }
 
+    /// Keeps `count` spare files under `root`, which must be the absolute path of the reserve's directory.
+    /// `is_withheld` is `None` if that cannot be told now. If there is too little room, it makes what
+    /// it can and fails.
+    pub fn keep_spares(
+        &self,
+        root: &Path,
+        count: usize,
+        is_withheld: Option<bool>,
+    ) -> io::Result<()> {
+        let _resizing = self.resizing.lock();
+        let mut spares = self.spares.lock();
+        let spares = spares.get_or_insert_with(|| {
+            let spares = Spares::open(root);
+            (self.is_withheld).store(spares.have_blocks(), Ordering::Relaxed);
+            spares
+        });
+        if let Some(is_withheld) = is_withheld {
+            self.is_withheld.store(is_withheld, Ordering::Relaxed);
+        }
+        spares.refill(count, self.is_withheld())
+    }
+
+    /// Has [`Reserve::reclaim`] ask `borrower` for as long as that lives.
+    pub(crate) fn add_borrower(&self, borrower: Weak<impl Borrower + 'static>) {
+        let mut borrowers = self.borrowers.lock();
+        borrowers.retain(|old| old.strong_count() > 0);
+        borrowers.push(borrower);
+    }
+
+    /// Gives snapshots on this file system up, oldest first, for as long as it is about to be full. It blocks.
+    pub fn reclaim(&self) {
+        let borrowers = self.borrowers.lock().clone();
+        for borrower in borrowers.iter().filter_map(Weak::upgrade) {
+            borrower.give_back_if_short();
+        }
+    }
+
+    /// Whether the blocks that the reserve frees may be of no use to this process. This never waits.
+    pub(crate) fn is_withheld(&self) -> bool {
+        self.is_withheld.load(Ordering::Relaxed)
+    }
+
+    /// Makes an empty file that is sure of its first `bytes`, as far as the reserve can see to that.
+    pub(crate) fn create(
+        &self,
+        directory: &dyn Directory,
+        name: &Path,
+        bytes: u64,
+    ) -> io::Result<Arc<dyn File>> {
+        let file = self.spend(0, || directory.create(name))?;
+        let first_bytes = 0..bytes.min(SPARE_BYTES);
+        if !self.is_withheld()
+            || !file
+                .allocate(first_bytes)
+                .as_ref()
+                .is_err_and(is_out_of_space)
+        {
+            return Ok(file);
+        }
+        let _resizing = self.resizing.lock();
+        let Some(spare) = self.spares.lock().as_mut().and_then(Spares::take_allocated) else {
+            return Ok(file);
+        };
+        directory.rename(&spare, name)?;
+        (directory.open(name)?).ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+
+    /// If the reserve is withheld, gives a log that has reached `end` the blocks that follow.
+    pub(crate) fn allocate_ahead(&self, file: &dyn File, end: u64) {
+        if self.is_withheld()
+            && let Err(error) = file.allocate(end..end + SPARE_BYTES)
+        {
+            tracing::debug!(%error, "a log must do with the blocks that it has");
+        }
+    }
+
     /// Runs `operation`, which writes about `bytes`. If it finds no room, part of the reserve is
     /// freed and it is run again, so it must be safe to repeat.
     pub fn spend<T>(
@@ -125,6 +218,9 @@ impl Reserve {
             return result;
         }
         let _resizing = self.resizing.lock();
+        while result.as_ref().is_err_and(is_out_of_space) && self.free_inode() {
+            result = operation();
+        }
         for attempt in 0..ATTEMPTS_MAX {
             if self.held_bytes() == 0 || !result.as_ref().is_err_and(is_out_of_space) {
                 break;
@@ -140,6 +236,10 @@ impl Reserve {
             tracing::debug!(%error, held_bytes = self.held_bytes(), "the reserve is in use");
         }
         result
+    }
+
+    fn free_inode(&self) -> bool {
+        self.spares.lock().as_mut().is_some_and(Spares::free_inode)
     }
 
     /// Like [`Reserve::spend`], but it frees nothing while another thread is using the reserve.
@@ -165,7 +265,8 @@ impl Reserve {
             reserve: Arc::clone(self),
             bytes,
         };
-        (self.is_whole() && reserved_bytes <= self.held_bytes() / 2).then_some(reservation)
+        let can_promise = self.is_whole() && !self.is_withheld();
+        (can_promise && reserved_bytes <= self.held_bytes() / 2).then_some(reservation)
     }
 
     /// Makes the reserve whole. If there is too little room, it takes what there is and fails.
@@ -193,12 +294,6 @@ impl Reserve {
                 Err(error) if is_out_of_space(&error) && step_bytes > BLOCK_BYTES => {
                     step_bytes = whole_blocks(step_bytes / 2);
                 }
-                // This file system cannot set space aside, which must not stop guests from writing.
-                Err(error) if error.kind() == io::ErrorKind::Unsupported => {
-                    self.wanted_bytes
-                        .store(self.held_bytes(), Ordering::Relaxed);
-                    return Err(error);
-                }
                 Err(error) => return Err(error),
             }
         }
@@ -208,7 +303,14 @@ impl Reserve {
     fn grow(&self, file: &dyn File, added_bytes: u64) -> io::Result<()> {
         let added = self.held_bytes()..self.held_bytes() + added_bytes;
         file.set_length(added.end)?;
-        if let Err(error) = file.allocate(added.clone()) {
+        let allocate = |piece: ByteRange| match file.allocate(piece.clone()) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+                file.write_at(&[&vec![0; in_memory(piece.end - piece.start)]], piece.start)
+            }
+            result => result,
+        };
+        let allocated = pieces(added.clone(), PIECE_BYTES).try_for_each(allocate);
+        if let Err(error) = allocated {
             file.set_length(added.start)?;
             return Err(error);
         }

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN};
 
 use super::bad_sectors::write_over;
-use super::{Directory, File, is_media_error, read_around, replace_unsynced};
+use super::{Directory, File, Reserve, is_media_error, read_around, replace_unsynced};
 use crate::error::{Corruption, VolumeError};
 
 const MAGIC: u32 = u32::from_le_bytes(*b"TIDE");
@@ -32,6 +32,8 @@ const COPY_BYTES: usize = 8192;
 #[derive(Debug)]
 pub struct Slot<T> {
     file: Arc<dyn File>,
+    /// A file system that copies on write needs room even to replace the value.
+    reserve: Arc<Reserve>,
     revision: u64,
     /// The format that the file had when it was opened.
     format: u32,
@@ -43,10 +45,12 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
     /// system its space comes out of the reserve.
     pub fn create(directory: &dyn Directory, name: &Path, value: &T) -> io::Result<Self> {
         let draft = name.with_extension("new");
-        let slot = directory.reserve().spend(2 * COPY_BYTES as u64, || {
-            let file = directory.create(&draft)?;
+        let (reserve, bytes) = (directory.reserve(), 2 * COPY_BYTES as u64);
+        let slot = reserve.spend(bytes, || {
+            let file = reserve.create(directory, &draft, bytes)?;
             let mut slot = Self {
                 file,
+                reserve: Arc::clone(&reserve),
                 revision: 0,
                 format: FILE_FORMAT,
                 value: PhantomData,
@@ -84,6 +88,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         Ok(Some((
             Self {
                 file,
+                reserve: directory.reserve(),
                 revision,
                 format,
                 value: PhantomData,
@@ -173,12 +178,14 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         let mut copy = [&crc(&checked).to_le_bytes(), &checked[..]].concat();
         copy.resize(copy.len().next_multiple_of(512), 0);
         // The loss of an earlier value that was never synced no longer matters.
+        let write_at =
+            |at| (self.reserve).spend(COPY_BYTES as u64, || write_over(&*self.file, &[&copy], at));
         replace_unsynced(&*self.file, || {
-            write_over(&*self.file, &[&copy], 0)?;
+            write_at(0)?;
             if copy.len() > 512 {
                 self.file.sync()?;
             }
-            write_over(&*self.file, &[&copy], COPY_BYTES as u64)
+            write_at(COPY_BYTES as u64)
         })
     }
 }

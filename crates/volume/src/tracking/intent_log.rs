@@ -283,7 +283,9 @@ impl IntentLog {
         self.snapshot_bytes = draft.snapshot_bytes;
         self.current = draft.writer;
         // On a full file system the old log stays, so that the next one can have its blocks.
-        if self.directory.reserve().is_whole()
+        let reserve = self.directory.reserve();
+        if reserve.is_whole()
+            && !reserve.is_withheld()
             && let Err(error) = self.directory.remove(&file_name(salt ^ 1))
         {
             tracing::warn!(%error, "cannot remove the old intent log, which will be ignored");

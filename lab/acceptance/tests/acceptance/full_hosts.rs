@@ -148,6 +148,20 @@ fn a_host_raises_an_alert_before_it_is_full_and_another_when_it_is() -> Result<(
 }
 
 #[test]
+fn a_host_without_free_inodes_raises_an_alert_and_its_disk_can_leave() -> Result<()> {
+    on_drives(FileSystem::Ext4, |cluster| {
+        let guest = cluster.small_disk("db", "ash")?;
+        let junk = cluster.node("ash").import_dir();
+        let create = |number: u32| File::create(junk.join(number.to_string()));
+        let error = (0..).find_map(|number| create(number).err());
+        ensure!(error.is_some_and(|error| error.kind() == std::io::ErrorKind::StorageFull));
+        alert(cluster, "host_full")?;
+        cluster.move_to("db", "birch")?;
+        cluster.ensure_owner("db", "birch", &guest)
+    })
+}
+
+#[test]
 fn a_copy_that_cannot_be_opened_is_not_called_missing() -> Result<()> {
     run_scenario(three_hosts()?, |cluster| {
         let ash = cluster.node("ash");

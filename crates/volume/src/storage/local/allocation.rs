@@ -6,8 +6,9 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::fs::SeekFrom;
+use rustix::fs::{IFlags, SeekFrom};
 
+use super::ZFS_MAGIC;
 use crate::storage::Allocation;
 use crate::units::BLOCK_BYTES;
 
@@ -41,7 +42,7 @@ pub(super) fn of(file: &fs::File, directory: &Path) -> io::Result<Allocation> {
             let both = directory_blocks | system.f_bfree;
             block_bytes << both.trailing_zeros().min(16)
         }
-        libc::BTRFS_SUPER_MAGIC | libc::TMPFS_MAGIC => block_bytes,
+        libc::BTRFS_SUPER_MAGIC | libc::TMPFS_MAGIC | ZFS_MAGIC => block_bytes,
         _ => {
             let metadata = file.metadata()?;
             hides_holes = metadata.blocks() * 512 < metadata.len()
@@ -49,10 +50,25 @@ pub(super) fn of(file: &fs::File, directory: &Path) -> io::Result<Allocation> {
             block_bytes
         }
     };
+    let copies_on_write = match system.f_type {
+        libc::BTRFS_SUPER_MAGIC => !rustix::fs::ioctl_getflags(file)?.contains(IFlags::NOCOW),
+        other => other == ZFS_MAGIC,
+    };
     Ok(Allocation {
+        copies_on_write,
         unit_bytes: unit_bytes.max(BLOCK_BYTES),
         hides_holes,
     })
+}
+
+/// Has Btrfs overwrite the blocks of `file`, which must be empty, in place. Otherwise every write would
+/// need free space, and nothing could be promised to one that has been acknowledged.
+pub(super) fn overwrite_in_place(file: &fs::File) -> io::Result<()> {
+    if rustix::fs::fstatfs(file)?.f_type == libc::BTRFS_SUPER_MAGIC {
+        let flags = rustix::fs::ioctl_getflags(file)? - IFlags::COMPRESSED;
+        rustix::fs::ioctl_setflags(file, flags | IFlags::NOCOW)?;
+    }
+    Ok(())
 }
 
 /// Any file may come to share its blocks while it is open, so the unit for shared ones always counts.

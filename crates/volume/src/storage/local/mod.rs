@@ -7,6 +7,7 @@ mod extent_map;
 mod file;
 mod flush_record;
 mod imported;
+mod spares;
 
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -22,6 +23,7 @@ use self::file::LocalFile;
 pub(super) use self::flush_record::{Flusher, Receipt};
 pub use self::flush_record::{forget_earlier_flushes, record_flushes};
 pub use self::imported::{ImportedFile, OtherUsers};
+pub(super) use self::spares::{SPARE_BYTES, Spares};
 use super::{Allocation, Directory, File, Metadata};
 
 /// `STATX_MNT_ID_UNIQUE`: a mount's number, never reused until the next boot. Linux 6.8 has it.
@@ -71,7 +73,9 @@ impl Directory for LocalDirectory {
         self.remove(name)?;
         let mut options = fs::File::options();
         options.read(true).write(true).create_new(true).mode(0o600);
-        Ok(Arc::new(LocalFile::new(options.open(self.0.join(name))?)?))
+        let file = options.open(self.0.join(name))?;
+        probe("overwrite in place", allocation::overwrite_in_place(&file));
+        Ok(Arc::new(LocalFile::new(file)?))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {

@@ -1,0 +1,25 @@
+# A template's snapshot had no bound on its memory
+
+Date: 2027-01-05. Finding: exports 13. Status: fixed.
+
+## How it showed
+
+While a busy template was copied, its agent grew by 18 to 27 MiB for each GiB that the guest overwrote in blocks of 4 KiB.
+
+## Cause
+
+A snapshot appends old data to a file, and kept an entry in memory for each piece. The snapshots of templates and of recoveries have no limit on their size.
+
+## Fix
+
+A snapshot lists about 16,384 pieces at most. It saves later ones in a sparse file, each at its offset in the disk, which needs no list. That holds for every kind of snapshot.
+It also reads at most 128 pieces at a time.
+
+## Test
+
+`a_snapshot_stops_growing_in_memory_and_stays_one_instant` in `crates/volume/tests/snapshot_memory.rs` failed without the fix.
+`template_snapshot_memory_grows.py` passed in six runs of six, but with little to spare: the agent's pools of buffers grow by up to 4 MiB under its load, and it allows 6.
+
+## Cost
+
+After its first 16,384 pieces a snapshot saves scattered blocks with a write for each, so a guest's first write to a block is slower. That was not measured.
