@@ -1,6 +1,6 @@
 # A difference was dropped if its verification did not finish, or if the registry was restored
 
-Date: 2027-01-05. Finding: mirror 10. Status: fixed while the owner runs.
+Date: 2027-01-05. Finding: mirror 10. Status: fixed.
 
 ## How it showed
 
@@ -30,3 +30,9 @@ The report gains a list, which is empty on a healthy host.
 
 If the owner stays dead, the roll call after the restore refuses the promotion. If its agent is only down during the restore, the difference is still forgotten and the standby is promoted. `restore_forgets_difference.py down` shows that, and it stays open as `review 21`. A note on the replica would also need
 an order between its reports and the verification that clears it, or a late report would store a difference that has ended.
+
+## The second fix
+
+The owner now stores the replicas that its mirrors know to differ, in the file `differences`, before a verification returns. A mirror begins with what that file or the record says. The verification that finds the copies equal
+removes the entry before it returns too, so no order between reports is needed. That closes review 21. The test is `verifying::a_difference_outlasts_a_restore_during_which_the_owner_is_down`, which fails on the build of 19d6aebb.
+The cost is one small file on an owner that has found a difference.

@@ -77,7 +77,7 @@ impl Gaps {
     }
 
     /// Returns whether an operator has let an owner skip positions of `epoch` or of a later one.
-    pub(crate) fn has_overruled_since(&self, epoch: Epoch) -> bool {
+    pub fn has_overruled_since(&self, epoch: Epoch) -> bool {
         (self.0.iter()).any(|gap| gap.is_overruled && gap.until > epoch)
     }
 

@@ -120,6 +120,12 @@ impl Version {
     /// The first version that has an alert for a revocation which the registry has lost.
     pub const LOST_REVOCATIONS: Self = Self(9);
 
+    /// The first version whose disk records say in which generation they were created.
+    pub const CREATION_GENERATIONS: Self = Self(9);
+
+    /// The first version whose standbys lend their recovery point to an owner that has rebooted.
+    pub const LENT_WRITES: Self = Self(9);
+
     /// The version of this build.
     pub const CURRENT: Self = Self(9 - cfg!(feature = "previous-version") as u32);
 

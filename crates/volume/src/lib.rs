@@ -16,6 +16,7 @@
 
 mod attachments;
 pub mod crash;
+mod differences;
 mod doubt;
 mod drive_queue;
 mod error;
@@ -40,6 +41,7 @@ mod unreadable;
 mod volume;
 mod write_op;
 
+pub use differences::DifferencesFile;
 pub use drive_queue::{CopyQueue, DriveQueue, GuestRequest};
 pub use error::{Corruption, VolumeError};
 pub use gate::Gate;

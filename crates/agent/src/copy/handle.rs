@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use tidewater_api::ClientError;
@@ -62,6 +63,8 @@ pub(crate) struct LocalCopy {
     /// The standby that has last confirmed this owner's attachments, and the list that it has stored.
     pub(super) shared_attachments:
         parking_lot::Mutex<Option<(CopyId, tidewater_ownership::Attachments)>>,
+    /// How often this owner has given up a roll call's approval.
+    pub(super) doubts_renewed: AtomicU64,
     /// Tells the task to shut the copy down.
     pub(super) stopped: CancellationToken,
     /// Fires once the task and all of its streams have ended.
@@ -174,7 +177,13 @@ impl LocalCopy {
     /// Returns the number by which a roll call approves this copy, if the copy is in doubt. A copy
     /// that is asking for an epoch has been approved already, or is taking the disk from its owner.
     pub(super) fn doubt(&self) -> Option<u64> {
-        (self.volume.is_in_doubt() && !self.may_own()).then(|| self.volume.open_id())
+        (self.volume.is_in_doubt() && !self.may_own()).then(|| self.open_id())
+    }
+
+    /// Returns the number that reports give for this opening of the copy. A new one calls for a new roll call.
+    pub(super) fn open_id(&self) -> u64 {
+        let renewals = self.doubts_renewed.load(Ordering::Relaxed);
+        self.volume.open_id().wrapping_add(renewals)
     }
 
     /// Waits until `is_wanted` accepts the copy's local role.

@@ -28,6 +28,7 @@ mod error;
 mod handle;
 mod handoff;
 mod inbound;
+mod interrupted;
 mod io_counters;
 mod limiter;
 mod notes;
@@ -49,6 +50,7 @@ pub(crate) use backups::{
 };
 pub(crate) use handle::{LocalCopy, LocalRole};
 pub(crate) use inbound::{take_lane, take_stream};
+pub(crate) use interrupted::lend_writes;
 pub(crate) use rebuild::lend_point;
 pub(crate) use report::Meters;
 pub(crate) use task::{start, stop};

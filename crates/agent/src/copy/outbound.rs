@@ -237,7 +237,7 @@ impl Streams {
             to.copy,
             purpose,
         ));
-        if record.differs(to.copy) {
+        if record.differs(to.copy) || copy.volume.differences().get().contains(&to.copy) {
             mirror.note_difference();
         }
         // After a crash, the count in the resume state can be lower than it was when the move

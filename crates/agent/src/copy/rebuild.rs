@@ -9,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_device::{Reply, Request};
 use tidewater_nbd::{Client, ClientError};
@@ -33,18 +34,18 @@ use crate::threads;
 
 /// The size of one read from the standby. The constants of a rebuild are judgements, and were not
 /// tuned.
-const PIECE_BYTES: u64 = 1 << 20;
+pub(super) const PIECE_BYTES: u64 = 1 << 20;
 /// How much of the disk one request for extents covers.
 const EXTENTS_SPAN_BYTES: u64 = 1 << 30;
 /// How many reads are outstanding at once, which bounds a rebuild's memory at 16 MiB.
-const PIECES_IN_FLIGHT: usize = 16;
+pub(super) const PIECES_IN_FLIGHT: usize = 16;
 /// How long the standby may give no reply before the attempt starts over. It delays each read by up to 4 s
 /// for its link.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Why one attempt to rebuild the owner's copy failed.
+/// Why one attempt to read from the standby's recovery point failed.
 #[derive(Debug, thiserror::Error)]
-enum RebuildError {
+pub(super) enum ReadError {
     #[error(transparent)]
     Dial(#[from] DialError),
     #[error("the standby's response does not fit the request")]
@@ -170,7 +171,7 @@ pub(super) async fn rebuild_if_asked(copy: &LocalCopy) {
 }
 
 /// Copies the standby's recovery point into this copy, skipping holes, and seals it durably.
-async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result<(), RebuildError> {
+async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result<(), ReadError> {
     let hello = copy.hello(
         standby,
         PeerRequest::Fetch {
@@ -180,10 +181,10 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
     );
     let (connection, response) = dial(&copy.context, standby, &hello).await?;
     let PeerResponse::Fetch { point, size_bytes } = response else {
-        return Err(RebuildError::UnexpectedResponse);
+        return Err(ReadError::UnexpectedResponse);
     };
     if size_bytes != copy.volume.size_bytes() || point.position.epoch != epoch {
-        return Err(RebuildError::WrongPoint);
+        return Err(ReadError::WrongPoint);
     }
     tracing::info!(from = %standby.host, "rebuilding the owner's copy");
     let client = Client::over(connection);
@@ -202,7 +203,7 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
             length: (size_bytes - offset).min(EXTENTS_SPAN_BYTES),
         };
         let Reply::Extents(extents) = execute(&client, request).await? else {
-            return Err(RebuildError::UnexpectedResponse);
+            return Err(ReadError::UnexpectedResponse);
         };
         let start = offset;
         let mut data = Vec::new();
@@ -214,7 +215,7 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
             offset = end;
         }
         if offset == start {
-            return Err(RebuildError::UnexpectedResponse);
+            return Err(ReadError::UnexpectedResponse);
         }
         let pieces = data
             .into_iter()
@@ -240,7 +241,13 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
     Ok(())
 }
 
-async fn read(client: &Client, bytes: ByteRange) -> Result<Vec<WriteOp>, RebuildError> {
+async fn read(client: &Client, bytes: ByteRange) -> Result<Vec<WriteOp>, ReadError> {
+    let offset = bytes.start;
+    Ok(WriteOp::sparse(offset, &read_bytes(client, bytes).await?).collect())
+}
+
+/// Reads a piece of at most [`PIECE_BYTES`].
+pub(super) async fn read_bytes(client: &Client, bytes: ByteRange) -> Result<Bytes, ReadError> {
     let offset = bytes.start;
     let length = bytes.end - bytes.start;
     let request = Request::Read {
@@ -249,17 +256,17 @@ async fn read(client: &Client, bytes: ByteRange) -> Result<Vec<WriteOp>, Rebuild
             .try_into()
             .expect("a piece is at most PIECE_BYTES long"),
     };
-    let Reply::Data(data) = client.execute(request).await? else {
-        return Err(RebuildError::UnexpectedResponse);
-    };
-    Ok(WriteOp::sparse(offset, &data).collect())
+    match client.execute(request).await? {
+        Reply::Data(data) if data.len() as u64 == length => Ok(data),
+        _ => Err(ReadError::UnexpectedResponse),
+    }
 }
 
-async fn execute(client: &Client, request: Request) -> Result<Reply, RebuildError> {
+async fn execute(client: &Client, request: Request) -> Result<Reply, ReadError> {
     Ok(timeout(REPLY_TIMEOUT, client.execute(request)).await??)
 }
 
-async fn on_blocking_thread<T: Send + 'static>(
+pub(super) async fn on_blocking_thread<T: Send + 'static>(
     volume: &Arc<Volume>,
     work: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {

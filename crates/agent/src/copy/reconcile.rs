@@ -7,6 +7,7 @@ use tidewater_ownership::{DiskRecord, Epoch, Event, Role};
 use tidewater_volume::unblock;
 
 use super::task::CopyTask;
+use super::{interrupted, verify};
 
 /// How long a copy that could not grow waits before it tries again. It is a judgement.
 const GROWTH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,6 +19,13 @@ impl CopyTask {
         // the owner. So it is shown none until a roll call has approved the copy.
         let is_named_owner = record.role(self.copy.id()) == Some(Role::Owner);
         if is_named_owner && !record.approves_owner(self.copy.doubt()) {
+            return;
+        }
+        // Reading from a peer is rare, so its future is kept out of that of every copy.
+        if is_named_owner
+            && self.copy.doubt().is_some()
+            && !Box::pin(interrupted::take_back(&self.copy, record)).await
+        {
             return;
         }
         if self.must_grow(record) {
@@ -44,6 +52,7 @@ impl CopyTask {
         let is_live = self.machine.ownership().is_live();
         if is_owner && is_live && self.copy.has_opened() && !self.must_grow(record) {
             self.outgoing.reconcile(record, &self.machine);
+            verify::store_differences(&self.copy).await;
             self.reconcile_outgoing_move(record).await;
         }
     }

@@ -80,7 +80,7 @@ impl LocalCopy {
             state,
             epochs,
             durable: volume.durable_position(),
-            open_id: volume.open_id(),
+            open_id: self.open_id(),
             allocated_bytes: volume.image().allocated_bytes(),
             write_bytes_per_second,
             writes_per_second: meters.writes.rate(activity.writes, now),

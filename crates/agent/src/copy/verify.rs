@@ -1,12 +1,13 @@
 //! Compares an owner with each of its replicas, for `tidewater disk verify` and for scrubbing.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::agent::{Comparison, ScrubSlice, Verified};
 use tidewater_mirror::{CommandError, SCRUB_PART_BYTES, VerifyMode};
-use tidewater_ownership::{CopyLocation, HostName};
-use tidewater_volume::block_count;
+use tidewater_ownership::{CopyId, CopyLocation, HostName};
+use tidewater_volume::{block_count, unblock};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::handle::LocalCopy;
@@ -66,6 +67,7 @@ pub(crate) async fn verify(copy: &LocalCopy, mode: VerifyMode) -> Result<Verifie
             if is_equal && (findings > 0 || record.differs(replica.copy)) {
                 settle(copy, replica).await?;
                 mirror.inspect(|mirror| mirror.forget_difference(findings));
+                store_differences(copy).await;
             }
             compared.push(report(replica, comparison));
         }
@@ -139,13 +141,39 @@ async fn compare(
     if timeout(CONNECT_TIMEOUT, connected).await.is_err() {
         return Err(unreachable());
     }
-    mirror.verify(mode).await.map_err(|error| {
+    let comparison = mirror.verify(mode).await;
+    store_differences(copy).await;
+    comparison.map_err(|error| {
         tracing::debug!(%error, "the verification did not finish");
         match error {
             CommandError::PeerTooOld => VerifyError::TooOld(replica.host.clone()),
             _ => unreachable(),
         }
     })
+}
+
+/// Stores which replicas the owner's mirrors know to differ, so that a restart does not forget what the
+/// registry may have forgotten too. After a failure, the next record or verification leads to another try.
+pub(super) async fn store_differences(copy: &LocalCopy) {
+    let Some(record) = copy.record_cache.record() else {
+        return;
+    };
+    let mirrors = Vec::from_iter(record.replicas().map(|at| (at.copy, copy.mirror(at.copy))));
+    let current = move |stored: &[CopyId]| {
+        let differing = mirrors.iter().filter(|(id, mirror)| match mirror {
+            Some(mirror) => mirror.findings() > 0,
+            None => stored.contains(id),
+        });
+        Vec::from_iter(differing.map(|(id, _)| *id))
+    };
+    let stored = copy.volume.differences().get();
+    // Nearly every call changes nothing, and those need no thread.
+    if current(&stored) != stored {
+        let volume = Arc::clone(&copy.volume);
+        if let Err(error) = unblock(move || volume.differences().update(current)).await {
+            tracing::warn!(%error, "cannot store which replicas differ");
+        }
+    }
 }
 
 /// Waits until `replica` durably has every block that it lacks now, for as long as it makes progress.

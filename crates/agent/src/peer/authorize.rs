@@ -51,6 +51,8 @@ pub(super) enum Grant {
     },
     /// Read this standby's recovery point, to rebuild the owner.
     Fetch { copy: Arc<LocalCopy>, epoch: Epoch },
+    /// Read this standby's recovery point, as an owner that may have lost its last writes.
+    Point { copy: Arc<LocalCopy> },
     /// Read one instant of this owner's disk, to fill the disk of `new`.
     Template {
         copy: Arc<LocalCopy>,
@@ -147,6 +149,16 @@ impl PeerAuthorizer {
                     PeerResponse::Forbidden("the record asks for no such rebuilding".into());
                 return is_requested(&record)
                     .then_some(Grant::Fetch { copy, epoch })
+                    .ok_or(refusal);
+            }
+            PeerRequest::Point { from } => {
+                let may_read = |record: &DiskRecord| {
+                    record.role(copy.id()) == Some(Role::Standby) && is_owner(peer, from, record)
+                };
+                let record = self.record(&disk, may_read).await?;
+                let refusal = PeerResponse::Forbidden("only the disk's owner may ask that".into());
+                return may_read(&record)
+                    .then_some(Grant::Point { copy })
                     .ok_or(refusal);
             }
             PeerRequest::Backup {
@@ -330,6 +342,11 @@ impl PeerAuthorizer {
             if may_call(&*self.record(&disk, may_call).await?) {
                 disk.expect_stream(hello.copy);
             }
+        }
+        // A standby that is lost, or that is made only for the owner's stream, must not hold that owner up.
+        if let PeerRequest::Point { .. } = hello.request {
+            disk.opened.cancelled().await;
+            disk.copy(hello.copy).ok_or(PeerResponse::NoPoint)?;
         }
         let copy = disk.await_copy(hello.copy).await;
         let copy = copy.ok_or_else(|| PeerResponse::Refused(disk.why_missing(hello.copy)))?;

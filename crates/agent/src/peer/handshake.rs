@@ -116,6 +116,12 @@ pub enum PeerRequest {
         /// The attachments.
         list: Attachments,
     },
+    /// An owner that is in doubt wants its standby to serve its recovery point as NBD, with no fence.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Point {
+        /// The owner's copy.
+        from: CopyId,
+    },
 }
 
 /// The instant that a standby is to export for a backup.
@@ -180,7 +186,7 @@ pub enum PeerResponse {
     Refused(String),
     /// The registry gives the caller no such right, so asking again is unlikely to help.
     Forbidden(String),
-    /// The standby has fenced the epoch, and serves its recovery point.
+    /// The standby serves its recovery point. It has fenced the epoch, if it was asked to.
     Fetch {
         /// The recovery point that is served.
         point: RecoveryPoint,
@@ -204,6 +210,9 @@ pub enum PeerResponse {
     /// The copy no longer has the disk, so the guest's requests should go to this owner.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     Moved(Redirect),
+    /// The standby has no recovery point to serve.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    NoPoint,
 }
 
 /// The owner of a disk, as a former owner's host knows it. It is only a hint: a copy serves only while its
@@ -316,6 +325,9 @@ async fn connect(
     SockRef::from(&connection).set_linger(Some(Duration::ZERO))?;
     let shorten = |reason: String| reason.chars().take(REASON_CHARS_MAX).collect();
     let version = exchange_versions(&mut connection).await?;
+    if matches!(hello.request, PeerRequest::Point { .. }) && version < Version::LENT_WRITES {
+        return Ok((connection, PeerResponse::NoPoint, version));
+    }
     match ask(&mut connection, hello).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
         PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),

@@ -26,9 +26,14 @@ use crate::write_op::WriteOp;
 pub(crate) struct Recovered {
     pub sequence: Sequence,
     pub peer_trackers: BTreeMap<CopyId, RecoveredPeer>,
+    /// The last batches before the copy stopped, which it is not known to have synced by then.
+    pub interrupted: Batches,
     /// `None` if tracking starts afresh.
     pub log: Option<RecoveredLog>,
 }
+
+/// The numbers and blocks of consecutive batches, oldest first.
+pub(crate) type Batches = VecDeque<(Sequence, Runs)>;
 
 /// What the intent log says about one peer.
 #[derive(Debug)]
@@ -46,10 +51,12 @@ struct Replay {
     sequence: Sequence,
     /// The last two batches in the log, oldest first, unless they are durable in the image. All earlier
     /// ones have been applied.
-    last_batches: VecDeque<(Sequence, Runs)>,
+    last_batches: Batches,
     peer_trackers: BTreeMap<CopyId, RecoveredPeer<ReplayedBitmap>>,
     /// Batches that the image may have lost to a power cut, though a peer has them.
-    unsynced: VecDeque<(Sequence, Runs)>,
+    unsynced: Batches,
+    /// What `unsynced` held at the last crash, unless the copy has taken a batch since.
+    interrupted: Batches,
     ever_synced: bool,
 }
 
@@ -221,6 +228,7 @@ impl Replay {
             last_batches: VecDeque::new(),
             peer_trackers: BTreeMap::new(),
             unsynced: VecDeque::new(),
+            interrupted: VecDeque::new(),
             ever_synced: false,
         }
     }
@@ -239,6 +247,7 @@ impl Replay {
                 }
                 self.last_batches.push_back((sequence, runs.clone()));
                 self.unsynced.push_back((sequence, runs));
+                self.interrupted.clear();
             }
             Entry::Synced { sequence } => {
                 self.unsynced.retain(|(batch, _)| *batch > sequence);
@@ -303,7 +312,7 @@ impl Replay {
                 recovered.resume_state.durable_cursor = 0;
             }
         }
-        self.unsynced.clear();
+        self.interrupted.append(&mut self.unsynced);
         self.ever_synced = true;
     }
 
@@ -319,6 +328,7 @@ impl Replay {
         Recovered {
             sequence: self.sequence,
             peer_trackers: peer_trackers.collect(),
+            interrupted: self.interrupted,
             log: Some(log),
         }
     }

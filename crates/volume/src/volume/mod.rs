@@ -4,6 +4,7 @@ mod backups;
 mod closed_image;
 mod final_checkpoint;
 mod image_file;
+mod interrupted;
 mod sequence;
 mod succession;
 
@@ -20,6 +21,7 @@ pub use self::final_checkpoint::FinalCheckpoint;
 use self::image_file::Fit;
 pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
+use crate::differences::DifferencesFile;
 use crate::doubt::DoubtFile;
 use crate::fingerprint::FileEvidence;
 use crate::gate::Gate;
@@ -64,6 +66,7 @@ pub struct Volume {
     doubt: DoubtFile,
     notes: NotesFile,
     unreadable: UnreadableBlocks,
+    differences: DifferencesFile,
     image: Arc<Image>,
     replica: Replica,
     gate: Gate,
@@ -207,6 +210,7 @@ impl Volume {
             open_id: directory.salt()?,
             notes,
             unreadable: UnreadableBlocks::open(&directory)?,
+            differences: DifferencesFile::open(&directory)?,
             lost_writes: (state.get().cache == Cache::Lost).into(),
             is_image_rolled_back: fit == Fit::RolledBack,
             tracker: RwLock::new(tracker),
@@ -412,6 +416,11 @@ impl Volume {
         &self.unreadable
     }
 
+    /// Returns the list of the replicas that this owner knows to differ from it.
+    pub fn differences(&self) -> &DifferencesFile {
+        &self.differences
+    }
+
     /// Starts tracking writes, unless they are tracked already, and runs `with` before tracking can
     /// stop again. The caller uses `with` to add its peer.
     pub fn track<T>(&self, with: impl FnOnce(&Arc<Tracker>) -> io::Result<T>) -> io::Result<T> {
@@ -527,6 +536,7 @@ impl Volume {
         self.attachments.close();
         self.notes.close();
         self.unreadable.close();
+        self.differences.close();
         self.doubt.close();
         let was_open = self.state.check_open().is_ok();
         let result = self.flush_and_record_losses();

@@ -107,6 +107,39 @@ fn a_sync_standby_protects_a_flush_from_the_moment_that_it_is_acknowledged() -> 
     })
 }
 
+/// The owner is also restarted, and cut off from its standby, before it has the write again.
+#[test]
+fn an_owner_takes_a_flush_that_nobody_has_heard_of_back_from_its_async_standby() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        let ash = cluster.node("ash");
+        create_disk(cluster)?;
+        add_standby(cluster, "")?;
+        let guest = connect(cluster, "ash", "db")?;
+        guest.execute(Request::Flush)?;
+        // A write into a hole needs a sync of the image itself. Any sync on the device would save another.
+        guest.write(8 * MIB, &[NEW; 4096])?;
+        let written = |host| anyhow::Ok(connect(cluster, host, "db")?.read(8 * MIB, 512)?[0]);
+        wait_until("the standby to have it", TIMEOUT, || {
+            Ok(written("birch")? == NEW)
+        })?;
+        // The device is left as a snapshot from now would be, if a flush followed and nobody heard of it.
+        ash.cut_power(PowerLoss::Total)?;
+        cluster.partition(&["ash"], &["birch"])?;
+        ash.start()?;
+        // The tracker syncs the image every few seconds. If it has just done so, there is nothing to wait for.
+        wait_until("the owner to serve or to say why not", TIMEOUT, || {
+            Ok(cluster.alert_kinds()?.contains(&"copy_error".into())
+                || cluster.cli().disk("db")?.epoch > 1)
+        })?;
+        ash.kill();
+        ash.start()?;
+        cluster.heal()?;
+        ensure_served(cluster, "ash", OLD)?;
+        assert_eq!(written("ash")?, NEW);
+        Ok(())
+    })
+}
+
 /// Reverts the owner's device to a moment between a write and its flush.
 fn lose_a_flushed_write(cluster: &Cluster) -> Result<()> {
     let ash = cluster.node("ash");

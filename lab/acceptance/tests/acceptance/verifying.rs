@@ -150,6 +150,32 @@ fn a_difference_is_stored_although_its_verification_does_not_finish() -> Result<
 }
 
 #[test]
+fn a_difference_outlasts_a_restore_during_which_the_owner_is_down() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        let folder = tempfile::tempdir()?;
+        let backup = folder.path().join("registry.json");
+        cluster.back_up_registry(&backup)?;
+        damage(cluster, "birch")?;
+        cluster.refusal("disk verify db")?;
+        cluster.node("ash").kill();
+        cluster.replace_registry(Some(&backup))?;
+        cluster.node("ash").start()?;
+        await_alert(cluster, "copy_differs", "birch")?;
+
+        cluster.refusal("disk verify db --repair")?;
+        cluster.cli().disk_verify("db")?;
+        cluster.node("ash").restart()?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        // A standby that is known to differ cannot be promoted.
+        cluster.operate("standby promote db").map(drop)
+    })
+}
+
+#[test]
 fn a_repair_replaces_no_block_before_its_difference_is_stored() -> Result<()> {
     with_cluster(|cluster| {
         cluster.small_disk("db", "ash")?;

@@ -62,6 +62,8 @@ pub struct Tracker {
     /// for ownership decisions take them.
     pipeline: Mutex<Pipeline>,
     peer_trackers: Mutex<Vec<Arc<PeerTracker>>>,
+    /// The batches that recovery has found not to have been synced, until they have been dealt with.
+    pub(crate) interrupted: Mutex<super::recovery::Batches>,
     /// Held while a write is staged.
     admission: Mutex<Admission>,
     logs: Arc<tokio::sync::Mutex<Logs>>,

@@ -37,6 +37,7 @@ impl Tracker {
         let fresh = Recovered {
             sequence: state.get().sequence,
             peer_trackers: Default::default(),
+            interrupted: Default::default(),
             log: None,
         };
         Self::start(directory, state, image, backpressure, fresh)
@@ -100,6 +101,7 @@ impl Tracker {
         Recovered {
             sequence,
             peer_trackers,
+            interrupted,
             log,
         }: Recovered,
     ) -> io::Result<Arc<Self>> {
@@ -141,6 +143,7 @@ impl Tracker {
             backpressure: Arc::clone(backpressure),
             pipeline: pipeline.into(),
             peer_trackers: peer_trackers.into(),
+            interrupted: interrupted.into(),
             admission: Admission::new(staging_files).into(),
             logs: Arc::new(logs.into()),
             applying: CopyOnWriteImage::new(image).into(),

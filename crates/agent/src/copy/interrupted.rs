@@ -1,0 +1,143 @@
+//! Has an owner that is in doubt take its last writes back from its standby. Both ends are here.
+//!
+//! A roll call finds no fault with an owner whose device was snapshotted between a write and its flush, if
+//! the flush had yet to raise the position. The standby may then be the only copy with that write. So before
+//! the owner claims its epoch, it reads the blocks that it had not synced from the standby's recovery point.
+//! After a mere power cut, that only brings back writes which nobody had flushed.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidewater_nbd::{Client, ClientError};
+use tidewater_ownership::{CopyLocation, DiskRecord};
+use tidewater_transport::Connection;
+use tidewater_volume::{ByteRange, pieces, unblock};
+use tokio::time::{sleep, timeout};
+
+use super::handle::LocalCopy;
+use super::rebuild::{
+    PIECE_BYTES, PIECES_IN_FLIGHT, REPLY_TIMEOUT, ReadError, on_blocking_thread, read_bytes,
+};
+use crate::export::snapshot::SnapshotDevice;
+use crate::peer::forwarding::{PacedReads, Pacer};
+use crate::peer::handshake::{PeerRequest, PeerResponse, dial, send_response};
+use crate::peer::socket_route::overhead;
+use crate::threads;
+
+/// The pause before an owner that cannot read from its standby asks for another roll call. It is a judgement.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long an owner tries to reach its standby, once an operator has said that it is not to wait.
+const OVERRULED_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// On an owner that `record` has approved: takes back what the standby has of its interrupted writes.
+///
+/// Returns whether the owner may go on. If it may not, it is in doubt anew. The standby may have died since it
+/// answered, and the next roll call then tells the operator how to end the wait.
+pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
+    const WORK: &str =
+        "read its last writes back from the standby, which it needs before it serves";
+    // A standby that is in sync is told of each flush before the guest is, so the roll call has been exact.
+    let standby = (record.standby.as_ref().map(|standby| &standby.location))
+        .filter(|at| record.in_sync().is_none() && !record.differs(at.copy))
+        .filter(|at| !copy.volume.differences().get().contains(&at.copy))
+        .filter(|_| copy.volume.has_interrupted_writes());
+    let is_overruled = record.gaps.has_overruled_since(copy.volume.epochs().won);
+    let attempt = async {
+        if let Some(standby) = standby
+            && let Err(error) = read_back(copy, standby, is_overruled).await
+        {
+            if !is_overruled {
+                copy.set_error(WORK, error);
+                sleep(RETRY_INTERVAL).await;
+                copy.doubts_renewed.fetch_add(1, Ordering::Relaxed);
+                copy.context.report_due.notify_one();
+                return false;
+            }
+            tracing::warn!(%error, "going on without the standby's version of the last writes");
+        }
+        copy.clear_error(WORK);
+        true
+    };
+    copy.stopped.run_until_cancelled(attempt).await == Some(true)
+}
+
+async fn read_back(
+    copy: &LocalCopy,
+    standby: &CopyLocation,
+    is_overruled: bool,
+) -> Result<(), ReadError> {
+    let hello = copy.hello(standby, PeerRequest::Point { from: copy.id() });
+    let dialled = dial(&copy.context, standby, &hello);
+    let (connection, response) = match is_overruled {
+        true => timeout(OVERRULED_TIMEOUT, dialled).await??,
+        false => dialled.await?,
+    };
+    let volume = &copy.volume;
+    match response {
+        PeerResponse::NoPoint => {}
+        PeerResponse::Fetch { point, size_bytes } => {
+            let client = &Client::over(connection);
+            let blocks = volume.interrupted_blocks_in(point.position);
+            let size_bytes = size_bytes.min(volume.size_bytes());
+            let runs = blocks.iter().map(|run| run.to_bytes(size_bytes));
+            let wanted = Vec::from_iter(runs.flat_map(|bytes| pieces(bytes, PIECE_BYTES)));
+            let read = |piece: ByteRange| async move {
+                match read_bytes(client, piece.clone()).await {
+                    // What the standby cannot read, it does not have.
+                    Err(ReadError::Nbd(ClientError::Device(error))) => {
+                        tracing::warn!(%error, ?piece, "the standby cannot read a recent write");
+                        Ok(None)
+                    }
+                    read => read.map(|data| Some((piece.start, data))),
+                }
+            };
+            let mut reads = stream::iter(wanted)
+                .map(read)
+                .buffer_unordered(PIECES_IN_FLIGHT);
+            while let Some(piece) = timeout(REPLY_TIMEOUT, reads.try_next()).await?? {
+                if let Some((offset, data)) = piece {
+                    on_blocking_thread(volume, move |volume| volume.put_back(offset, &data))
+                        .await?;
+                }
+            }
+        }
+        _ => return Err(ReadError::UnexpectedResponse),
+    }
+    Ok(on_blocking_thread(volume, |volume| volume.end_interrupted_writes()).await?)
+}
+
+/// On a standby: serves the newest recovery point to the disk's owner, as NBD. Nothing is saved for the
+/// reader, because that owner sends no stream until it has finished.
+pub(crate) async fn lend_writes(
+    copy: Arc<LocalCopy>,
+    mut connection: Connection,
+) -> io::Result<()> {
+    let volume = Arc::clone(&copy.volume);
+    let opened = unblock(move || volume.replica().open_snapshot(0)).await;
+    let opened =
+        opened.inspect_err(|error| tracing::warn!(%error, "cannot lend the recovery point"));
+    let Ok(Some(snapshot)) = opened else {
+        return send_response(&mut connection, &PeerResponse::NoPoint).await;
+    };
+    let offer = PeerResponse::Fetch {
+        point: snapshot.point(),
+        size_bytes: snapshot.size_bytes(),
+    };
+    let revoked = copy.context.security.revoked(connection.peer());
+    let record = copy.record_cache.record();
+    let owner = (record.as_ref()).map_or(copy.context.name(), |record| &record.owner.host);
+    let pacer = Pacer::new(&copy.context, owner, overhead(&connection));
+    let stopped = copy.stopped.clone();
+    let serve = async move |mut connection| {
+        send_response(&mut connection, &offer).await?;
+        let device = PacedReads::new(SnapshotDevice(snapshot), pacer);
+        let served = tidewater_nbd::transmit(connection, &device, revoked);
+        stopped.run_until_cancelled(served).await.unwrap_or(Ok(()))
+    };
+    threads::LEND
+        .serve(copy.drive.device, connection, serve)
+        .await?
+}

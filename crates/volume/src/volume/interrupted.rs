@@ -1,0 +1,62 @@
+//! Puts the writes that an owner may have lost with its cache back into its image.
+//!
+//! The intent log lists the blocks of the batches that had not been synced when the copy stopped. After a
+//! power cut nobody was promised those. But a snapshot of the device looks just the same, and the guest may
+//! have flushed them after it was taken. A standby that has them must then not be overwritten.
+
+use std::io;
+
+use tidewater_ownership::Position;
+
+use super::Volume;
+use crate::units::BlockSet;
+use crate::write_op::WriteOp;
+
+impl Volume {
+    /// Whether recovery has found writes that may be missing from the image, and they are yet to be dealt with.
+    pub fn has_interrupted_writes(&self) -> bool {
+        self.tracker().is_some_and(|tracker| {
+            let batches = tracker.interrupted.lock();
+            batches.iter().any(|(_, runs)| !runs.is_empty())
+        })
+    }
+
+    /// Returns the blocks of those writes whose last version is in a recovery point at `point`. A block that was
+    /// written again after that point is left out, because the image may hold a newer version that was flushed.
+    pub fn interrupted_blocks_in(&self, point: Position) -> BlockSet {
+        let mut blocks = BlockSet::default();
+        let own = self.durable_position();
+        let is_in_history = point.epoch == own.epoch && point <= own;
+        if let Some(tracker) = self.tracker().filter(|_| is_in_history) {
+            for (sequence, runs) in &*tracker.interrupted.lock() {
+                for run in runs {
+                    match *sequence <= point.sequence {
+                        true => blocks.insert(*run),
+                        false => blocks.remove(*run),
+                    }
+                }
+            }
+        }
+        blocks
+    }
+
+    /// Puts `data` back at `offset`, unless the image has it. It must lie in [`Volume::interrupted_blocks_in`],
+    /// and the gate must not have opened yet. Recovery has marked those blocks for every peer already.
+    pub fn put_back(&self, offset: u64, data: &bytes::Bytes) -> io::Result<()> {
+        let bytes = offset..offset + data.len() as u64;
+        if self.image.read(bytes).is_ok_and(|held| held == data[..]) {
+            return Ok(());
+        }
+        let writes = Vec::from_iter(WriteOp::sparse(offset, data));
+        self.image.apply_all_from_reserve(&writes)
+    }
+
+    /// Makes durable what has been put back, and forgets the interrupted writes.
+    pub fn end_interrupted_writes(&self) -> io::Result<()> {
+        self.image.sync()?;
+        if let Some(tracker) = self.tracker() {
+            *tracker.interrupted.lock() = Default::default();
+        }
+        Ok(())
+    }
+}
