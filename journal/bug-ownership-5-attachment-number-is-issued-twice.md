@@ -1,6 +1,6 @@
 # After a restore, a promotion fenced the running guest and let plain exports write
 
-Date: 2027-01-05. Findings: ownership 5 and suspicions 6. Status: fixed, but for a standby that misses the roll call.
+Date: 2027-01-05. Findings: ownership 5 and suspicions 6. Status: fixed. A standby that misses the roll call was [dealt with later](bug-new-unheard-standby-keeps-a-lost-fence.md).
 
 ## How it showed
 

@@ -39,3 +39,10 @@ Both of the cases that remain were reproduced, and stay open as review 62: `lab/
 ordinary reboot. The second could be fixed, because the hosts that are up had been told of the forgotten one.
 
 A host that joined after the backup and has since been removed is waited for too, until it is waived.
+
+## More than 32 arrivals
+
+The second case is now fixed, as review 124. Each host also keeps its own arrival and the 8 before it. A registry waits for the latest 32, those hosts tell it of earlier ones, and so on back to its own time. The chain breaks only if more than 8 hosts in a row
+are waived or have gone back. The test is `a_host_is_waited_for_however_many_have_joined_after_it` in `crates/controller/tests/api/reminders.rs`, which failed with the fix switched off. The story `crowd` now has 48 more hosts and not 32, because with exactly 32 it showed the defect in only some runs. A full report grows by up to 600 bytes.
+
+The first case stays open as review 62, and no fix is possible. With one other host in the cluster, which is cut off, the rolled-back machine holds exactly what it held when it was alone, and hears nothing.

@@ -30,7 +30,7 @@ A host's entry has one new field, which is stored only from version 9 on.
 A cluster was run with the builds of 7da652d4, at version 9 and at version 8, and was then restored, upgraded and cut off from power in one step. That was followed by a power cut of every
 machine, and by the loss of the registry. No disk needed an operator.
 
-Two things were found, and are open.
+Two things were found, and [the first](bug-new-owner-crashes-before-its-proof.md) and [the second](bug-new-alert-offers-a-strangers-copy.md) have since been fixed.
 
 - A new owner stores its proof just after its epoch. If it crashes in between, and the registry is restored before it has claimed another epoch, the disk needs `disk force-start`.
   It did not before this fix (review 61). Storing the proof first would add a sync to every handoff's pause, and would also need the report to take the epoch from the proof.

@@ -20,7 +20,6 @@ use tokio::task::JoinSet;
 
 use crate::config::Config;
 use crate::context::{Backoff, Context};
-use crate::control::arrivals::Arrivals;
 use crate::control::remembered::Remembered;
 use crate::control::revocations::Revocations;
 use crate::control::{orders, report};
@@ -35,6 +34,10 @@ use crate::{copy, metrics, peer};
 const ID_FILE: &str = "id";
 /// The file there that holds the agent's [`tidewater_api::agent::Standing`].
 const STANDING_FILE: &str = "standing.json";
+/// The latest arrivals of hosts, for a registry that has forgotten them.
+const ARRIVALS_FILE: &str = "arrivals.json";
+/// Likewise the latest deletions of disks in which this host had a part.
+const DELETIONS_FILE: &str = "deletions.json";
 /// The longest pause between two attempts to ask whether the cluster admits this version.
 const ADMISSION_RETRY_MAX: Duration = Duration::from_millis(500);
 
@@ -191,14 +194,22 @@ pub async fn run(
     services.spawn(revocations.keep_stored(&host.context.config.data));
     let client = host.context.client.clone();
     services.spawn(async move { client.keep_spread().await });
-    services.spawn(orders::follow(Arc::clone(&host), revocations));
-    let arrivals = Arrivals::load(&host.context.config.data);
-    services.spawn(arrivals.keep_stored(&host.context.config.data));
-    let standing = Remembered::load(host.context.config.data.join(STANDING_FILE));
+    let data = &host.context.config.data;
+    let arrivals = Remembered::load(data.join(ARRIVALS_FILE));
+    let deletions = Arc::new(Remembered::load(data.join(DELETIONS_FILE)));
+    let standing = Remembered::load(data.join(STANDING_FILE));
+    services.spawn(arrivals.keep_stored());
+    services.spawn(deletions.keep_stored());
     services.spawn(standing.keep_stored());
+    services.spawn(orders::follow(
+        Arc::clone(&host),
+        revocations,
+        Arc::clone(&deletions),
+    ));
     let reporting = async {
         drive_watch::await_opened(&opening).await;
-        report::keep_reporting(Arc::clone(&host), registration, agent, &arrivals, &standing).await
+        let host = Arc::clone(&host);
+        report::keep_reporting(host, registration, agent, &arrivals, &deletions, &standing).await
     };
     let result = tokio::select! {
         () = shutdown => Ok(()),

@@ -182,6 +182,11 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub arrivals: Vec<Arrival>,
+    /// The latest deletions that the host has been told of. A report that leaves out unchanged copies
+    /// has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub deletions: Vec<Deletion>,
     /// The results of finished [`HostTask`]s, by id. Each is repeated for as long as the orders
     /// list the task.
     pub host_tasks: Vec<(u64, Result<Verified, String>)>,
@@ -191,9 +196,15 @@ pub struct Report {
     pub differing: Vec<DifferingReplica>,
 }
 
-/// How many arrivals a host keeps. It is a judgement of how many hosts may join or return between a
-/// snapshot of the registry and its restore.
-pub const ARRIVALS_MAX: usize = 32;
+/// How many of the latest arrivals a host keeps. It is a judgement of how many hosts usually join or
+/// return between a snapshot of the registry and its restore.
+pub const LATEST_ARRIVALS: usize = 32;
+/// How many of the arrivals just before its own a host keeps as well. A registry that has lost more
+/// than the latest is thus led back from one host to another. It is a judgement of how many hosts in
+/// a row may be waived.
+pub const EARLIER_ARRIVALS: usize = 8;
+/// The most arrivals that a host keeps, including its own.
+pub const ARRIVALS_MAX: usize = LATEST_ARRIVALS + 1 + EARLIER_ARRIVALS;
 
 /// Says that a host has joined, or has been heard after a waiver or a removal. A registry that is
 /// rolled back learns from this that it must wait for that host.
@@ -208,13 +219,44 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    /// Adds `news` to the `known` arrivals, and keeps those that a report lists.
-    pub fn merge(known: &mut Vec<Self>, news: Vec<Self>) {
+    /// Adds `news` to the arrivals that are `known` to `host`, and keeps those that its reports list.
+    pub fn merge(known: &mut Vec<Self>, news: Vec<Self>, host: &HostName) {
         known.extend(news);
         known.sort_by(|one, other| other.cmp(one));
         let mut hosts = BTreeSet::new();
         known.retain(|arrival| hosts.insert(arrival.host.clone()));
-        known.truncate(ARRIVALS_MAX);
+        let own = known.iter().position(|arrival| arrival.host == *host);
+        let is_kept = |place: usize| {
+            place < LATEST_ARRIVALS
+                || own.is_some_and(|own| (own..=own + EARLIER_ARRIVALS).contains(&place))
+        };
+        let places = std::mem::take(known).into_iter().enumerate();
+        known.extend(places.filter_map(|(place, arrival)| is_kept(place).then_some(arrival)));
+    }
+}
+
+/// How many deletions a host keeps. It is a judgement, which is three times the disks of a usual host.
+pub const DELETIONS_MAX: usize = 64;
+
+/// Says that a disk in which a host had a part has been deleted. A registry that is rolled back learns
+/// from this that it must not serve that disk again by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletion {
+    /// The disk.
+    pub disk: DiskId,
+    /// The registry's generation in which the host was told.
+    pub generation: u64,
+    /// A keyed hash that no host can forge.
+    pub proof: u64,
+}
+
+impl Deletion {
+    /// Adds `news` to the `known` deletions, and keeps the latest, the newest first.
+    pub fn merge(known: &mut Vec<Self>, mut news: Vec<Self>) {
+        news.retain(|new| !known.contains(new));
+        known.retain(|old| news.iter().all(|new| new.disk != old.disk));
+        known.splice(..0, news);
+        known.truncate(DELETIONS_MAX);
     }
 }
 
@@ -362,7 +404,8 @@ pub struct CopyReport {
     pub is_in_doubt: bool,
     /// What the copy has noted about its replicas, and the latest record that it has seen.
     pub notes: ReplicaNotes,
-    /// The [`Grant::proof`] of the last epoch that the copy has won.
+    /// The [`Grant::proof`] of the last epoch that the copy has won, or else its proof from
+    /// [`Orders::replica_proofs`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub proof: Option<u64>,
     /// Why a registry has kept this copy, in case that registry has been lost.
@@ -516,6 +559,15 @@ pub struct Orders {
     pub unsettled: BTreeSet<DiskName>,
     /// The disks that this host reports a copy of, and of which only a tombstone is left.
     pub deleted: BTreeSet<DiskId>,
+    /// The deletions of those `records` that are deleted. The host stores them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub deletions: Vec<Deletion>,
+    /// For each replica on this host that has yet to report one, a proof that the registry has made it
+    /// a replica. This does not change the token.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub replica_proofs: BTreeMap<CopyId, u64>,
     /// The peer addresses of the hosts that those records name.
     pub peers: BTreeMap<HostName, String>,
     /// For each copy on this host, the highest position at which anyone has seen it.

@@ -174,12 +174,31 @@ impl Cluster<'_> {
         })
     }
 
-    /// Whether `host` is down, and an operator has said that no disk is to wait for it.
+    /// How long the reports of `host` have been arriving without any sign that it gets the receipts.
+    fn seconds_without_receipts(&self, host: &HostName) -> Seconds {
+        let status = self.host_status(host).filter(|it| it.is_up(self.now));
+        let since = status.and_then(|status| status.undated_since);
+        since.map_or(0.0, |since| self.seconds_listening().min(self.now - since))
+    }
+
+    /// Whether `host` is up, but has long been unable to answer a roll call, because no receipt reaches
+    /// it in time. An agent gives up on a receipt after 2.5 s, so the limit allows it several tries.
+    pub(crate) fn lacks_receipts(&self, host: &HostName) -> bool {
+        self.seconds_without_receipts(host) >= 2.0 * UP_SECONDS
+    }
+
+    /// Whether `host` has had time to answer a roll call, and cannot.
+    pub(crate) fn is_out_of_touch(&self, host: &HostName) -> bool {
+        self.is_known_down(host) || self.lacks_receipts(host)
+    }
+
+    /// Whether `host` is out of touch, and an operator has said that no disk is to wait for it.
     pub(crate) fn is_waived(&self, host: &HostName) -> bool {
-        let is_overdue = self
-            .waive_after
-            .is_some_and(|limit| self.seconds_silent(host) >= limit.as_secs_f64());
-        self.is_known_down(host) && (is_overdue || self.catalog.waivers.contains_key(host))
+        let is_overdue = self.waive_after.is_some_and(|limit| {
+            let seconds = (self.seconds_silent(host)).max(self.seconds_without_receipts(host));
+            seconds >= limit.as_secs_f64()
+        });
+        self.is_out_of_touch(host) && (is_overdue || self.catalog.waivers.contains_key(host))
     }
 
     /// The copy as its host last reported it, however long ago.

@@ -1,12 +1,11 @@
 //! What `DiskRecord::settle` decides, by example. `roll_call_model` searches for the cases that
 //! nobody has thought of.
 
-#[expect(dead_code, reason = "the other tests use the rest")]
 mod common;
 
 use std::cell::Cell;
 
-use common::{ASH, BIRCH, CEDAR, FIRST, SIZE_BYTES, add_standby, location, start_move};
+use common::{ASH, ASH_AGAIN, BIRCH, CEDAR, FIRST, SIZE_BYTES, add_standby, location, start_move};
 use tidewater_ownership::Attendance::{Answered, Silent, Waived};
 use tidewater_ownership::{
     Answer, AttachMode, Attendance, Change, CopyId, Difference, DiskRecord, DurableEpochs, Epoch,
@@ -106,6 +105,8 @@ fn hold<T>(
         attendance: &|host| if has_answer(host) { Answered } else { others },
         everyone: others,
         high_water_mark: Position::default(),
+        is_move_forgotten: false,
+        deletion: None,
         new_copy_id: &|| CopyId(LAST_ID.replace(LAST_ID.get() + 1)),
         now: 0,
     })
@@ -352,7 +353,8 @@ fn a_move_whose_source_is_lost_is_forgotten_only_if_it_may_have_ended() {
     let winner = [owner(BIRCH, at(2, 5))];
     let after = |answers, others| settle(&record, COLD, answers, others).record.unwrap();
     assert_eq!(after(&destination, Answered).moving, record.moving);
-    assert_eq!(after(&destination, Waived).moving, record.moving);
+    // A source that is only waived may have seen the move aborted.
+    assert_eq!(after(&destination, Waived).moving, None);
     assert_eq!(after(&[], Waived).moving, None);
     // A destination that has won an epoch shows that the move has ended.
     assert_eq!(after(&winner, Answered).moving, None);
@@ -697,4 +699,64 @@ fn a_promotion_does_not_name_a_copy_that_a_roll_call_has_retired_as_its_new_stan
         move_stats: Default::default(),
     };
     settled.apply(&commit, 0).unwrap();
+}
+
+#[test]
+fn a_copy_from_before_the_owners_time_does_not_prevent_a_rebuild() {
+    let mut record = with_standby_in_sync();
+    (record.epoch, record.owner_since) = (Epoch(3), Epoch(3));
+    let old = rebooted(owner(ASH_AGAIN, at(1, 5)));
+    let answers = [old, replica(BIRCH, at(3, 9))];
+    let settled = settle(&record, COLD, &answers, Answered);
+    assert_eq!(settled.wait, None);
+    assert!(settled.record.unwrap().rebuilding.is_some());
+}
+
+#[test]
+fn a_new_owner_without_its_proof_is_believed_if_its_source_can_have_had_no_other_successor() {
+    let mut source = stale(owner(ASH, at(1, 5)));
+    (source.epochs.asked, source.notes.replicas) = (Epoch(2), vec![location(BIRCH)]);
+    let owner_after = |source: &Answer, claimant, others| {
+        let mut claimant = owner(claimant, at(2, 5));
+        claimant.has_proof = false;
+        let settled = settle(
+            &record_after(&[]),
+            COLD,
+            &[source.clone(), claimant],
+            others,
+        );
+        settled.record.map(|record| record.owner.copy)
+    };
+    assert_eq!(owner_after(&source, BIRCH, Answered), Some(BIRCH));
+    assert_eq!(owner_after(&source, BIRCH, Waived), None);
+    assert_eq!(owner_after(&source, CEDAR, Answered), None);
+    source.notes.replicas.push(location(CEDAR));
+    assert_eq!(owner_after(&source, BIRCH, Answered), None);
+}
+
+#[test]
+fn a_standby_that_returns_with_a_fence_which_everyone_else_has_lost_is_seeded_anew() {
+    let attach = |copy| Change::Attach(host(copy), AttachMode::Force);
+    let record = record_after(&[add_standby(BIRCH, Mode::Async), attach(ASH)]);
+    let mut answers = [owner(ASH, at(1, 5)), replica(BIRCH, at(1, 5))];
+    answers[1].attachments = record.attachments.clone();
+    assert_eq!(settle(&record, WARM, &answers, Answered).record, None);
+
+    answers[1].attachments = record.apply(&attach(CEDAR), 0).unwrap().record.attachments;
+    let settled = settle(&record, WARM, &answers, Answered).record.unwrap();
+    assert_eq!(settled.attachments, record.attachments);
+    assert_eq!(settled.role(BIRCH), Some(Role::Retired));
+    assert_eq!(settled.standby.unwrap().location.host, host(BIRCH));
+}
+
+#[test]
+fn a_promotion_is_forgotten_if_the_owner_that_may_have_seen_it_aborted_is_waived() {
+    let promotion = common::promote(FIRST, BIRCH);
+    let record = with_standby_in_sync().apply(&promotion, 0).unwrap().record;
+    let settled = settle(&record, COLD, &[replica(BIRCH, at(1, 5))], Waived);
+    let settled = settled.record.unwrap();
+    assert_eq!(settled.moving, None);
+    settled
+        .apply(&common::promote(common::SECOND, BIRCH), 0)
+        .unwrap();
 }

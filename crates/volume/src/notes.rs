@@ -18,7 +18,8 @@ const NOTES_FILE: &str = "notes";
 pub struct Notes {
     /// The replicas that could take the disk from this copy.
     pub replicas: ReplicaNotes,
-    /// The registry's proof that it granted this copy the last epoch that it won.
+    /// The registry's proof that it granted this copy the last epoch that it won, or else that it made
+    /// this copy a replica.
     pub proof: Option<u64>,
     /// Set once the record keeps this copy until an operator discards it.
     pub kept: Option<KeepReason>,

@@ -1,6 +1,6 @@
 """The machine with the controller and ash is snapshotted. Birch joins, and the disk moves there. That machine then boots from the
 snapshot while birch is cut off from it. No other host remembers birch, so ash serves old data, and both hosts acknowledge writes.
-With the argument `crowd`, 32 more hosts have joined after birch, and they are up all along. Each has seen birch in the cluster, but
+With the argument `crowd`, 48 more hosts have joined after birch, and they are up all along. Each has seen birch in the cluster, but
 remembers only the last 32 hosts that have joined."""
 import os, sys
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
@@ -10,7 +10,7 @@ rack.command = lambda n: [BIN, 'agent', '--name', f'h{n}', '--rack', 'r', '--dat
 ash.start(); hosts_up(ash); create(ash); time.sleep(1); snapshot = ash.snapshot()
 birch.start(); hosts_up(birch)
 tw('move start db --to birch --wait'); assert birch.write(NEW)
-if 'crowd' in sys.argv: rack.start(*range(32)); assert until(lambda: sum(h['up'] for h in tw('host list')) == 34, 60)
+if 'crowd' in sys.argv: rack.start(*range(48)); assert until(lambda: sum(h['up'] for h in tw('host list')) == 50, 60)
 time.sleep(2); cut(ash, birch); ash.revert(snapshot); ash.start()
 until(lambda: ash.read() is not None, 25)
 seen, writers = ash.read(), [m.name for m in (ash, birch) if m.write(OTHER, 1)]

@@ -201,6 +201,7 @@ impl Agent {
         });
         Report {
             arrivals: Vec::new(),
+            deletions: Vec::new(),
             differing: Vec::new(),
             protocol_version: Version::CURRENT,
             agent: None,

@@ -10,7 +10,7 @@ mod links;
 mod record_cache;
 mod registry;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -28,7 +28,7 @@ pub(crate) use registry::CasOutcome;
 use tidewater_api::Client;
 use tidewater_api::agent::RegistryMark;
 use tidewater_mirror::{Arrivals, Compression, CpuShare, Downlink, MoveQueue, PriorityTokenBucket};
-use tidewater_ownership::HostName;
+use tidewater_ownership::{CopyId, HostName};
 use tidewater_transport::Security;
 use tidewater_volume::ReaderBudget;
 use tidewater_volume::storage::Reserve;
@@ -79,6 +79,8 @@ pub(crate) struct Context {
     pub drives: Drives,
     /// The peers that have several drives.
     pub peers_with_drives: Mutex<BTreeSet<HostName>>,
+    /// The proofs that the latest orders had for this host's replicas.
+    pub replica_proofs: Mutex<BTreeMap<CopyId, u64>>,
     /// Limits the CPU time that all streams together spend on compression.
     pub cpu: Arc<CpuShare>,
     cas_queue: CasQueue,
@@ -96,6 +98,7 @@ impl Context {
             reserve: Arc::new(reserve),
             drives: Drives::new(&config),
             peers_with_drives: Mutex::default(),
+            replica_proofs: Mutex::default(),
             links: Links::new(PriorityTokenBucket::new(config.uplink)),
             cpu: Arc::new(CpuShare::new(config.compression_cpus)),
             downlink: Downlink::new(config.uplink),

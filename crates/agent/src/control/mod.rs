@@ -3,7 +3,6 @@
 //! Both run for as long as the agent does, and neither is on a guest's path. While no controller
 //! can be reached, guests and mirrors carry on with the last orders.
 
-pub(crate) mod arrivals;
 mod host_task;
 mod lag_bounds;
 pub(crate) mod orders;

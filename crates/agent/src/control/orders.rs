@@ -8,10 +8,11 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_api::agent::Orders;
+use tidewater_api::agent::{Deletion, Orders};
 
 use super::host_task;
 use crate::context::{Backoff, CachedRecord};
+use crate::control::remembered::Remembered;
 use crate::control::revocations::Revocations;
 use crate::host::Host;
 
@@ -19,7 +20,11 @@ use crate::host::Host;
 const RETRY_MAX: Duration = Duration::from_secs(1);
 
 /// Applies each new version of the orders, for as long as the agent runs.
-pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
+pub(crate) async fn follow(
+    host: Arc<Host>,
+    revocations: Revocations,
+    deletions: Arc<Remembered<Vec<Deletion>>>,
+) {
     let context = &host.context;
     let mut token = None;
     let mut backoff = Backoff::up_to(RETRY_MAX);
@@ -33,6 +38,14 @@ pub(crate) async fn follow(host: Arc<Host>, revocations: Revocations) {
                     orders.mark.generation,
                     std::mem::take(&mut orders.revoked),
                 );
+                if !orders
+                    .deletions
+                    .iter()
+                    .all(|it| deletions.borrow().contains(it))
+                {
+                    let news = std::mem::take(&mut orders.deletions);
+                    deletions.change(|known| Deletion::merge(known, news));
+                }
                 apply_orders(&host, orders);
             }
             // Reports fail too, and they log the warning.
@@ -58,6 +71,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
         drives,
         placements,
         peers_with_drives,
+        replica_proofs,
         host_tasks,
         ..
     } = orders;
@@ -68,6 +82,7 @@ pub(crate) fn apply_orders(host: &Arc<Host>, orders: Orders) {
     context.record_mark_and_peers(mark, peers);
     context.drives.learn_orders(&drives, placements);
     *context.peers_with_drives.lock() = peers_with_drives;
+    *context.replica_proofs.lock() = replica_proofs;
     context.links.set_rack_grant(rack_grant);
     context.links.set_aside(migration_share.unwrap_or(0));
     let leaving = records.iter().filter_map(|record| {

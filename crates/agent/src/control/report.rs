@@ -9,15 +9,14 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tidewater_api::agent::{
-    AgentId, CopyReport, CopyState, MonotonicTimestamp, Phase, Registration, Report, StandbyReport,
-    Standing,
+    AgentId, Arrival, CopyReport, CopyState, Deletion, MonotonicTimestamp, Phase, Registration,
+    Report, StandbyReport, Standing,
 };
 use tidewater_api::{ClientError, ProblemKind};
 use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Position, ReplicaNotes};
 use tidewater_version::Version;
 use tokio::time::{sleep, sleep_until};
 
-use crate::control::arrivals::Arrivals;
 use crate::control::lag_bounds::LagBounds;
 use crate::control::positions::Positions;
 use crate::control::remembered::Remembered;
@@ -65,7 +64,8 @@ pub(crate) async fn keep_reporting(
     host: Arc<Host>,
     registration: Registration,
     agent: AgentId,
-    arrivals: &Arrivals,
+    arrivals: &Remembered<Vec<Arrival>>,
+    deletions: &Remembered<Vec<Deletion>>,
     standing: &Remembered<Option<Standing>>,
 ) -> ClientError {
     let context = Arc::clone(&host.context);
@@ -82,7 +82,13 @@ pub(crate) async fn keep_reporting(
             false => interval(&report, wants_fewer_reports),
         };
         let copies = reporter.omit_unchanged(&mut report);
-        report.arrivals = arrivals.to_report(report.changed_since.is_none());
+        (report.arrivals, report.deletions) = match report.changed_since {
+            None => (arrivals.borrow().clone(), deletions.borrow().clone()),
+            Some(_) => (
+                Vec::from_iter(arrivals.borrow().first().cloned()),
+                Vec::new(),
+            ),
+        };
         report.standing = *standing.borrow();
         let sent_at = Instant::now();
         match context.client.report(context.name(), &report).await {
@@ -98,7 +104,10 @@ pub(crate) async fn keep_reporting(
                 if former.is_none_or(|(stamp, _)| stamp.clock != receipt.stamp.clock) {
                     context.report_due.notify_one();
                 }
-                arrivals.learn(receipt.arrivals);
+                if !receipt.arrivals.is_empty() {
+                    arrivals
+                        .change(|known| Arrival::merge(known, receipt.arrivals, context.name()));
+                }
                 if receipt.standing.is_some() {
                     standing.change(|known| *known = receipt.standing);
                 }
@@ -278,6 +287,7 @@ impl Reporter {
             forwarding_demand: context.forwarding.demand(now),
             changed_since: None,
             arrivals: Vec::new(),
+            deletions: Vec::new(),
             copies: Vec::new(),
             moves: Vec::new(),
             standbys: Vec::new(),

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, Epoch};
+use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, Epoch, RecordMark};
 use tidewater_volume::{Notes, unblock};
 
 use super::error::CopyError;
@@ -33,7 +33,7 @@ impl LocalCopy {
     }
 
     /// Brings the notes into line with a new record. An owner forgets the replicas that the record
-    /// has dropped, and stores the proof of its epoch. Any copy notes the gaps that operators have
+    /// has dropped, and stores the proof of its epoch. A replica stores its own proof. Any copy notes the gaps that operators have
     /// caused, and whether it is being kept. After a failure the old notes stay, and the next record
     /// leads to another try.
     ///
@@ -43,12 +43,16 @@ impl LocalCopy {
         let record = Arc::clone(record);
         let kept = record.keep_reason(self.id());
         let grant = self.status.borrow().grant;
+        let as_replica = self.context.replica_proofs.lock().get(&self.id()).copied();
         let is_owner = self.has_opened()
             && record.owner.copy == self.id()
             && record.epoch == self.volume.epochs().won;
         let updated = self.update_notes(move |notes| {
             notes.kept = notes.kept.or(kept);
-            notes.proof = grant.map(|grant| grant.proof).or(notes.proof);
+            notes.proof = grant
+                .map(|grant| grant.proof)
+                .or(notes.proof)
+                .or(as_replica);
             let noted = &mut notes.replicas;
             if record.provisional.is_none() {
                 noted.gaps = record.gaps.overruled();
@@ -60,6 +64,9 @@ impl LocalCopy {
             if is_owner && record.mark() >= noted.seen && has_news {
                 noted.replicas.retain(is_listed);
                 noted.seen = record.mark();
+            } else if is_owner && noted.seen == RecordMark::default() {
+                // A registry that forgets the disk can then tell which namesakes it has made since.
+                noted.seen.generation = record.mark().generation;
             }
         });
         if let Err(error) = updated.await {

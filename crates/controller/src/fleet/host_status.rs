@@ -33,6 +33,8 @@ pub(crate) struct HostStatus {
     /// comes from the leader's timestamp that the report echoes, so the first report to a leader
     /// has none.
     pub measured: Option<Seconds>,
+    /// Since when the host has been up with only such reports, if this is one.
+    pub undated_since: Option<Seconds>,
     pub agent: Option<AgentId>,
     /// A random number that identifies one run of the agent.
     pub incarnation: u64,
@@ -85,6 +87,9 @@ impl HostStatus {
                 previous.former_incarnation
             }
         });
+        let undated_since = (previous.as_ref())
+            .filter(|previous| previous.is_up(received))
+            .and_then(|previous| previous.undated_since);
         let since = |disk: &DiskName| previous.as_ref()?.vacant_since.get(disk).copied();
         let vacant_since = (report.sockets.keys())
             .filter(|disk| !report.guests.contains_key(disk))
@@ -102,6 +107,9 @@ impl HostStatus {
         Self {
             received,
             measured,
+            undated_since: measured
+                .is_none()
+                .then(|| undated_since.unwrap_or(received)),
             agent: report.agent,
             incarnation: report.incarnation,
             number: report.number,

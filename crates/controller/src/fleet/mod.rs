@@ -303,6 +303,11 @@ impl Fleet {
         listening >= HEARING_SECONDS && listening + earlier >= UP_SECONDS
     }
 
+    /// Whether `report` echoes a receipt from this leader, and so can answer a roll call.
+    pub(crate) fn can_date(&self, report: &Report) -> bool {
+        (report.echo).is_some_and(|(stamp, _)| stamp.clock == self.clock)
+    }
+
     /// Notes that this run of an agent could not register as `host`.
     pub(crate) fn note_refusal(&mut self, host: &HostName, boot: u64, incarnation: u64) {
         if (self.refused.get(host)).is_none_or(|known| known.incarnation != incarnation) {
@@ -358,6 +363,7 @@ impl Fleet {
             calls.remove(host, previous);
         }
         calls.add(catalog, host, &report.copies);
+        calls.add_deletions(catalog, host, &report.deletions);
         for (id, outcome) in report.host_tasks.drain(..) {
             if let Some(pending) = self
                 .host_tasks

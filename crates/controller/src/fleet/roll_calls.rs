@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use tidewater_api::Waiting;
-use tidewater_api::agent::{CopyReport, CopyState, RegistryMark};
+use tidewater_api::agent::{CopyReport, CopyState, DELETIONS_MAX, Deletion, RegistryMark};
 use tidewater_ownership::{CopyLocation, DiskId, HostName};
 use tidewater_registry::Revision;
 
@@ -20,6 +20,8 @@ pub(crate) struct RollCalls {
     pub unaccounted: BTreeSet<DiskId>,
     /// The latest state of the registry that any host has seen, since this was last checked.
     pub latest_seen: RegistryMark,
+    /// The deletions that the registry has forgotten, each with a host that can prove it and its generation.
+    pub deletions: HashMap<DiskId, (HostName, u64)>,
     pub open: HashMap<DiskId, OpenRollCall>,
 }
 
@@ -69,11 +71,32 @@ impl RollCalls {
                     && copy.furthest.epoch <= record.epoch
                     && (copy.state != CopyState::Replica || copy.size_bytes <= record.size_bytes)
                     && !record.overlooks(copy.copy, copy.epochs.won, copy.furthest)
-                    && (copy.state != CopyState::Serving
+                    && (!matches!(copy.state, CopyState::Serving | CopyState::Replica)
                         || record.attachments.includes(&copy.attachments))
             });
             if !is_accounted_for && copy.state != CopyState::Missing {
                 self.unaccounted.insert(copy.disk);
+            }
+        }
+    }
+
+    /// Takes in the deletions that one report of `host` lists.
+    pub(super) fn add_deletions(&mut self, catalog: &Catalog, host: &HostName, all: &[Deletion]) {
+        for &Deletion {
+            disk,
+            generation,
+            proof,
+        } in all.iter().take(DELETIONS_MAX)
+        {
+            let is_known = catalog.tombstones.contains_key(&disk)
+                || catalog
+                    .disks
+                    .get(&disk)
+                    .is_some_and(|record| record.deleted)
+                || (self.deletions.get(&disk)).is_some_and(|(_, known)| *known >= generation);
+            let registry = catalog.generation.as_ref().filter(|_| !is_known);
+            if registry.is_some_and(|it| it.proof_of_deletion(disk, generation) == proof) {
+                self.deletions.insert(disk, (host.clone(), generation));
             }
         }
     }

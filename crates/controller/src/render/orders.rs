@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use tidewater_api::agent::{CopyReport, CopyState, Orders};
-use tidewater_ownership::{CopyId, HostName, Position};
+use tidewater_api::agent::{CopyReport, CopyState, Deletion, Orders};
+use tidewater_ownership::{CopyId, DiskRecord, HostName, Position};
 
 use crate::cluster::Cluster;
 use crate::{assess, decide, roll_call};
@@ -72,6 +72,8 @@ pub(crate) fn orders(cluster: &Cluster, host: &HostName) -> Orders {
             .collect(),
         revoked: roll_call::proven_revocations(cluster.catalog),
         deleted: deleted.collect(),
+        deletions: deletions(cluster, &records),
+        replica_proofs: replica_proofs(cluster, host, &records),
         records,
         peers,
     };
@@ -103,5 +105,34 @@ fn high_water_marks_on(cluster: &Cluster, host: &HostName) -> BTreeMap<CopyId, P
     let copies = cluster.catalog.live_copies_on(host);
     copies
         .filter_map(|(location, _)| Some((location.copy, cluster.high_water_mark(location)?)))
+        .collect()
+}
+
+fn deletions(cluster: &Cluster, records: &[DiskRecord]) -> Vec<Deletion> {
+    let deletion = |record: &DiskRecord| {
+        let generation = cluster.catalog.generation.as_ref()?;
+        record.deleted.then(|| Deletion {
+            disk: record.id,
+            generation: generation.number,
+            proof: generation.proof_of_deletion(record.id, generation.number),
+        })
+    };
+    records.iter().filter_map(deletion).collect()
+}
+
+fn replica_proofs(
+    cluster: &Cluster,
+    host: &HostName,
+    records: &[DiskRecord],
+) -> BTreeMap<CopyId, u64> {
+    let Some(generation) = &cluster.catalog.generation else {
+        return BTreeMap::new();
+    };
+    let replicas = (records.iter()).flat_map(|record| record.replicas().map(|at| (record.id, at)));
+    replicas
+        .filter(|(_, at)| {
+            at.host == *host && cluster.copy_report(at).is_none_or(|it| it.proof.is_none())
+        })
+        .map(|(disk, at)| (at.copy, generation.proof_of_replica(disk, at)))
         .collect()
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use tidewater_api::{Candidate, Waiting};
-use tidewater_ownership::{Attendance, DiskRecord, HostName, Obstacle, RollCall, Settlement, Wait};
+use tidewater_ownership::{
+    Attendance, CopyLocation, DiskRecord, HostName, Obstacle, RollCall, Settlement, Wait,
+};
 
 use crate::assess;
 use crate::cluster::Cluster;
@@ -51,11 +53,22 @@ pub(crate) fn waiting(
                  `copy_error` gives, which loses nothing)"
             ),
         ),
+        Wait::Operator(obstacle @ Obstacle::Deleted(_)) => (
+            vec![&record.owner.host],
+            format!("{obstacle} (delete it again, unless you want it back)"),
+        ),
         Wait::Operator(obstacle) => (vec![&record.owner.host], obstacle.to_string()),
     };
     let hosts: BTreeSet<_> = hosts.into_iter().filter(is_overdue).collect();
     let hosts: Vec<_> = hosts.into_iter().take(HOSTS_SHOWN_MAX).cloned().collect();
-    if let Some(host) = hosts.iter().find(|host| cluster.is_up(host)) {
+    if let Some(host) = hosts.iter().find(|host| cluster.lacks_receipts(host)) {
+        reason +=
+            &format!(" (the reports of {host} arrive, but the replies do not reach it in time)");
+    }
+    if let Some(host) = hosts
+        .iter()
+        .find(|host| !cluster.is_out_of_touch(host) && cluster.is_up(host))
+    {
         let trouble = match assess::lacks_index(cluster, host) {
             true => "does not know what its missing drive holds until that is back or retired",
             false => "is still opening its copy",
@@ -76,9 +89,22 @@ pub(crate) fn waiting(
         reason +=
             &format!(" (a verification found that the copy on {host} differs from the owner's)");
     }
-    let command = match (wait, candidates.first()) {
-        (Wait::Operator(_), newest) => {
-            let host = &newest?.location.host;
+    // Any host can say that it has a standby which the registry has forgotten.
+    let (genuine, doubtful): (Vec<_>, Vec<_>) = (candidates.iter())
+        .map(|answer| &answer.location)
+        .partition(|location| roll_call::is_genuine(cluster, record, location));
+    if let Some(CopyLocation { host, .. }) = doubtful.first() {
+        reason += &format!(
+            " (nothing shows that the disk ever had a copy on {host}, so check that host before \
+             you use the one that it offers)"
+        );
+    }
+    let command = match wait {
+        Wait::Operator(_) if candidates.is_empty() => return None,
+        Wait::Operator(_) => {
+            let host = genuine
+                .first()
+                .map_or("HOST", |newest| newest.host.as_str());
             format!("tidewater disk force-start {} --use {host}", record.name)
         }
         _ if hosts.is_empty() => return None,

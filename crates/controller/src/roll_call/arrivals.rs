@@ -3,9 +3,12 @@
 //! A host *arrives* when it joins, and when it is heard after a waiver or a removal. From then on it
 //! may get any disk. The registry stores each host's last arrival, and tells every host of the latest
 //! ones, with a proof. The hosts store those and report them. A registry that lacks one takes it in
-//! before it applies that report. It then waits for that host, whatever waiver it has revived.
+//! before it applies that report. It then waits for that host, whatever waiver it has revived. Each host
+//! also keeps the arrivals just before its own, so the hosts that are waited for tell of earlier ones.
 
-use tidewater_api::agent::{ARRIVALS_MAX, Arrival, Report};
+use std::collections::BTreeSet;
+
+use tidewater_api::agent::{ARRIVALS_MAX, Arrival, EARLIER_ARRIVALS, LATEST_ARRIVALS, Report};
 use tidewater_ownership::HostName;
 use tidewater_version::Version;
 
@@ -59,16 +62,28 @@ pub(crate) fn store_arrivals(
     update
 }
 
-/// Returns the latest arrivals that the sender of `report` lacks.
-pub(crate) fn arrivals_for(catalog: &Catalog, report: &Report) -> Vec<Arrival> {
+/// Returns the arrivals that `host` is to keep, and that its `report` lacks.
+pub(crate) fn arrivals_for(catalog: &Catalog, host: &HostName, report: &Report) -> Vec<Arrival> {
     let Some(generation) = &catalog.generation else {
         return Vec::new();
     };
     let known = &report.arrivals[..report.arrivals.len().min(ARRIVALS_MAX)];
     let newest = known.first().filter(|_| report.changed_since.is_some());
-    let latest = catalog.index.arrivals.iter().rev().take(ARRIVALS_MAX);
-    latest
-        .take_while(|(number, _)| newest.is_none_or(|newest| *number > newest.number))
+    let all = &catalog.index.arrivals;
+    let last_of = |host: &HostName| all.get(&(catalog.arrivals.get(host)?.0, host.clone()));
+    let is_news = |(number, host): &&(u64, HostName)| {
+        newest.is_none_or(|newest| (*number, host) > (newest.number, &newest.host))
+    };
+    let latest = all.iter().rev().take(LATEST_ARRIVALS).take_while(is_news);
+    let mut wanted = BTreeSet::from_iter(latest);
+    if newest.is_none() {
+        let earlier = last_of(host).map(|own| all.range(..=own).rev().take(1 + EARLIER_ARRIVALS));
+        wanted.extend(earlier.into_iter().flatten());
+        // An arrival that a later one has replaced must not take the place of one that counts.
+        wanted.extend(known.iter().filter_map(|arrival| last_of(&arrival.host)));
+    }
+    wanted
+        .into_iter()
         .filter(|(number, host)| {
             !known
                 .iter()

@@ -134,7 +134,7 @@ fn is_opening(cluster: &Cluster, disk: DiskId, host: &HostName) -> bool {
 /// Returns whether an answer that `host` still owes is unlikely to come without an operator's help.
 /// This decides only what the operator is told.
 pub(crate) fn is_overdue(cluster: &Cluster, disk: DiskId, since: Seconds, host: &HostName) -> bool {
-    cluster.is_known_down(host)
+    cluster.is_out_of_touch(host)
         || assess::lacks_index(cluster, host)
         || (cluster.now - since >= OPENING_SECONDS && is_opening(cluster, disk, host))
 }
@@ -230,6 +230,10 @@ pub(crate) fn hold<T>(
         attendance: &attendance,
         everyone,
         high_water_mark: high_water_marks.max().unwrap_or_default(),
+        is_move_forgotten: (record.moving.as_ref())
+            .is_some_and(|job| !cluster.catalog.moves.contains_key(&job.id)),
+        deletion: (cluster.fleet.roll_calls.deletions.get(&record.id))
+            .map(|(witness, generation)| (witness, *generation)),
         new_copy_id: &changes::new_copy_id,
         now: clock::unix_seconds(),
     })
@@ -241,6 +245,22 @@ fn has_proof(cluster: &Cluster, location: &CopyLocation, copy: &CopyReport) -> b
     let recorded = (cluster.catalog.disks.get(&copy.disk)).map(|record| &record.name);
     let mut names = [Some(&copy.name), None, recorded].into_iter();
     names.any(|name| is_proof_for(cluster, location, copy, name))
+}
+
+/// Returns whether anything but its own host's word says that the copy at `location` is one of this disk.
+pub(crate) fn is_genuine(cluster: &Cluster, record: &DiskRecord, location: &CopyLocation) -> bool {
+    let has_any_proof = |at: &CopyLocation, copy: &CopyReport| {
+        let generation = cluster.catalog.generation.as_ref();
+        let of_replica = generation.map(|it| it.proof_of_replica(record.id, at));
+        has_proof(cluster, at, copy) || (copy.proof.is_some() && copy.proof == of_replica)
+    };
+    let confirms = |(at, copy): (&CopyLocation, &CopyReport)| match at == location {
+        true => has_any_proof(at, copy),
+        false => copy.notes.replicas.contains(location) && has_proof(cluster, at, copy),
+    };
+    record.copies().any(|(named, _)| named == location)
+        || may_predate_registry(cluster, &location.host)
+        || reported_copies(cluster, record.id).any(confirms)
 }
 
 /// Returns whether `copy` can prove that the registry knew its disk by the name that it reports.

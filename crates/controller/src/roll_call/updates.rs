@@ -183,8 +183,13 @@ fn takes_name(
     namesake: &DiskRecord,
 ) -> bool {
     let rivals = || reported_copies(cluster, namesake.id);
-    // Disk ids sort by their time of creation. The older of two real disks must have been deleted.
-    let is_newer = namesake.id < copy.disk;
+    // The older of two real disks must have been deleted or forgotten. Ids sort by the order of creation,
+    // but only a clock gives that order across a restore. A disk can be forgotten only between generations.
+    let seen = copy.notes.seen.generation;
+    let was_created_since = namesake.created_in.is_some_and(|generation| {
+        generation == cluster.catalog.mark().generation || (1..generation).contains(&seen)
+    });
+    let is_newer = namesake.id < copy.disk && !was_created_since;
     if has_proof_of_name(cluster, location, copy) {
         let is_invented = namesake.is_hearsay()
             && rivals().any(|(_, rival)| rival.epochs.won > Epoch::UNINITIALIZED)

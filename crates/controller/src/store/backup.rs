@@ -71,6 +71,9 @@ fn has_open_figures(entry: &tidewater_registry::Entry) -> bool {
 
 /// Fills the empty store at `location` from the JSON of a backup. The first controller to start
 /// on it begins a new generation.
+///
+/// A move that was under way may have been given an ending since, of which no host has heard. So the
+/// history gets no entry for it, and the disk's roll call then drops it from the record.
 pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result<(), RestoreError> {
     let Backup {
         format,
@@ -91,6 +94,7 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
         _ => return Err(RestoreError::Unreadable("it names no generation".into())),
     };
     generation.identity = "a backup".to_owned();
+    entries.retain(|key, json| !is_move_under_way(key, json));
 
     let registry = tidewater_registry::open(location, security.store_client_config()).await?;
     let reservation = Transaction::new().if_absent(HEAD).put(HEAD, "");
@@ -117,4 +121,9 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
         let _unconditional = registry.commit(transaction).await?;
     }
     Ok(())
+}
+
+fn is_move_under_way(key: &str, json: &RawValue) -> bool {
+    key.split('/').next() == Some(MoveEntry::PREFIX)
+        && serde_json::from_str::<MoveEntry>(json.get()).is_ok_and(|entry| entry.ending.is_none())
 }

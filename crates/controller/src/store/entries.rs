@@ -420,6 +420,18 @@ impl Generation {
         let [first, second] = self.secret;
         short_hash(&format!("{first} {second} arrival {host} {number}"))
     }
+
+    /// The proof that this registry had `disk` as deleted in that `generation`.
+    pub(crate) fn proof_of_deletion(&self, disk: DiskId, generation: u64) -> u64 {
+        let [first, second] = self.secret;
+        short_hash(&format!("{first} {second} deletion {disk} {generation}"))
+    }
+
+    /// The proof that this registry made the copy at `location` a replica of `disk`.
+    pub(crate) fn proof_of_replica(&self, disk: DiskId, location: &CopyLocation) -> u64 {
+        let ([first, second], CopyLocation { host, copy }) = (self.secret, location);
+        short_hash(&format!("{first} {second} replica {disk} {host} {copy}"))
+    }
 }
 
 /// The id of a revocation in the registry. A host's id is its bare name, as it was when only hosts

@@ -51,7 +51,10 @@ fn receive(
         || roll_call::forgotten_arrivals(&state.catalog, &report)
             .next()
             .is_some();
-    let arrivals = roll_call::arrivals_for(&state.catalog, &report);
+    let arrivals = roll_call::arrivals_for(&state.catalog, host, &report);
+    // A waiver ends when its host is heard, unless that host still cannot answer a roll call.
+    let ends_waiver = state.catalog.waivers.contains_key(host)
+        && (state.fleet.can_date(&report) || !state.current().lacks_receipts(host));
     let State { catalog, fleet, .. } = state;
     // A report may list only the copies that have changed since an earlier report. If this leader
     // does not have that earlier report, it asks for a full one.
@@ -73,11 +76,7 @@ fn receive(
                 && entry.directory == catalog.directory_to_store(&report)
                 && entry.protocol_version == report.protocol_version
         });
-        if !is_registered
-            || is_entry_outdated
-            || has_later_tenure
-            || catalog.waivers.contains_key(host)
-        {
+        if !is_registered || is_entry_outdated || has_later_tenure || ends_waiver {
             return IngestResult::Returned(Box::new(report));
         }
         if !fleet.has_heard(host) {

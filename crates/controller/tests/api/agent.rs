@@ -41,6 +41,7 @@ pub(crate) struct State {
     handed_over: Vec<MoveReport>,
     pub arrivals: Vec<Arrival>,
     pub standing: Option<Standing>,
+    pub deletions: Vec<Deletion>,
 }
 
 pub(crate) struct Agent {
@@ -202,7 +203,7 @@ async fn report(
                 receipt = Some((stamp, Instant::now()));
                 let mut state = state.lock();
                 state.standing = standing.or(state.standing);
-                Arrival::merge(&mut state.arrivals, arrivals);
+                Arrival::merge(&mut state.arrivals, arrivals, &name);
                 for (copy, bound) in lag_bounds {
                     state.lag_bounds.insert(copy, (bound, sent_at));
                 }
@@ -266,6 +267,7 @@ impl State {
                     .entry(location.copy)
                     .or_insert_with(|| new_copy(record, location.copy, role));
                 copy.size_bytes = record.size_bytes;
+                copy.proof = (copy.proof).or(orders.replica_proofs.get(&copy.copy).copied());
                 follow_record(copy, record, role);
             }
         }
@@ -275,6 +277,7 @@ impl State {
             record.generation < orders.mark.generation && orders.unsettled.contains(&record.name)
         });
         orders.records.extend(unsettled);
+        Deletion::merge(&mut self.deletions, orders.deletions.clone());
         self.seen = orders.mark;
         self.orders = orders;
     }
@@ -446,6 +449,7 @@ impl State {
             agent: None,
             changed_since: None,
             arrivals: self.arrivals.clone(),
+            deletions: self.deletions.clone(),
             registration,
             incarnation,
             number,

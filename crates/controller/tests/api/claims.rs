@@ -95,7 +95,10 @@ async fn revert_former_owner_with_the_registry(
 
     cluster.kill_controllers().await;
     if !has_proof {
-        let spoil = |copy: &mut agent::CopyReport| copy.proof = copy.proof.map(|proof| !proof);
+        // The copy is left with the proof that it had as a replica, which says nothing about an epoch.
+        let disk = cluster.agents["birch"].copies()[&latest].disk;
+        let proof = crate::cluster::proof(&backup, &format!("replica {disk} birch {latest}"));
+        let spoil = |copy: &mut agent::CopyReport| copy.proof = Some(proof);
         cluster.agents["birch"].edit(latest, spoil).await;
     }
     cluster.agent("ash").revert(snapshot).await;

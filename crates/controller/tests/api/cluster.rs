@@ -73,6 +73,14 @@ pub(crate) fn assert_refused<T: Debug>(answer: Result<T, ClientError>, saying: &
     );
 }
 
+/// Returns the proof of `statement` that the registry in `backup` would give.
+pub(crate) fn proof(backup: &serde_json::Value, statement: &str) -> u64 {
+    let secret = &backup["entries"]["generation/current"]["secret"];
+    let [first, second] = [0, 1].map(|index| secret[index].as_str().unwrap());
+    let hash = blake3::hash(format!("{first} {second} {statement}").as_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().unwrap())
+}
+
 pub(crate) fn move_to(disk: &str, to: &str) -> StartMove {
     let disk = name(disk);
     let to = Some(name(to));
@@ -197,6 +205,19 @@ impl Cluster {
         }
         self.registry = tidewater_registry::open(&location, None).await.unwrap();
         self.etcd = etcd;
+        self.start_controllers().await;
+    }
+
+    /// Starts the controllers on a store that has all its entries, but is in a new run.
+    pub(crate) async fn start_cold(&mut self) {
+        self.kill_controllers().await;
+        let key = "generation/current";
+        let entry = self.registry.get(key).await.unwrap().unwrap();
+        let mut generation: serde_json::Value = serde_json::from_slice(&entry.value).unwrap();
+        generation["identity"] = "an earlier run".into();
+        let edit = tidewater_registry::Transaction::new().put("head", "");
+        let edit = edit.put(key, generation.to_string());
+        let _unconditional = self.registry.commit(edit).await.unwrap();
         self.start_controllers().await;
     }
 

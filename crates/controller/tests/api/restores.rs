@@ -25,7 +25,8 @@ on_both_registries! {
     a_standby_that_is_newer_than_a_rebuilt_record_is_kept,
     a_newer_standby_is_kept_though_it_reported_before_the_record_was_rebuilt,
     a_sync_standby_is_offered_when_its_owner_is_lost_with_the_registry,
-    a_move_that_is_under_way_at_the_backup_carries_on,
+    a_move_that_is_under_way_at_a_cold_start_carries_on,
+    a_move_whose_abort_no_host_has_heard_of_is_forgotten,
     a_move_that_was_aborted_after_the_backup_is_forgotten,
     a_move_that_was_completed_after_the_backup_is_forgotten_and_never_aborted,
     an_evacuation_completes_though_its_move_is_forgotten,
@@ -464,14 +465,31 @@ async fn until_forgotten(cluster: &Cluster, id: MoveId) {
     .await;
 }
 
-async fn a_move_that_is_under_way_at_the_backup_carries_on(mut cluster: Cluster) {
+async fn a_move_whose_abort_no_host_has_heard_of_is_forgotten(mut cluster: Cluster) {
     cluster.create("db", "ash").await;
     let id = start_held_move(&cluster).await;
     let backup = cluster.backup().await;
+    for host in ["ash", "birch"] {
+        cluster.agent(host).stop().await;
+    }
+    cluster.client.abort_move(id).await.unwrap();
+
+    cluster.restore(Some(&backup)).await;
+    for host in ["ash", "birch"] {
+        cluster.agent(host).start();
+    }
+    cluster.until_settled().await;
+    assert_eq!(cluster.record("db").await.moving, None);
+    until_forgotten(&cluster, id).await;
+}
+
+async fn a_move_that_is_under_way_at_a_cold_start_carries_on(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let id = start_held_move(&cluster).await;
 
     cluster.kill_controllers().await;
     cluster.agent("birch").revert(Default::default()).await;
-    cluster.restore(Some(&backup)).await;
+    cluster.start_cold().await;
     cluster.until_settled().await;
     cluster.client.complete_move(id).await.unwrap();
     cluster.move_until(id, MoveState::Completed).await;

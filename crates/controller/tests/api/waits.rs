@@ -401,10 +401,9 @@ async fn a_forced_start_after_a_cold_start_aborts_a_move_that_cannot_have_ended(
     };
     let id = cluster.client.start_move(&held).await.unwrap().id;
     cluster.move_until(id, MoveState::Ready).await;
-    let backup = cluster.backup().await;
     cluster.kill_controllers().await;
     cluster.agent("ash").revert(Default::default()).await;
-    cluster.restore(Some(&backup)).await;
+    cluster.start_cold().await;
 
     let command = "disk force-start db --use birch";
     cluster.until_waiting("db", command).await;

@@ -113,6 +113,10 @@ pub struct DiskRecord {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub lineage: Option<Lineage>,
+    /// The registry's generation in which the disk was created, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub created_in: Option<u64>,
 }
 
 /// The data that a disk's first copy starts with.
@@ -283,6 +287,7 @@ impl DiskRecord {
             known_owner: None,
             protected_with: Vec::new(),
             lineage: None,
+            created_in: None,
         }
     }
 

@@ -26,9 +26,10 @@
 //! # Whose word counts
 //!
 //! Any host can report a copy of any disk. So a copy that the record does not name as the owner
-//! takes the disk only with the registry's proof of its epoch, or by an operator's choice. The one
-//! exception is a disk from before the registry, whose key was lost with the old one. And if the
-//! owner is certainly the latest, a copy that nobody vouches for is only listed.
+//! takes the disk only with the registry's proof of its epoch, on the word of the owner that handed
+//! it over, or by an operator's choice. The one exception is a disk from before the registry, whose
+//! key was lost with the old one. And if the owner is certainly the latest, a copy that nobody
+//! vouches for is only listed.
 //!
 //! # A roll call that confirms no owner
 //!
@@ -144,6 +145,11 @@ pub struct RollCall<'a> {
     pub everyone: Attendance,
     /// The highest position at which a controller has seen the recorded owner or its standbys.
     pub high_water_mark: Position,
+    /// Whether the history of moves lacks the record's move. That is how a restore from a backup says
+    /// that the move may have ended since.
+    pub is_move_forgotten: bool,
+    /// A host that can prove that the disk was deleted, and the generation in which it was told so.
+    pub deletion: Option<(&'a HostName, u64)>,
     /// Returns an id that no copy has had.
     pub new_copy_id: &'a dyn Fn() -> CopyId,
     /// The time at which any copies are retired.
@@ -191,6 +197,9 @@ pub enum Obstacle {
     /// The record lists the standby as in sync, but the standby may have been rolled back.
     #[error("the standby on {0} has rebooted since it last heard from the owner")]
     StandbyInDoubt(HostName),
+    /// The registry has gone back to before the disk's deletion.
+    #[error("{0} was told that the disk had been deleted, and the registry has forgotten that")]
+    Deleted(HostName),
 }
 
 impl std::fmt::Debug for RollCall<'_> {
@@ -210,6 +219,12 @@ impl RollCall<'_> {
     fn is_impostor(&self, location: &CopyLocation) -> bool {
         let mut proven = self.answers.iter().filter(|answer| answer.has_proof);
         proven.any(|it| it.location.copy == location.copy && it.location.host != location.host)
+    }
+
+    /// Returns whether the copy has answered, and can show that it has never owned the disk.
+    fn has_never_won(&self, location: &CopyLocation) -> bool {
+        self.has_answered(&location.host)
+            && (self.answer(location)).is_some_and(|it| it.doubt.is_none() && !it.has_owned())
     }
 
     fn has_answered(&self, host: &HostName) -> bool {

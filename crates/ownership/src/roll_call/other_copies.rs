@@ -71,7 +71,7 @@ impl DiskRecord {
             self.keep_copy(location, won.max(answer.furthest.epoch), reason, call);
         } else if role.is_none() {
             self.retire(location.clone(), None, call.now).discard = self.deleted;
-        } else if refuses_streams || (is_served && self.is_too_large(answer)) {
+        } else if refuses_streams || (is_served && self.has_lost_change(answer)) {
             // If the copy is a replica, a new one gets its role. Otherwise this is refused.
             self.reseed(location, (call.new_copy_id)(), call.now).ok();
         }
@@ -81,12 +81,15 @@ impl DiskRecord {
         }
     }
 
-    /// Returns whether a replica has grown by a change that the registry and the owner have lost, and
-    /// so can follow its owner no further. Its word alone must not grow the disk.
-    fn is_too_large(&self, answer: &Answer) -> bool {
-        answer.size_bytes > self.size_bytes
-            && self.provisional.is_none()
-            && self.in_sync() != Some(&answer.location)
+    /// Returns whether a replica has taken in a change that the registry and the owner have lost, and
+    /// that it cannot undo. One that has grown can follow its owner no further, and one with other
+    /// attachments would fence the running guest if it became the owner. Its word alone must neither
+    /// grow the disk nor fence a guest.
+    fn has_lost_change(&self, answer: &Answer) -> bool {
+        let is_too_large =
+            answer.size_bytes > self.size_bytes && self.in_sync() != Some(&answer.location);
+        self.provisional.is_none()
+            && (is_too_large || !self.attachments.includes(&answer.attachments))
     }
 
     /// Returns why the copy must be kept, if it must.

@@ -76,8 +76,13 @@ impl DiskRecord {
         let has_witness = destination.is_some_and(|answer| answer.doubt.is_none());
         let lacks_answers =
             call.everyone != Attendance::Answered || call.answer(&self.owner).is_none();
+        // The destination can show that it never had the disk, but only the source notes an abort.
+        let is_source_unheard = !call.has_answered(&self.owner.host)
+            || call.answer(&self.owner).is_some_and(|it| it.kept.is_some());
         self.is_in_doubt(call)
-            && ((lacks_answers && !has_witness)
+            && (call.is_move_forgotten
+                || is_source_unheard
+                || (lacks_answers && !has_witness)
                 || self.unreadable_copy(call).is_some()
                 || self.is_outdated(call)
                 || self.credible_copies(call).any(has_later_epoch))
@@ -152,7 +157,8 @@ impl DiskRecord {
         // A replica that missed the roll call after a rollback may hold a fence that the record has
         // forgotten. It enforces that fence once it owns the disk, so the record must show it.
         next.adopt_attachments(&owner.attachments);
-        let is_outdated = self.is_outdated(call);
+        let is_outdated =
+            self.is_outdated(call) || (self.is_in_doubt(call) && call.is_move_forgotten);
         // A destination that was not heard may have seen its move complete.
         let is_unheard =
             |job: &Move| !call.has_answered(&job.to.host) || call.unreadable.contains(&job.to);

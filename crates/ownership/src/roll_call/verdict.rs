@@ -16,7 +16,8 @@ pub(super) struct Verdict<'a> {
 impl DiskRecord {
     /// Returns the verdict of `call`, or the hosts that it still needs.
     pub(super) fn verdict<'a>(&self, call: &RollCall<'a>) -> Result<Verdict<'a>, Wait> {
-        if let Some(owner) = self.certain_owner(call) {
+        let deletion = self.forgotten_deletion(call);
+        if let Some(owner) = self.certain_owner(call).filter(|_| deletion.is_none()) {
             return Ok(Verdict {
                 owner: Ok(owner),
                 is_overruled: false,
@@ -30,9 +31,17 @@ impl DiskRecord {
             (None, None) => Err(Obstacle::OwnerLost),
         };
         Ok(Verdict {
-            owner,
+            owner: deletion.map_or(owner, Err),
             is_overruled,
         })
+    }
+
+    /// Returns the obstacle of a deletion that this record has lost, if any copy could serve. A record
+    /// that was confirmed after that deletion may have been in use since, so it stands.
+    fn forgotten_deletion(&self, call: &RollCall) -> Option<Obstacle> {
+        let (witness, generation) = call.deletion?;
+        let is_lost = self.is_in_doubt(call) && generation >= self.mark().generation;
+        (is_lost && !self.candidates(call).is_empty()).then(|| Obstacle::Deleted(witness.clone()))
     }
 
     /// Returns whether the owner has gone back to before it had the whole disk, and no other copy
@@ -43,7 +52,8 @@ impl DiskRecord {
     }
 
     /// Returns the live copies that say that they own the disk, although the record names another.
-    /// They count only while the record is in doubt. Otherwise they are kept.
+    /// They count only while the record is in doubt. Otherwise they are kept, as is a copy whose
+    /// epoch is from before the recorded owner's time.
     pub(super) fn other_claimants<'a>(
         &self,
         call: &RollCall<'a>,
@@ -54,6 +64,7 @@ impl DiskRecord {
                 && answer.is_live()
                 && answer.location != self.owner
                 && answer.epochs.won > self.last_epoch_of(answer.location.copy)
+                && (answer.epochs.won >= self.owner_since || self.is_written_off())
         })
     }
 
@@ -66,9 +77,26 @@ impl DiskRecord {
             .find(|answer| has_answered && answer.location == self.owner && answer.is_live());
         let needs_no_proof = |claimant: &Answer| self.is_hearsay() && claimant.may_predate_registry;
         self.other_claimants(call)
-            .filter(|claimant| claimant.has_proof || needs_no_proof(claimant))
+            .filter(|it| it.has_proof || needs_no_proof(it) || self.is_heir(it, call))
             .chain(recorded)
             .max_by_key(|owner| (self.is_proven(owner), self.epoch_of(owner)))
+    }
+
+    /// Returns whether a proven owner has handed the disk over, and can have given it to no copy but
+    /// `claimant`. That stands in for the proof, which a new owner stores only after its epoch.
+    fn is_heir(&self, claimant: &Answer, call: &RollCall) -> bool {
+        let is_ruled_out =
+            |noted: &CopyLocation| *noted == claimant.location || call.has_never_won(noted);
+        let is_predecessor = |old: &Answer| {
+            self.is_proven(old)
+                && old.is_stale()
+                && old.may_have_handed_over()
+                && old.epochs.won.next() == claimant.epochs.won
+                && old.location.host != claimant.location.host
+                && old.notes.replicas.contains(&claimant.location)
+                && old.notes.replicas.iter().all(is_ruled_out)
+        };
+        call.everyone == Attendance::Answered && self.copies_in_use(call).any(is_predecessor)
     }
 
     /// Returns the owner that has every write whatever the other hosts say, if there is one.
@@ -106,14 +134,8 @@ impl DiskRecord {
 
     /// Returns whether a replica may have taken the disk from `owner`, and the record forgotten it.
     pub(super) fn may_have_successor(&self, owner: &Answer, call: &RollCall) -> bool {
-        let never_won = |successor: &CopyLocation| {
-            call.has_answered(&successor.host)
-                && call
-                    .answer(successor)
-                    .is_some_and(|answer| answer.doubt.is_none() && !answer.has_owned())
-        };
         let is_ruled_out = |successor: &CopyLocation| {
-            never_won(successor)
+            call.has_never_won(successor)
                 || (self.provisional.is_none() && self.has_dropped(owner, successor))
         };
         self.is_in_doubt(call) && !owner.possible_successors(self).all(is_ruled_out)

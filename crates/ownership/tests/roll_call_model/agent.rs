@@ -54,6 +54,8 @@ impl LocalCopy {
         if is_owner && record.mark() >= notes.seen && has_news {
             notes.replicas.retain(is_listed);
             notes.seen = record.mark();
+        } else if is_owner && notes.seen == Default::default() {
+            notes.seen.generation = record.mark().generation;
         }
     }
 

@@ -55,6 +55,11 @@ impl World {
         heard.map(|(host, copy)| copy.answer(host)).collect()
     }
 
+    /// Returns the id of the record's move.
+    pub(crate) fn move_id(&self) -> Option<MoveId> {
+        Some(self.record.as_ref()?.moving.as_ref()?.id)
+    }
+
     /// `hold` in `roll_call/mod.rs`. The controller is assumed to remember no position.
     pub(crate) fn hold<T>(
         &self,
@@ -88,6 +93,9 @@ impl World {
             attendance: &attendance,
             everyone,
             high_water_mark: Position::default(),
+            is_move_forgotten: self.forgotten_move.is_some()
+                && self.forgotten_move == self.move_id(),
+            deletion: None,
             new_copy_id: &|| {
                 last_id.set(last_id.get() + 1);
                 CopyId(last_id.get())

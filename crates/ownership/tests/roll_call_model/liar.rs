@@ -10,7 +10,7 @@ use tidewater_ownership::{
 
 use crate::scenario::{HOSTS, HostId, Scenario};
 use crate::search::{Random, wander};
-use crate::world::{SIZE_BYTES, World, location, name};
+use crate::world::{LocalCopy, SIZE_BYTES, World, location, name};
 
 /// The controller ignores a copy that says it has won more than this.
 const EPOCH_MAX: u64 = 1 << 52;
@@ -108,7 +108,15 @@ pub(crate) fn check_lies(scenario: &Scenario, random: &mut Random) {
         let Some(next) = next else { return };
         assert!(has_one_role_each(&next), "{}", story());
         if next.owner.host == name(liar) && record.owner.host != name(liar) {
-            assert!(record.is_hearsay(), "{}", story());
+            // A source vouches for the one copy that it can have handed the disk to.
+            let has_asked = |(_, copy): (_, &LocalCopy)| {
+                copy.id == next.owner.copy && copy.machine.epochs().asked > Epoch::UNINITIALIZED
+            };
+            let is_heir = world
+                .copies()
+                .filter(|(host, _)| *host == liar)
+                .any(has_asked);
+            assert!(record.is_hearsay() || is_heir, "{}", story());
         } else {
             let trusts = |record: &DiskRecord| record.trusts(name(liar).as_str());
             let is_attached = next.attached.contains(&name(liar));

@@ -219,9 +219,8 @@ fn a_forced_start_forgets_a_move_whose_destination_cannot_be_opened() {
     assert_walks_keep_every_promise(&[213_249], random_exchange);
 }
 
-/// `journal/bug-new-rare-walks-through-an-exchange.md` says what these break.
+/// In these, a promotion that only an unheard owner had seen aborted once completed after all.
 #[test]
-#[ignore = "expected to fail"]
 fn rare_walks_through_an_exchange() {
     let seeds = [1_141_306, 1_162_089, 1_878_859, 1_958_823];
     assert_walks_keep_every_promise(&seeds, random_exchange);
@@ -250,6 +249,16 @@ fn random_walks_from_before_the_first_epoch() {
     let seeds = Vec::from_iter(0..20_000 * 10_u64.pow(depth().into()));
     assert_walks_keep_every_promise(&seeds, |random| Scenario {
         begins_unborn: true,
+        ..random_scenario(random)
+    });
+}
+
+#[test]
+fn random_walks_through_a_restore_and_with_proofs_missing() {
+    let seeds = Vec::from_iter(0..20_000 * 10_u64.pow(depth().into()));
+    assert_walks_keep_every_promise(&seeds, |random| Scenario {
+        restores_backup: random.one_in(2),
+        lacks_proof: random.pick(&[None, Some(BIRCH), Some(CEDAR)]),
         ..random_scenario(random)
     });
 }

@@ -206,7 +206,9 @@ impl World {
         let mut seen = self.copies().filter_map(|(_, copy)| copy.seen_ending);
         let is_unchanged = seen.all(|seen| seen.id != ending.id || seen == ending);
         drop(seen);
-        self.ledger.note(ENDING_STANDS, is_unchanged);
+        // After a restore, the move may have had an ending that no copy has seen.
+        let is_revived = self.forgotten_move == Some(job.id);
+        self.ledger.note(ENDING_STANDS, is_unchanged && !is_revived);
         self.ledger.last_ending = Some(ending);
     }
 

@@ -13,6 +13,10 @@ pub(crate) const HOSTS: [HostId; 3] = [ASH, BIRCH, CEDAR];
 pub(crate) struct Scenario {
     /// Whether the search begins before the disk has its first epoch.
     pub begins_unborn: bool,
+    /// Whether the registry goes back by `registry restore`, which forgets the move under way.
+    pub restores_backup: bool,
+    /// A host whose copies turn out at the rollback not to have stored their proofs.
+    pub lacks_proof: Option<HostId>,
     /// Orders that are carried out before the search begins.
     pub setup: Vec<Order>,
     /// Orders that are given one after the other, each at any moment.

@@ -46,6 +46,8 @@ pub(crate) struct World {
     pub last_id: u64,
     /// How often a roll call has approved an owner. A copy's `open_id` is made from this.
     pub approvals: u64,
+    /// The move that a restore from a backup has left out of the history.
+    pub forgotten_move: Option<tidewater_ownership::MoveId>,
     pub ledger: Ledger,
 }
 
@@ -194,6 +196,7 @@ impl World {
             orders_given: 0,
             last_id: 1,
             approvals: 0,
+            forgotten_move: None,
             ledger: Ledger::default(),
         }
     }
@@ -273,15 +276,16 @@ impl World {
         }
         if machine.has_registry() {
             self.record = record;
+            self.forgotten_move = self.move_id().filter(|_| scenario.restores_backup);
             if scenario.flaw != Some(Flaw::RegistryNeverInDoubt) {
                 self.generation += GENERATION_STEP;
             }
         }
         self.excuse_losses(machine, &before, scenario);
-        if self.record.is_none() {
-            // The key that checks the proofs is lost with the registry.
-            for host in &mut self.hosts {
-                let host = &mut **host;
+        // The key that checks the proofs is lost with the registry.
+        for id in HOSTS {
+            if self.record.is_none() || scenario.lacks_proof == Some(id) {
+                let host = &mut *self.hosts[id];
                 for copy in host.copies.iter_mut().chain(&mut host.unreadable) {
                     copy.has_proof = false;
                 }

@@ -135,8 +135,11 @@ pub(in crate::http) fn new_record(
         .map(str::parse::<DiskName>)
         .transpose()
         .map_err(ApiError::invalid)?;
+    let catalog = cluster.catalog;
     Ok(DiskRecord {
         vm,
+        created_in: (catalog.cluster_version() >= Version::CREATION_GENERATIONS)
+            .then(|| catalog.mark().generation),
         ..DiskRecord::new(new_disk_id(cluster), name, size_bytes, origin, owner)
     })
 }

@@ -39,7 +39,7 @@ async fn waive_hosts(
             decide::expect_host(cluster, host)?;
         }
         let known = cluster.catalog.hosts.keys().chain(awaited);
-        let silent = known.filter(|host| request.silent && cluster.is_known_down(host));
+        let silent = known.filter(|host| request.silent && cluster.is_out_of_touch(host));
         let hosts: BTreeSet<_> = silent.chain(&request.hosts).cloned().collect();
         Ok(Vec::from_iter(hosts))
     });

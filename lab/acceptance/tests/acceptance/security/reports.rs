@@ -20,6 +20,7 @@ fn report(cluster: &tidewater_rig::Cluster, copies: Vec<CopyReport>) -> Report {
         differing: Vec::new(),
         lag_bounds: Default::default(),
         arrivals: Vec::new(),
+        deletions: Vec::new(),
         protocol_version: tidewater_version::Version::CURRENT,
         agent: None,
         changed_since: None,
