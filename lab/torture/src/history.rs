@@ -74,6 +74,9 @@ pub struct History {
     pub calms: Vec<Span>,
     /// Each wait for the cluster to recover from its faults.
     pub recoveries: Vec<Recovery>,
+    /// Each wait for evacuations, returns and replacements to end, with what did not.
+    #[serde(default)]
+    pub endings: Vec<Seen<Option<String>>>,
     /// Processes that ended by themselves, and answers that the interface doesn't allow.
     pub surprises: Vec<Seen<String>>,
     /// The controllers and etcd members, and the agents that share a machine with one.

@@ -11,6 +11,7 @@
 pub mod attachment;
 pub mod backups;
 pub mod check;
+mod endings;
 mod guest;
 mod harness;
 pub mod history;

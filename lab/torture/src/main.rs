@@ -63,6 +63,9 @@ enum Command {
         /// Points for agents to crash or stall at, in a binary with debug assertions.
         #[arg(long, value_delimiter = ',', value_name = "NAME")]
         crash_at: Vec<String>,
+        /// Wait for evacuations, returns and replacements to end after every round, and not only after the last.
+        #[arg(long)]
+        endings: bool,
         /// End as soon as these counts are reached, and fail if `--duration` ends first.
         /// Such as `handoffs=5000,faults=1000,power-cuts=200,standby-images=2000,promotions=200`.
         #[arg(long, value_name = "COUNT=N[,...]")]
@@ -118,10 +121,12 @@ fn main() -> Result<ExitCode> {
             faults,
             except,
             crash_at,
+            endings,
             until,
         } => run(&Plan {
             binary: load.binary()?,
             upgrade_from: upgrade_from.map(fs::canonicalize).transpose()?,
+            endings_every_round: endings,
             seed: load.seed,
             clusters,
             registries: registry,

@@ -18,6 +18,7 @@ use tidewater_rig::{Cluster, FileSystem, Node, Role, Store, wait_for, wait_until
 
 use crate::{
     check::{Counts, Violation, check},
+    endings,
     harness::{Aftermath, Harness, Phase, sleep_ms},
     history::{FaultKind, History, RECOVERY, Recovery},
     mix::Mix,
@@ -71,6 +72,8 @@ pub struct Plan {
     pub faults: BTreeSet<FaultKind>,
     /// The points of `docs/crash-points.md` at which agents may be made to crash or stall.
     pub crash_points: Vec<String>,
+    /// Whether evacuations, returns and replacements must end after every round, and not only after the last.
+    pub endings_every_round: bool,
     /// No round starts after this long.
     pub duration: Duration,
     /// The run ends once it has done this much, and fails if it can't.
@@ -248,7 +251,12 @@ fn torture(
                     failover::count_controllers_work(&cluster, &harness)?;
                 }
                 let counts = Counts::of(&harness.history.lock());
-                if is_enough(counts) || !has_recovered {
+                let is_last = is_enough(counts) || !has_recovered;
+                if has_recovered && (is_last || plan.endings_every_round) {
+                    // An agent may still be set to crash at a point that it has not reached.
+                    endings::check(&harness, revive);
+                }
+                if is_last {
                     return revive();
                 }
             }

@@ -46,6 +46,7 @@ fn promises_hold(mix: Mix, registry: Registry, tls: bool) -> anyhow::Result<()> 
         mix,
         faults: mix.kinds(),
         crash_points: Vec::new(),
+        endings_every_round: false,
         duration: Duration::from_secs(900),
         targets: Some(targets.parse()?),
     })?;

@@ -26,7 +26,9 @@ mod vms;
 pub use counts::Counts;
 pub use verdict::{Breach, Violation};
 
-use crate::history::{Action, Answer, Connection, DiskHistory, History, RECOVERY, Request, Span};
+use crate::history::{
+    Action, Answer, Connection, DiskHistory, History, RECOVERY, Request, Seen, Span,
+};
 use attachments::Attachments;
 use handoffs::Handoffs;
 use ledger::{EIO, EPERM, Ledger};
@@ -49,6 +51,12 @@ pub fn check(history: &History) -> Vec<Violation> {
             let what = recovery.still_wrong.as_deref().unwrap_or("it came late");
             let evidence = || format!("after the faults ended at {}: {what}", recovery.span.start);
             findings.add(Breach::NoRecovery, recovery.span.end, evidence);
+        }
+    }
+    findings.disk = None;
+    for Seen { span, value } in &history.endings {
+        if let Some(what) = value {
+            findings.add(Breach::NoEnding, span.end, || what.clone());
         }
     }
     let restores = Restores::new(history);

@@ -70,6 +70,8 @@ pub enum Breach {
     GuestStalled,
     /// Something did not work again in time after the last fault.
     NoRecovery,
+    /// An evacuation, a return or a replacement neither ended nor was blocked with an alert.
+    NoEnding,
     /// A process ended by itself, or a command or a server did what the interface does not allow.
     Surprise,
 }
