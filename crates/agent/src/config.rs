@@ -31,15 +31,24 @@ pub struct Config {
     /// Where guests reach it over TCP
     #[arg(long, value_name = "IP:PORT")]
     pub nbd: SocketAddr,
+    // Off by default. Local clients then need neither TCP nor a certificate. The gain was not measured. It is off
+    // because the socket opens every disk. Turn it on only if everyone who can open it is trusted with all of them.
+    // See journal/adoption.md.
     /// A Unix socket for guests too. Whoever may open it may use every disk
     #[arg(long, value_name = "PATH")]
     pub nbd_socket: Option<PathBuf>,
     /// Where `disk attach` puts its sockets. Whoever may open one may use its disk [default: DATA/vhost]
     #[arg(long, value_name = "DIR")]
     pub vhost_dir: Option<PathBuf>,
+    // Off by default. Prometheus can then read this host's own figures. The gain was not measured. It is off
+    // because it opens another port, which moves and commands do not need. Turn it on if you collect metrics. See
+    // journal/disk-io.md.
     /// Where Prometheus finds /metrics. Under --tls it needs a viewer's certificate
     #[arg(long, value_name = "IP:PORT")]
     pub metrics: Option<SocketAddr>,
+    // Off by default. The agent then need not find its link's rate. The workload `crowded` took 1.06 times the wire
+    // limit with it, and 1.10 without. It is off because no rate suits every host. Set it whenever the rate is
+    // known. See journal/convergence.md.
     /// What its link can send, such as 25Gbit
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     pub uplink: Option<u64>,
@@ -58,6 +67,9 @@ pub struct Config {
     /// proportion to the disks that it owns]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub reserve: Option<u64>,
+    // Off by default. Existing images can then become disks. The gain was not measured. It is off because an
+    // operator could otherwise make the agent serve any file that it can open. Name only the directories whose
+    // images are to be imported. See journal/import.md.
     /// A directory whose images `disk import` may adopt
     #[arg(long, value_name = "DIR")]
     pub allow_import: Vec<PathBuf>,

@@ -30,10 +30,17 @@ pub struct Config {
     /// How long moves and evacuations are shown after they end
     #[arg(long, value_name = "DURATION", default_value = "168h", value_parser = parse_retention)]
     pub keep_history: SignedDuration,
+    // Off by default. Disks that wait for a silent host then start without an operator. The gain was not measured.
+    // It is off because those disks may lack flushed writes. Turn it on only where being down is worse than losing
+    // them. See journal/rollback.md.
     /// Stop waiting for a host once it has been silent for this long, as `host waive` does. A disk
     /// may then lack flushed writes that only that host holds
     #[arg(long, value_name = "DURATION", value_parser = parse_retention)]
     pub waive_after: Option<SignedDuration>,
+    // Off by default. A dead host's sync disks then serve again without an operator. A failover of 20 disks took
+    // 1.70 s, but the time that this saves was not measured. It is off because a host that is only cut off from the
+    // controllers has its healthy VMs restarted. Turn it on if nobody is on call to run `failover`. See
+    // journal/host-failover.md.
     /// Fail a host over once it has been silent for this long, as `failover --host` does. Only sync
     /// standbys are used, and no host is failed over while too many are silent
     #[arg(long, value_name = "DURATION", value_parser = parse_silence)]
@@ -48,6 +55,9 @@ pub struct Config {
     /// How fast a scrub reads. A host scrubs one of its disks, and one of its standbys, at a time
     #[arg(long, value_name = "RATE", default_value = "20MB", value_parser = parse_rate)]
     pub scrub_rate: u64,
+    // Off by default. Alerts then reach people without a Prometheus in between. The gain was not measured. It is
+    // off because there is no address to assume. Turn it on if you have an Alertmanager that does not get these
+    // alerts already. See journal/clocks.md for the times that it sends.
     /// Alertmanagers to push alerts to, such as http://10.0.0.9:9093
     #[arg(long = "alertmanager", value_name = "URL", value_delimiter = ',')]
     pub alertmanagers: Vec<reqwest::Url>,

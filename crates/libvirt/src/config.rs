@@ -39,6 +39,9 @@ pub struct Config {
         default_value = "qemu+ssh://{address}/system"
     )]
     pub peer_uri: String,
+    // Off by default. Migrations can then use libvirt's own options, such as encryption. The gain was not measured.
+    // There are none by default, because they depend on how libvirt is set up. Add those that you would give `virsh
+    // migrate` by hand. See journal/machines.md.
     /// One more option for `virsh migrate --live`, such as --tls. It may be given several times
     #[arg(
         long = "migrate-option",
@@ -49,6 +52,9 @@ pub struct Config {
     /// How much memory the VMs on this host may have together [default: fifteen sixteenths of the host's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
+    // Off by default. A migration then copies no disks. The gain was not measured. It is off because the guest's
+    // requests are forwarded to its old host for as long as its disks stay there. Turn it on if something else
+    // decides where disks live. See journal/machines.md.
     /// Leave a VM's disks where they are when its machine comes to this host
     #[arg(long)]
     pub no_follow: bool,

@@ -24,6 +24,9 @@ pub(crate) struct Access {
     /// A directory made by `tidewater tls issue` [env: TIDEWATER_TLS]
     #[arg(long, global = true, value_name = "DIR")]
     tls: Option<PathBuf>,
+    // Off by default. No certificates are then needed. The gain was not measured. It is off because anyone who
+    // reaches a port can then read or destroy every disk. Turn it on only for a trial on one machine. See
+    // journal/tls.md.
     /// Use no TLS and no authentication [env: TIDEWATER_INSECURE=1]
     #[arg(long, global = true)]
     insecure: bool,

@@ -29,6 +29,8 @@ pub(crate) struct Arguments {
     pub(crate) command: Command,
     #[command(flatten)]
     pub(crate) access: Access,
+    // Off by default. It changes only the output, so there is no gain to measure. It is off because people read
+    // tables. Turn it on in scripts. No journal entry concerns it.
     /// Print the result as one JSON value
     #[arg(long, global = true, help_heading = EVERY_COMMAND)]
     pub(crate) json: bool,

@@ -35,6 +35,9 @@ pub(crate) enum BackupCommand {
         /// The name of the backup
         #[arg(long)]
         name: BackupName,
+        // Off by default. The owner then stops recording changes since this backup, and no later one builds on it.
+        // There is no gain to measure. It is off because the next backup would have more to read. Turn it on if
+        // this backup was not stored whole. See journal/backups.md.
         /// Also forget the backup, even if it has ended before, so that no later one can follow it
         #[arg(long)]
         abandon: bool,

@@ -35,6 +35,9 @@ pub(crate) struct Dashboard {
     /// anything
     #[arg(long, default_value_t = 7480)]
     port: u16,
+    // Off by default. Evacuations can then be directed from the browser. The gain was not measured. It is off
+    // because whoever sees the URL can do that with your certificate. Turn it on while you direct one from a
+    // machine that you trust. See journal/dashboard-changes.md.
     /// Print a URL with a secret key. Whoever has it can start, pause and cancel evacuations
     #[arg(long)]
     allow_changes: bool,

@@ -77,6 +77,8 @@ pub(crate) enum DiskCommand {
         /// The disk's VM. Under libvirt, this is the domain's name
         #[arg(long, value_name = "VM", required_unless_present = "no_vm")]
         vm: Option<String>,
+        // Off by default. There is no gain to measure. It is off because the disk then no longer moves with its VM.
+        // Turn it on once the VM has stopped using the disk. No journal entry concerns it.
         /// Take the disk out of its VM
         #[arg(long, conflicts_with = "vm")]
         no_vm: bool,
@@ -88,9 +90,15 @@ pub(crate) enum DiskCommand {
         /// Where the guest runs. It need not be the owner
         #[arg(long)]
         host: HostName,
+        // Off by default. Two hosts are then attached at once, which a live migration needs. There is no gain to
+        // measure. It is off because a disk has one writer. Turn it on only for a migration's destination. See
+        // journal/second-boots.md.
         /// For a live migration: this guest's first write fences the other, unless this one is a second boot
         #[arg(long, conflicts_with = "force")]
         migrating: bool,
+        // Off by default. A guest can then start without waiting for the other host. There is no gain to measure.
+        // It is off because it stops a guest that may be healthy. Turn it on when that host is lost. See
+        // journal/fencing.md.
         /// Fence the guest on the other host at once, even if that host is silent
         #[arg(long)]
         force: bool,
@@ -119,6 +127,8 @@ pub(crate) enum DiskCommand {
     Delete {
         /// The disk's name
         disk: DiskName,
+        // Off by default. There is no gain to measure. It is off because it can destroy a running VM's disk. Turn
+        // it on when the attachment belongs to a guest that is gone for good. See journal/fencing.md.
         /// Delete it even if it is attached, or a guest is connected
         #[arg(long)]
         force: bool,
@@ -127,6 +137,9 @@ pub(crate) enum DiskCommand {
     Verify {
         /// The disk's name
         disk: DiskName,
+        // Off by default. A replica that differs is then mended without a new seeding. The gain was not measured.
+        // It is off because a comparison cannot tell which copy is wrong. Turn it on once you know that the owner's
+        // is right. See journal/verification.md.
         /// Overwrite each block that differs with the owner's, and keep the replica's version in a file.
         /// Without this, no copy is changed
         #[arg(long)]
@@ -296,6 +309,9 @@ pub(crate) enum StandbyCommand {
         /// Where to keep it [default: a host with room, in another rack if there is one]
         #[arg(long, value_name = "HOST")]
         to: Option<HostName>,
+        // Off by default. The disk then loses no flushed write with its host. It is off because each flush waits
+        // for another host: a disk made 1,300 flushed writes a second with a sync standby, and 3,900 with an async
+        // one (docs/performance.md). Turn it on for a disk that must be failed over. See journal/standby.md.
         /// Make writes wait for the standby, so that it can be promoted when the owner is gone
         #[arg(long)]
         sync: bool,

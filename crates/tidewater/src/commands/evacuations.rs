@@ -21,16 +21,27 @@ pub(crate) struct Evacuate {
     /// A rack whose hosts are all to be emptied and cordoned. May be repeated
     #[arg(long = "rack", value_name = "RACK", group = "what")]
     racks: Vec<String>,
+    // Off by default. It shows what would be blocked before anything moves. There is no gain to measure. It is off
+    // because the command then evacuates nothing. Turn it on when planning maintenance. See journal/monitoring.md.
     /// Show the plan and how long it should take, and change nothing. Exits 1 if a disk is blocked
     #[arg(long, conflicts_with_all = ["wait", "exec"])]
     dry_run: bool,
+    // Off by default. The evacuation itself is then short: a prepared one took 0.008 of the wire limit
+    // (docs/performance.md). It is off because the copies take their full space, and guests' writes are tracked,
+    // until the start. Turn it on when the maintenance window is shorter than the copy. See journal/preparation.md.
     /// Only copy ahead, at the lowest priority, until `evacuation start`. With --wait, exit 0 once
     /// every disk has been copied once
     #[arg(long, conflicts_with = "exec")]
     prepare: bool,
+    // Off by default. The operator then chooses the moment of each handoff. The gain was not measured. It is off
+    // because held moves never end by themselves, and may slow their guests in order to stay ready. Turn it on when
+    // another tool migrates the VMs. See journal/preparation.md.
     /// Keep each move `ready` until `move complete` or `move abort`
     #[arg(long)]
     hold: bool,
+    // Off by default, here and in the other commands that take it. Your own tool then migrates each VM together with
+    // its disks. The gain was not measured. It is off because the libvirt service does that without a script. Turn it
+    // on for VMs that the service does not manage. See journal/machines.md.
     /// Run this when a VM's disks are ready; complete their moves if it exits 0, else abort them
     ///
     /// It is run by `sh -c`, for several VMs at a time, with TIDEWATER_VM, TIDEWATER_DISKS,
@@ -38,6 +49,9 @@ pub(crate) struct Evacuate {
     /// name. Implies --hold and --wait.
     #[arg(long, value_name = "CMD")]
     exec: Option<String>,
+    // Off by default. No disk then waits for its turn. The gain was not measured. It is off because every move
+    // under way adds its guest's writes to what must be sent, so busy guests may never finish. Turn it on only for
+    // quiet disks, or to compare with the planner. See journal/admission.md.
     /// Copy every disk at the same time, instead of only enough of them to fill the links
     #[arg(long)]
     all_at_once: bool,
@@ -104,6 +118,9 @@ pub(crate) enum EvacuationCommand {
     Return {
         /// The evacuation's id, as `evacuation list` shows it
         id: String,
+        // Off by default. The operator then chooses the moment of each handoff, and the old copies are compared
+        // before it. The gain was not measured. It is off because held moves never end by themselves. Turn it on
+        // when another tool migrates the VMs. See journal/bug-mirror-11-return-trusts-changed-image.md.
         /// Keep each move `ready` until `move complete` or `move abort`
         #[arg(long)]
         hold: bool,

@@ -15,6 +15,8 @@ pub(crate) struct Follow {
     /// Start from a cursor that --once gave, instead of from now
     #[arg(long, value_name = "CURSOR")]
     after: Option<String>,
+    // Off by default. The command then ends by itself. There is no gain to measure. It is off because people want
+    // to follow events. Turn it on in a script that polls. No journal entry concerns it.
     /// Print one batch of events and a cursor, then exit. Otherwise --json prints one value per
     /// line until interrupted
     #[arg(long)]

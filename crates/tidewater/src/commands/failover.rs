@@ -19,6 +19,9 @@ pub(crate) struct FailOver {
     /// The host that has failed
     #[arg(long)]
     host: HostName,
+    // Off by default. The exit code then covers the VMs too. There is no gain to measure. It is off because only
+    // VMs that the libvirt service knows are started. Turn it on when the next step needs them running. See
+    // journal/host-failover.md.
     /// Wait for its VMs to start on their new hosts too. The command always waits for the disks
     #[arg(long)]
     wait: bool,

@@ -39,6 +39,8 @@ pub(crate) enum HostCommand {
         host: HostName,
         /// The drive's id, from `host drives`
         drive: DriveId,
+        // Off by default. There is no gain to measure. It is off because the drive may hold a disk's only copy.
+        // Turn it on for a drive that is lost for good. See journal/drives.md.
         /// Even if it may still work, and hold copies that disks need
         #[arg(long)]
         force: bool,
@@ -59,6 +61,10 @@ pub(crate) enum HostCommand {
         /// The hosts' names
         #[arg(value_name = "HOST", required_unless_present = "silent")]
         hosts: Vec<HostName>,
+        // Off by default. One command then frees the disks that wait for many hosts. With 20 hosts down they served
+        // within 28 s of it, but naming each host instead was not measured. It is off because every waiver can lose
+        // flushed writes. Turn it on when you know that none of the silent hosts will return soon. See
+        // journal/rollback.md.
         /// Every host that is silent now
         #[arg(long, conflicts_with = "hosts")]
         silent: bool,

@@ -23,6 +23,9 @@ pub(crate) enum MoveCommand {
         /// if necessary
         #[arg(long, value_name = "RATE", value_parser = parse_rate)]
         limit: Option<u64>,
+        // Off by default. The operator then chooses the moment of the handoff. The gain was not measured. It is off
+        // because a held move never ends by itself, and may slow its guest in order to stay ready. Turn it on to
+        // hand a disk over together with something else. See journal/preparation.md.
         /// Stay `ready` until `move complete` or `move abort`
         #[arg(long)]
         hold: bool,
@@ -49,6 +52,8 @@ pub(crate) enum MoveCommand {
         /// Only those of this evacuation
         #[arg(long, value_name = "ID")]
         evacuation: Option<String>,
+        // Off by default. It only filters the list, so there is no gain to measure. It is off so that failed moves
+        // are seen. Turn it on to watch the work in hand. No journal entry concerns it.
         /// Only those under way
         #[arg(long)]
         active: bool,

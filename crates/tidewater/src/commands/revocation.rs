@@ -31,6 +31,8 @@ pub(crate) struct RevokeArguments {
     /// The authority's directory, which lists what it has issued. Its key is not read
     #[arg(long, value_name = "CA_DIR", conflicts_with = "certificate")]
     authority: Option<PathBuf>,
+    // Off by default. There is no gain to measure. It is off so that a mistyped name is not reported as revoked.
+    // Turn it on for a certificate that other software issued. See journal/revocation.md.
     /// Revoke a name that neither the cluster nor the authority has a record of
     #[arg(long, conflicts_with_all = ["certificate", "serial"])]
     force: bool,

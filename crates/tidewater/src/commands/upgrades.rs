@@ -11,6 +11,9 @@ pub(crate) enum UpgradeCommand {
     Status,
     /// Turn on the new version's features, once every daemon runs it. No daemon can go back afterwards
     Finish {
+        // Off by default. An upgrade then need not wait for a broken host. There is no gain to measure. It is off
+        // because such a host cannot serve its disks until it is upgraded too. Turn it on for hosts that will be
+        // away for long. See journal/upgrades.md.
         /// Go ahead without the hosts that are down. Each is then refused until it has been upgraded
         #[arg(long)]
         skip_down_hosts: bool,

@@ -39,6 +39,8 @@ impl GiveUp {
 
 #[derive(Clone, Copy, Debug, Args)]
 pub(crate) struct Waiting {
+    // Off by default. The exit code then says how the job ended. There is no gain to measure. It is off because a
+    // job can take hours. Turn it on when the next step depends on the job. No journal entry concerns it.
     /// Show progress until the end, and exit 0 only if it completed
     #[arg(long)]
     pub(super) wait: bool,

@@ -62,6 +62,9 @@ pub(crate) enum VmCommand {
         /// Where to keep the standbys [default: where they are, or else a host with room for all of them]
         #[arg(long, value_name = "HOST")]
         to: Option<HostName>,
+        // Off by default. The VM then loses no flushed write with its host. It is off because each flush waits for
+        // another host: a disk made 1,300 flushed writes a second with a sync standby, and 3,900 with an async one
+        // (docs/performance.md). Turn it on for a VM that must be failed over. See journal/standby.md.
         /// Make writes wait for the standbys, so that they can be promoted when the owner is gone
         #[arg(long)]
         sync: bool,
@@ -75,6 +78,9 @@ pub(crate) enum VmCommand {
         /// The label of the new disks, which are named NEW-DISK
         #[arg(long = "as", value_name = "NEW")]
         new_name: DiskName,
+        // Off by default. The other disks can then be recovered. There is no gain to measure. It is off because a
+        // VM that lacks a disk may not work. Turn it on once you know that it can do without the disks that the
+        // refusal names. See journal/bug-controller-9-moving-standbys-drops-common-point.md.
         /// Go on without the disks that have no part in that point
         #[arg(long)]
         partial: bool,

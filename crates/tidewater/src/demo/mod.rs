@@ -41,6 +41,8 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Args)]
 pub(crate) struct Demo {
+    // Off by default. There is no gain to measure. It is off so that the demo ends and frees its space. Turn it on
+    // to try commands on the demo's cluster. No journal entry concerns it.
     /// Leave the cluster up afterwards, until Ctrl-C
     #[arg(long)]
     keep: bool,

@@ -32,6 +32,9 @@ pub(super) struct HostOptions {
     /// What its link can send, such as 25Gbit
     #[arg(long, value_name = "RATE", value_parser = check_rate)]
     uplink: Option<String>,
+    // Off by default. Evacuations and failovers then move VMs as well as disks. The gain was not measured. It is
+    // off because that service runs as root and needs libvirt. Turn it on for every host whose VMs libvirt runs.
+    // See journal/machines.md.
     /// Also start the service that lets Tidewater migrate this machine's libvirt domains
     #[arg(long)]
     libvirt: bool,

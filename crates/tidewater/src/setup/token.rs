@@ -24,6 +24,9 @@ pub(crate) enum TokenCommand {
         /// How long the token works [default: 1h]
         #[arg(long, value_name = "TIME", value_parser = parse_duration)]
         valid_for: Option<Duration>,
+        // Off by default. There is no gain to measure. It is off so that a mistyped name cannot give a second
+        // machine the identity of a working host. Turn it on to renew a certificate or to replace a machine. See
+        // journal/joining.md.
         /// Allow a name that has had a certificate, to renew it or to replace the machine
         #[arg(long)]
         replace: bool,
