@@ -36,4 +36,4 @@ runs when a domain stops. A power cut just after an edit of an adopted domain or
 The first fix lost the writes if the host lost power while the service was down. `a_snapshot_that_nothing_has_seen_before_a_power_cut_keeps_an_adopted_guest_from_booting` shows that, and the record of the modification time mends it.
 It relies on libvirt's rewrite of the file having reached the drive, as a snapshot of any other domain does.
 
-A failover after such a power cut still starts the VM without the overlay, because only the dead host knows of it. That is [`review 20`](bug-review-20-failover-leaves-an-unseen-overlay.md). Domains that an earlier version adopted have no note, and are not watched.
+A failover after such a power cut still starts the VM without the overlay, because only the dead host knows of it. That is [`review 20`](bug-review-20-failover-leaves-an-unseen-overlay.md). Domains that an earlier version adopted get their note [when the service first sees them](suspicions-libvirt.md).

@@ -1,6 +1,6 @@
 # A migration to a libvirtd that hung could not be called off
 
-Date: 2027-01-05. Finding: libvirt 25. Status: partly fixed.
+Date: 2027-01-05. Finding: libvirt 25. Status: fixed for ssh, which is the default.
 
 ## How it showed
 
@@ -12,12 +12,15 @@ Date: 2027-01-05. Finding: libvirt 25. Status: partly fixed.
 
 ## Fix
 
-The source first asks the destination's libvirt for its domains. That can be called off, and fails the migration after 20 s. A libvirtd that begins to hang between this answer and the migration's own connection, which
-follows at once, still holds the domain until either libvirtd is restarted. The domain's job belongs to libvirt, which offers no way to end it.
+The source first asks the destination's libvirt for its domains. That can be called off, and fails the migration after 20 s.
+
+A libvirtd may begin to hang between this answer and the migration's own connection. libvirt offers no way to end that job, but gives it up when its ssh process ends. So the service puts a parameter in the
+destination's URI by which it can find that process, and kills it if a migration that has sent nothing has not ended 5 s after it was called off. With another `--peer-uri` the connection is inside libvirtd, and still holds the domain
+until either libvirtd is restarted. That is open as review 104.
 
 ## Test
 
-`machines::faults::a_migration_to_a_libvirt_that_hangs_can_be_called_off` in `lab/acceptance`.
+`machines::faults::a_migration_to_a_libvirt_that_hangs_can_be_called_off` in `lab/acceptance`, and `only_the_ssh_of_that_migration_is_ended` in `crates/libvirt`. Only real libvirt shows that this ends the job, so that is left to the scenario.
 
 ## Cost
 
@@ -25,4 +28,4 @@ Each migration makes one more connection to its destination.
 
 ## Attempts to break it
 
-Its scenario passed again. `migrations::a_migration_to_a_libvirt_that_hangs_after_its_answer_can_be_called_off` shows what remains, and is an expected failure. The list of defects calls the fixed part libvirt 25a.
+Its scenario passed again. So does `migrations::a_migration_to_a_libvirt_that_hangs_after_its_answer_can_be_called_off` now. The list of defects calls the part that was fixed first libvirt 25a.

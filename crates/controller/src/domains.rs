@@ -50,7 +50,16 @@ impl Cluster<'_> {
     /// Whether `host` has a domain of the name `vm` that is not that VM's.
     pub(crate) fn has_namesake(&self, host: &HostName, vm: &str) -> bool {
         let is_named = (self.libvirt(host)).is_some_and(|it| it.report.domains.contains_key(vm));
-        is_named && self.domain(host, vm).is_none()
+        is_named && (self.domain(host, vm).is_none() || self.has_running_clone(host, vm))
+    }
+
+    /// Whether `host` runs a domain that has the name and the UUID of `vm` but none of its disks, although the VM
+    /// has no business there. libvirt takes the two for one, so a migration would fail, and leave it to be removed.
+    pub(crate) fn has_running_clone(&self, host: &HostName, vm: &str) -> bool {
+        let is_elsewhere = (self.catalog.machines.get(vm))
+            .is_some_and(|entry| !entry.disks.is_empty() && entry.hosts().all(|it| it != host));
+        let is_clone = |it: &Domain| it.state.is_active() && !it.is_unread && it.disks.is_empty();
+        is_elsewhere && self.domain(host, vm).is_some_and(is_clone)
     }
 }
 

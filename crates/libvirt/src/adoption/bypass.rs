@@ -19,8 +19,9 @@ use std::time::{Duration, SystemTime};
 use tidewater_ownership::DiskName;
 use tokio::time::{Instant, sleep};
 
-use super::definition::Definition;
+use super::definition::{ADOPTED_NAMESPACE, Definition};
 use super::running_xml;
+use super::switch::stored_xml;
 use super::watermark::{self, Watermark};
 use crate::config::Host;
 use crate::marks::Mark;
@@ -127,6 +128,46 @@ pub(super) async fn note_switch(host: &Host, virsh: &Virsh, vm: &str) -> Outcome
     Watermark { stored_at, disks }.write(host, vm)
 }
 
+/// Gives the running domain this `note` of its adopted disks.
+pub(super) async fn set_note(virsh: &Virsh, vm: &str, note: &str) -> Outcome<()> {
+    let arguments = [
+        ADOPTED_NAMESPACE,
+        "--live",
+        "--key",
+        "adopted",
+        "--set",
+        note,
+    ];
+    virsh.on(vm, "metadata", &arguments).await.map(drop)
+}
+
+/// Adds one disk to the note that an earlier version has adopted, and so has not noted. Such a disk is on NBD
+/// in the running domain, whose `xml` this is, and on vhost-user in the stored one. Returns whether there was one.
+pub(super) async fn complete_note(
+    service: &Service,
+    virsh: &Virsh,
+    vm: &str,
+    xml: &str,
+) -> Outcome<bool> {
+    if Definition::parse(xml)?.unnoted_targets().is_empty() {
+        return Ok(false);
+    }
+    let _editing = (service.editing.try_lock()).map_err(|_| "a definition is being edited")?;
+    let (xml, stored) = (running_xml(virsh, vm).await?, stored_xml(virsh, vm).await?);
+    let (running, stored) = (Definition::parse(&xml)?, Definition::parse(&stored)?);
+    let is_adopted = |target: &&str| {
+        stored
+            .socket(target)
+            .is_some_and(|it| running.socket(target) == Some(it))
+            && stored.adopted_note_with(target).is_none()
+    };
+    let target = running.unnoted_targets().into_iter().find(is_adopted);
+    match target.and_then(|target| running.adopted_note_with(target)) {
+        Some(note) => set_note(virsh, vm, &note).await.map(|()| true),
+        None => Ok(false),
+    }
+}
+
 /// Reads each running domain again whenever it has changed, for as long as the service runs.
 pub(crate) async fn keep_watching(service: &Service) {
     // For each domain: the times of its files, and when to look again even if those stay the same.
@@ -162,6 +203,7 @@ async fn look(
     let Ok(xml) = running_xml(virsh, vm).await else {
         return false;
     };
+    let is_complete = complete_note(service, virsh, vm, &xml).await == Ok(false);
     let note = || {
         let running = Definition::parse(&xml)?;
         // An answer that is already out of date must not clear a mark that the hook has just set.
@@ -177,7 +219,7 @@ async fn look(
             return Ok(false);
         }
         Watermark { stored_at, disks }.write(host, vm)?;
-        Outcome::Ok(true)
+        Outcome::Ok(is_complete)
     };
     let noted = note();
     (noted.inspect_err(|error| tracing::warn!(vm, error, "cannot note a bypassed disk")))

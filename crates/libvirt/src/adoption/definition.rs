@@ -208,6 +208,13 @@ impl<'a> Definition<'a> {
         Some(format!("<adopted>{}</adopted>", String::from_iter(disks)))
     }
 
+    /// The targets that QEMU has on a disk's NBD socket, and that the note of the adopted disks lacks.
+    pub(super) fn unnoted_targets(&self) -> Vec<&str> {
+        let targets = (self.0.descendants()).filter(|it| it.has_tag_name("target"));
+        let targets = targets.filter_map(|it| it.attribute("dev"));
+        Vec::from_iter(targets.filter(|it| self.adopted_note_with(it).is_some()))
+    }
+
     /// Each adopted disk whose target is still there, with the storage that has taken its place, if any has.
     pub(super) fn bypasses(&self) -> Vec<(DiskName, Option<String>)> {
         let bypass = |(target, name): (&str, &str)| {

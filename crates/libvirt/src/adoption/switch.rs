@@ -24,9 +24,7 @@ use tidewater_ownership::DiskId;
 use tidewater_transport::Security;
 use tokio::time::{sleep, timeout};
 
-use super::definition::{
-    ADOPTED_NAMESPACE, Definition, NAMESPACE, NBD_EXTENSION, PauseNote, Stage,
-};
+use super::definition::{Definition, NAMESPACE, NBD_EXTENSION, PauseNote, Stage};
 use super::watermark::Watermark;
 use super::{bypass, job_bytes, ordered_disk, running_xml, start_copy};
 use crate::marks::Mark;
@@ -238,15 +236,7 @@ async fn try_to_store_and_resume(
         if let Some(note) = running.adopted_note_with(target)
             && virsh.state(vm).await?.is_some_and(DomainState::is_active)
         {
-            let set_note = [
-                ADOPTED_NAMESPACE,
-                "--live",
-                "--key",
-                "adopted",
-                "--set",
-                &note,
-            ];
-            virsh.on(vm, "metadata", &set_note).await?;
+            bypass::set_note(virsh, vm, &note).await?;
         }
         let stored = stored_xml(virsh, vm).await?;
         let edited = Definition::parse(&stored)?.on_vhost_user(target, &socket);

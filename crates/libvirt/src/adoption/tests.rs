@@ -36,9 +36,7 @@ fn set_domain(host: &TempDir, running: &str, stored: &str) {
     }
 }
 
-/// Starts a service, and has it carry out the adoption of vda. Returns the outcome, and the commands that
-/// it has given to `virsh`.
-async fn run_service(host: &TempDir, was_switched: bool, is_cancelled: bool) -> (Outcome, String) {
+fn service(host: &TempDir) -> Arc<Service> {
     let directory = host.path().to_str().unwrap();
     let arguments = [
         "",
@@ -52,7 +50,13 @@ async fn run_service(host: &TempDir, was_switched: bool, is_cancelled: bool) -> 
     let places = ["--connect", directory, "--state-dir", directory];
     let Arguments { config } = Parser::parse_from(arguments.into_iter().chain(places));
     let client = Client::new(vec!["127.0.0.1:1".to_owned()], &Security::insecure());
-    let service = Arc::new(Service::new(config, client));
+    Arc::new(Service::new(config, client))
+}
+
+/// Starts a service, and has it carry out the adoption of vda. Returns the outcome, and the commands that
+/// it has given to `virsh`.
+async fn run_service(host: &TempDir, was_switched: bool, is_cancelled: bool) -> (Outcome, String) {
+    let service = service(host);
     let disk = AdoptedDisk {
         name: "web-vda".parse().unwrap(),
         export: "follow/web-vda@1-aa/1".to_owned(),
@@ -188,5 +192,23 @@ fn a_copy_that_comes_no_closer_to_its_end_says_so() {
         let now = start + Duration::from_secs(seconds);
         let text = progress.describe("vda", Some((done, all)), now);
         assert_eq!(text.starts_with(NOT_CATCHING_UP), is_stuck, "{seconds}");
+    }
+}
+
+#[tokio::test]
+async fn a_disk_that_an_earlier_version_has_adopted_gets_its_note() {
+    let on_vhost_user = "<disk type='vhostuser'><source type='unix' path='/vhost/web-vda.sock'/>";
+    for (stored, is_adopted) in [(on_vhost_user, true), (SWITCHED, false), (ORIGINAL, false)] {
+        let host = tempfile::tempdir().unwrap();
+        set_domain(&host, SWITCHED, stored);
+        let service = service(&host);
+        let xml = running_xml(&service.virsh, "web").await.unwrap();
+        let noted = bypass::complete_note(&service, &service.virsh, "web", &xml).await;
+        assert_eq!(noted, Ok(is_adopted));
+        let commands = fs::read_to_string(host.path().join("commands")).unwrap();
+        assert_eq!(
+            commands.contains("<disk target='vda' name='web-vda'/>"),
+            is_adopted
+        );
     }
 }

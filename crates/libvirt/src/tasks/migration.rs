@@ -13,6 +13,7 @@ use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Run;
+use super::tunnel::Tunnel;
 use crate::virsh::{Outcome, Virsh, field};
 use crate::xml::DomainXml;
 
@@ -32,6 +33,8 @@ const ASSUMED_RATE: u64 = 100_000_000;
 /// How long the destination's libvirt may take to list its domains. It answers nobody while a hook runs, so
 /// this outlasts the hook.
 const PEER_TIMEOUT: Duration = Duration::from_secs(20);
+/// How often a migration that has sent nothing is told to abort before its connection is closed. It is a judgement.
+const ABORTS_MAX: u32 = 5;
 /// Where libvirt keeps definitions and marks for autostart. It syncs neither directory.
 const STORED_DIRECTORIES: [&str; 2] = ["/etc/libvirt/qemu", "/etc/libvirt/qemu/autostart"];
 
@@ -62,6 +65,7 @@ pub(super) async fn migrate(
     let peer = (config.peer_uri.replace("{address}", address)).replace("{host}", to.as_str());
     run.unless_cancelled(expect_answer(&config.virsh, &peer, to))
         .await?;
+    let peer = Tunnel::of(vm).uri(&peer);
     let data_uri = format!("tcp://{address}");
     let mib_per_second = bytes_per_second.map(|rate| (rate >> 20).max(1).to_string());
     let mut args = vec!["migrate", "--domain", vm, "--desturi", &peer, "--p2p"];
@@ -106,6 +110,7 @@ async fn supervise(run: &Run, vm: &str, args: &[&str], limit: Duration) -> Outco
     let virsh = &run.virsh;
     let started = Instant::now();
     let mut abort_reason = None;
+    let mut aborts = 0;
     let mut command = pin!(virsh.run_for_long(args, ""));
     loop {
         let watch = async {
@@ -122,6 +127,10 @@ async fn supervise(run: &Run, vm: &str, args: &[&str], limit: Duration) -> Outco
             if abort_reason.is_some() {
                 // This fails if the migration has just ended or has yet to begin, and is then repeated.
                 let _refused = virsh.on(vm, "domjobabort", &[]).await;
+                aborts += 1;
+                if aborts >= ABORTS_MAX {
+                    disconnect_if_unstarted(virsh, vm).await;
+                }
             } else if let Ok(job) = virsh.on(vm, "domjobinfo", &[]).await
                 && let Some(left) = field(&job, "Data remaining")
             {
@@ -131,6 +140,32 @@ async fn supervise(run: &Run, vm: &str, args: &[&str], limit: Duration) -> Outco
         tokio::select! {
             outcome = &mut command => return outcome.map_err(|why| abort_reason.unwrap_or(why)),
             () = watch => {}
+        }
+    }
+}
+
+/// Ends the connection of an ordered migration that has sent nothing. One that has got further can be aborted,
+/// and near its end the loss of its connection may leave the VM running twice.
+async fn disconnect_if_unstarted(virsh: &Virsh, vm: &str) {
+    if let Ok(job) = virsh.on(vm, "domjobinfo", &[]).await
+        && field(&job, "Data processed").is_none()
+        && !is_paused_by_migration(virsh, vm).await
+    {
+        Tunnel::of(vm).close();
+    }
+}
+
+/// Like [`await_idle`], but does not wait for ever for a migration that an earlier run of the service has
+/// begun, and that has been called off.
+pub(super) async fn await_end(run: &Run, vm: &str) -> Outcome<()> {
+    let mut idle = pin!(await_idle(&run.virsh, vm));
+    loop {
+        if let Ok(outcome) = timeout(WATCH_INTERVAL * ABORTS_MAX, &mut idle).await {
+            return outcome;
+        }
+        let is_its_order = |task: &Task| matches!(task, Task::Migrate { vm: it, .. } if it == vm);
+        if !run.service.orders.borrow().tasks.values().any(is_its_order) {
+            disconnect_if_unstarted(&run.virsh, vm).await;
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod migration;
 mod restart;
+mod tunnel;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -136,7 +137,7 @@ impl Run {
                 bytes_per_second,
             } => migration::migrate(self, vm, to, address, *bytes_per_second).await,
             Task::AwaitIdle { vm } => {
-                (self.unless_cancelled(migration::await_idle(virsh, vm))).await?;
+                (self.unless_cancelled(migration::await_end(self, vm))).await?;
                 migration::judge_end(self, vm).await
             }
             Task::Receive { vm, autostart } => {

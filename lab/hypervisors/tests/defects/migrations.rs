@@ -70,7 +70,25 @@ fn a_migration_to_a_libvirt_that_hangs_can_be_called_off() -> Result<()> {
 #[test]
 #[ignore = "scripts/defects runs it"]
 fn a_migration_to_a_libvirt_that_hangs_after_its_answer_can_be_called_off() -> Result<()> {
+    call_off_a_migration_that_is_connecting("true")
+}
+
+/// The same, where the hosts' libvirt daemons connect to each other directly.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_migration_without_ssh_to_a_libvirt_that_hangs_can_be_called_off() -> Result<()> {
+    call_off_a_migration_that_is_connecting(
+        r#"echo 'auth_tcp = "none"' >>/etc/libvirt/libvirtd.conf
+        echo 'LIBVIRT_OPTIONS=--peer-uri qemu+tcp://{address}/system' >>/etc/tidewater/agent.conf
+        systemctl stop tidewater-libvirt libvirtd
+        systemctl start libvirtd-tcp.socket libvirtd tidewater-libvirt"#,
+    )
+}
+
+/// Runs `setup` on every host first.
+fn call_off_a_migration_that_is_connecting(setup: &str) -> Result<()> {
     Site::run(|site| {
+        site.on_every_host(setup)?;
         let (ash, birch) = (site.host("ash"), site.host("birch"));
         let web = site.start_vm("web", "ash", &["web"])?;
         hold_before(ash, "migrate", 1)?;

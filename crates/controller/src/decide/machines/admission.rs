@@ -14,6 +14,7 @@ use crate::assess;
 use crate::changes::random_id;
 use crate::cluster::Cluster;
 use crate::decide::revise_within;
+use crate::domains::namesake_problem;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{Migration, RegistryUpdate, Stage, Versioned, VmEntry};
 
@@ -228,6 +229,9 @@ fn check_entry(
             true => ApiError::unavailable(message),
             false => ApiError::conflict(message),
         });
+    }
+    if request.is_migration && cluster.has_running_clone(host, vm) {
+        return Err(ApiError::conflict(namesake_problem(host, vm)));
     }
     if request.is_migration && entry.adopting().is_some() {
         return Err(ApiError::conflict(format!(

@@ -131,6 +131,24 @@ fn only_an_operator_starts_a_vm_whose_uefi_variables_could_not_be_copied() -> Re
     })
 }
 
+/// The stand-in for `virsh` gives all domains of one name the same UUID.
+#[test]
+fn a_running_clone_with_the_uuid_of_a_vm_is_not_removed_by_a_move_to_its_host() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        libvirt.put_definition("web", "birch", LOCAL_DISK)?;
+        libvirt.virsh("birch", "start --domain web")?;
+        // The report that has this VM has the clone too.
+        libvirt.define("mail", "birch", &["mail"], "birch")?;
+        let (code, _) = finish(cluster.begin("vm move web --to birch --wait")?)?;
+        ensure!(
+            libvirt.has("web", "birch", "live") && code == Some(1),
+            "the clone was replaced"
+        );
+        libvirt.write("web", "ash", 2)
+    })
+}
+
 #[test]
 fn a_domain_is_left_alone_if_the_registry_has_no_definition_of_it() -> Result<()> {
     with_libvirt(|cluster, libvirt| {
