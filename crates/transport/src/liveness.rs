@@ -3,25 +3,30 @@
 //! TCP delivers a close only after the data ahead of it, and never if the other machine has died.
 //! But a socket that has been closed answers new data with a reset (RFC 1122, 4.2.2.13). So the
 //! acknowledgement of a byte proves that the socket was still open when that byte was sent.
+//!
+//! A protocol may run out of bytes that it can send early. The answer to a TCP keepalive then serves, which is slower.
 
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{AddressFamily, sockopt};
 
-use crate::tcp::{acknowledged_bytes, written_bytes};
+use crate::tcp::{acknowledged_bytes, empty_segments, written_bytes};
 
 /// No event announces an acknowledgement, so it is polled for. This is the timer's resolution.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How long a probe waits for bytes to be sent before it turns to keepalives. It is the shortest time between two of those.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(1);
 
 /// Joins a future that asks whether a socket's peer is alive with the loop that writes to that
 /// socket. The loop must call [`LivenessProbe::send_if_wanted`] after it has polled the future.
 #[derive(Debug, Default)]
 pub struct LivenessProbe {
     wants_bytes: AtomicBool,
+    is_stuck: AtomicBool,
 }
 
 impl LivenessProbe {
@@ -34,13 +39,32 @@ impl LivenessProbe {
         }
         let written_before = written_bytes(socket)?;
         self.wants_bytes.store(true, Ordering::Relaxed);
+        let began = Instant::now();
+        let mut keepalives = None::<Keepalives<'_>>;
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             check_open(socket)?;
-            if acknowledged_bytes(socket)? > written_before {
-                return Ok(());
+            let acknowledged = acknowledged_bytes(socket)?;
+            let has_nothing_to_send = began.elapsed() >= KEEPALIVE_AFTER
+                && acknowledged == written_before
+                && written_bytes(socket)? == acknowledged;
+            // Counted first, because the segment that closes the peer's side is empty too.
+            let segments = empty_segments(socket)?;
+            let is_stuck = has_nothing_to_send && may_hide_close(socket)?;
+            self.is_stuck.store(is_stuck, Ordering::Relaxed);
+            match &keepalives {
+                _ if acknowledged > written_before => return Ok(()),
+                _ if !has_nothing_to_send || is_stuck => keepalives = None,
+                Some(sent) if segments != sent.segments_before => return check_open(socket),
+                Some(_) => {}
+                None => keepalives = Some(Keepalives::send(socket)?),
             }
         }
+    }
+
+    /// Whether the probe that is under way has no bytes to send, and cannot rely on a keepalive either.
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck.load(Ordering::Relaxed)
     }
 
     /// Calls `send` if a probe has begun. It must see to it that the peer is sent more bytes.
@@ -51,11 +75,76 @@ impl LivenessProbe {
     }
 }
 
+/// Has a socket send a keepalive every second, until this is dropped.
+struct Keepalives<'a> {
+    socket: BorrowedFd<'a>,
+    segments_before: u32,
+    usual_idle_time: Duration,
+}
+
+impl<'a> Keepalives<'a> {
+    fn send(socket: BorrowedFd<'a>) -> io::Result<Self> {
+        let keepalives = Self {
+            socket,
+            segments_before: empty_segments(socket)?,
+            usual_idle_time: sockopt::tcp_keepidle(socket)?,
+        };
+        sockopt::set_socket_keepalive(socket, true)?;
+        sockopt::set_tcp_keepidle(socket, KEEPALIVE_AFTER)?;
+        Ok(keepalives)
+    }
+}
+
+impl Drop for Keepalives<'_> {
+    fn drop(&mut self) {
+        let _closed = sockopt::set_tcp_keepidle(self.socket, self.usual_idle_time);
+    }
+}
+
+/// Whether the peer has closed its side, or its close may be waiting behind data that has not been read. The kernel
+/// of a process that has died goes on answering keepalives in both cases.
+fn may_hide_close(socket: BorrowedFd<'_>) -> io::Result<bool> {
+    let mut sockets = [PollFd::new(&socket, PollFlags::RDHUP)];
+    let closed = rustix::io::retry_on_intr(|| poll(&mut sockets, Some(&Timespec::default())))?;
+    Ok(closed > 0 || rustix::io::ioctl_fionread(socket)? > 0)
+}
+
 /// Fails if the peer has reset the connection, or has closed both directions of a Unix socket.
 pub fn check_open(socket: BorrowedFd<'_>) -> io::Result<()> {
     let mut sockets = [PollFd::new(&socket, PollFlags::empty())];
     match rustix::io::retry_on_intr(|| poll(&mut sockets, Some(&Timespec::default())))? {
         0 => Ok(()),
         _ => Err(io::ErrorKind::ConnectionReset.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn with_no_bytes_to_send_only_a_live_peer_is_confirmed() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let peer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (socket, _) = listener.accept().unwrap();
+        let usual = sockopt::tcp_keepidle(&socket).unwrap();
+        let probe = LivenessProbe::default();
+        let confirmed = tokio::time::timeout(30 * KEEPALIVE_AFTER, probe.confirm(socket.as_fd()));
+        confirmed.await.unwrap().unwrap();
+        assert_eq!(sockopt::tcp_keepidle(&socket).unwrap(), usual);
+
+        drop(peer);
+        let stuck = async {
+            while !probe.is_stuck() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            confirmed = probe.confirm(socket.as_fd()) => assert!(confirmed.is_err()),
+            () = stuck => {}
+        }
     }
 }

@@ -6,18 +6,23 @@ use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
-use tidewater_ownership::{AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, Requester};
+use tidewater_ownership::{
+    AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, HostName, Requester,
+};
 use tidewater_transport::LivenessProbe;
 use tidewater_volume::Volume;
 use tokio::sync::Notify;
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::peer::handshake::Standing;
 
 /// A client whose host acknowledges nothing for this long is disconnected, if its write keeps a
 /// newer connection waiting. It is a judgement, and no promise depends on it.
@@ -37,6 +42,11 @@ pub(crate) struct Connections {
 pub(super) struct Group {
     order: Mutex<ConnectionOrder>,
     write_ended: Notify,
+    /// The number of the newest connection from each relay's host, and of the newest that is no relay.
+    newest_by_host: Mutex<HashMap<Option<HostName>, ConnectionNumber>>,
+    /// Is cancelled once the write that a relay was last refused has been tried again. A new connection waits for
+    /// that, or a series of them could have it refused for ever. No promise about data depends on this.
+    retry: Mutex<Option<CancellationToken>>,
     /// The number that the group's new sessions to an owner get. Writes may be sent on no other.
     session_number: AtomicU64,
     last_number: Arc<AtomicU64>,
@@ -46,18 +56,28 @@ pub(super) struct Group {
 #[derive(Debug)]
 pub(crate) struct Ordered<D> {
     device: D,
-    group: Arc<Group>,
-    /// The connection's number and that of the one before it, from its first read or write on.
-    numbers: OnceLock<(ConnectionNumber, ConnectionNumber)>,
+    client: Arc<Client>,
     /// Whether every write has ended that began before the connection got its number.
     is_clear: AtomicBool,
     /// The volume of an owner to which another host forwards requests through this connection.
     volume: Option<Arc<Volume>>,
+    /// Keeps new connections waiting until a write has ended here. See [`Group::retry`].
+    retrying: Mutex<Option<DropGuard>>,
+    hung_up: CancellationToken,
+}
+
+/// The other end of one connection: its place in the order, and when it was last known to be alive.
+#[derive(Debug)]
+pub(super) struct Client {
+    group: Arc<Group>,
+    /// The connection's number and that of the one before it, from its first read or write on.
+    numbers: OnceLock<(ConnectionNumber, ConnectionNumber)>,
     /// The client was alive after this number had been given out. The lock is held during a probe.
     alive_after: tokio::sync::Mutex<ConnectionNumber>,
     socket: OnceLock<Arc<OwnedFd>>,
     probe: LivenessProbe,
-    hung_up: CancellationToken,
+    /// The host of a client that is an agent, and answers for its guest's life only once, as it opens the connection.
+    relay: OnceLock<HostName>,
 }
 
 fn next(last_number: &AtomicU64) -> u64 {
@@ -72,6 +92,8 @@ impl Connections {
             let group = Arc::new(Group {
                 order: Mutex::default(),
                 write_ended: Notify::new(),
+                newest_by_host: Mutex::default(),
+                retry: None.into(),
                 session_number: next(&self.last_number).into(),
                 last_number: Arc::clone(&self.last_number),
             });
@@ -91,21 +113,46 @@ impl Connections {
     /// of life before any write, which an NBD client gives by waiting for its handshake's answer.
     pub(crate) fn add<D>(&self, disk: DiskId, requester: Requester, device: D) -> Ordered<D> {
         let number = ConnectionNumber(next(&self.last_number));
-        Ordered {
-            device,
+        let client = Client {
             group: self.group(disk, requester),
             numbers: OnceLock::new(),
-            is_clear: AtomicBool::new(false),
-            volume: None,
             alive_after: number.into(),
             socket: OnceLock::new(),
             probe: LivenessProbe::default(),
+            relay: OnceLock::new(),
+        };
+        Ordered {
+            device,
+            client: Arc::new(client),
+            is_clear: AtomicBool::new(false),
+            volume: None,
+            retrying: None.into(),
             hung_up: CancellationToken::new(),
         }
     }
 }
 
 impl Group {
+    /// Returns a number that is later than all that has happened so far.
+    pub(super) fn now(&self) -> ConnectionNumber {
+        ConnectionNumber(next(&self.last_number))
+    }
+
+    /// The number of the newest connection that `host` has not relayed. That host orders its own guests.
+    fn newest_apart_from(&self, host: &HostName) -> ConnectionNumber {
+        let newest = self.newest_by_host.lock();
+        let others = (newest.iter()).filter(|(other, _)| other.as_ref() != Some(host));
+        others.map(|(_, number)| *number).max().unwrap_or_default()
+    }
+
+    async fn await_retry(&self) {
+        let retry = self.retry.lock().clone();
+        if let Some(retry) = retry {
+            let _given_up = timeout(PROBE_TIMEOUT, retry.cancelled()).await;
+            retry.cancel();
+        }
+    }
+
     pub(super) fn session_number(&self) -> u64 {
         self.session_number.load(Ordering::SeqCst)
     }
@@ -127,7 +174,7 @@ impl<D> Ordered<D> {
 
     /// Names the client's socket. This must be done before the first write.
     pub(crate) fn set_socket(&self, socket: Arc<OwnedFd>) {
-        self.socket.get_or_init(|| socket);
+        self.client.socket.get_or_init(|| socket);
     }
 
     /// Has a write prove that its sender is alive, if it would mark a newcomer on `volume` as a second boot.
@@ -137,11 +184,74 @@ impl<D> Ordered<D> {
         self
     }
 
+    /// Refuses a write that needs a sign of life, instead of probing. A probe would reach only the agent that
+    /// forwards the write, which then opens another connection, probes its guest, and sends the write again.
+    ///
+    /// A connection that continues an earlier one joins the newest. If it counted as newer, two live guests
+    /// would go on ending each other's connections.
+    pub(crate) fn relayed(self, through: HostName, standing: Standing) -> Self {
+        let group = &self.client.group;
+        self.client.relay.get_or_init(|| through);
+        if standing != Standing::New {
+            let newest = (group.order.lock()).begin_use(ConnectionNumber::default());
+            self.client.numbers.get_or_init(|| (newest, newest));
+        }
+        if standing == Standing::Refused {
+            let retry = CancellationToken::new();
+            *self.retrying.lock() = Some(retry.clone().drop_guard());
+            *group.retry.lock() = Some(retry);
+        }
+        self
+    }
+
+    pub(super) fn client(&self) -> Arc<Client> {
+        Arc::clone(&self.client)
+    }
+
+    /// Waits until every write has ended that began before this connection got its number.
+    async fn await_clear(&self) {
+        let (number, _) = self.client.numbers();
+        let group = &self.client.group;
+        loop {
+            let write_ended = group.write_ended.notified();
+            if group.order.lock().is_clear(number) {
+                return self.is_clear.store(true, Ordering::Relaxed);
+            }
+            write_ended.await;
+        }
+    }
+}
+
+impl Client {
+    pub(super) fn is_alive_after(&self, since: ConnectionNumber) -> bool {
+        (self.alive_after.try_lock()).is_ok_and(|after| *after >= since)
+    }
+
+    /// Waits until the client has shown that it was alive after `since` had been given out. Fails if it has gone,
+    /// or can show that only once it has had a reply, since the caller holds that reply up.
+    pub(super) async fn outlive(&self, since: ConnectionNumber) -> io::Result<()> {
+        let began_after = {
+            let mut order = self.group.order.lock();
+            let newest = order.begin_use(ConnectionNumber::default());
+            Some(newest).filter(|it| order.is_clear(*it))
+        };
+        let mut proved = pin!(self.await_sign_of_life(since, began_after.unwrap_or_default()));
+        loop {
+            match timeout(PROBE_TIMEOUT, &mut proved).await {
+                Ok(outcome) => return outcome,
+                Err(_) if self.probe.is_stuck() => return Err(io::ErrorKind::TimedOut.into()),
+                Err(_) => {}
+            }
+        }
+    }
+
     /// Returns the connection's number, and that of the connection which was the newest until it got one.
     fn numbers(&self) -> (ConnectionNumber, ConnectionNumber) {
         *self.numbers.get_or_init(|| {
             let mut order = self.group.order.lock();
             let number = ConnectionNumber(next(&self.group.last_number));
+            let host = self.relay.get().cloned();
+            self.group.newest_by_host.lock().insert(host, number);
             (number, order.begin_use(number))
         })
     }
@@ -168,18 +278,6 @@ impl<D> Ordered<D> {
             }
         }
     }
-
-    /// Waits until every write has ended that began before this connection got its number.
-    async fn await_clear(&self) {
-        let (number, _) = self.numbers();
-        loop {
-            let write_ended = self.group.write_ended.notified();
-            if self.group.order.lock().is_clear(number) {
-                return self.is_clear.store(true, Ordering::Relaxed);
-            }
-            write_ended.await;
-        }
-    }
 }
 
 impl<D: BlockDevice> BlockDevice for Ordered<D> {
@@ -192,6 +290,12 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
     }
 
     async fn execute(&self, request: Request) -> Result<Reply, Error> {
+        if self.client.numbers.get().is_none()
+            && (request.is_write() || matches!(request, Request::Read { .. }))
+        {
+            let retry = self.client.group.await_retry();
+            Box::pin(self.hung_up.run_until_cancelled(retry)).await;
+        }
         if !request.is_write() {
             if matches!(request, Request::Read { .. }) && !self.is_clear.load(Ordering::Relaxed) {
                 let clear = Box::pin(self.hung_up.run_until_cancelled(self.await_clear()));
@@ -199,38 +303,48 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
             }
             return self.device.execute(request).await;
         }
-        let (number, previous) = self.numbers();
-        let would_mark = (self.volume.as_ref()).is_some_and(|it| it.gate().has_reading_newcomer());
+        let (number, previous) = self.client.numbers();
+        let is_relay = self.client.relay.get().is_some();
+        let would_mark =
+            !is_relay && (self.volume.as_ref()).is_some_and(|it| it.gate().has_reading_newcomer());
         let (newest_writer, is_clear) = {
-            let mut order = self.group.order.lock();
+            let mut order = self.client.group.order.lock();
             (order.begin_write(number), order.is_clear(number))
         };
-        let since = if would_mark {
-            ConnectionNumber(next(&self.group.last_number))
+        let since = if let Some(host) = self.client.relay.get() {
+            self.client.group.newest_apart_from(host)
+        } else if would_mark {
+            ConnectionNumber(next(&self.client.group.last_number))
         } else if newest_writer == number {
             previous
         } else {
             newest_writer
         };
-        let is_alive = (self.alive_after.try_lock()).is_ok_and(|after| *after >= since);
+        let is_alive = self.client.is_alive_after(since);
         // Waiting is rare, so its future is kept out of that of every request.
         let turn = if is_alive && is_clear && !self.hung_up.is_cancelled() {
             Some(Ok(()))
+        } else if is_relay && !is_alive {
+            Some(Err(Error::NotOwner))
         } else {
             let turn = async {
-                self.await_sign_of_life(since, newest_writer).await?;
+                let proved = self.client.await_sign_of_life(since, newest_writer).await;
+                proved.map_err(|error| Error::MustDisconnect(error.to_string()))?;
                 self.await_clear().await;
-                io::Result::Ok(())
+                Ok(())
             };
             Box::pin(self.hung_up.run_until_cancelled(turn)).await
         };
         let reply = match turn {
             Some(Ok(())) => self.device.execute(request).await,
-            Some(Err(error)) => Err(Error::MustDisconnect(error.to_string())),
+            Some(Err(error)) => Err(error),
             None => Err(Error::MustDisconnect("the guest has gone".into())),
         };
-        if self.group.order.lock().end_write(newest_writer) {
-            self.group.write_ended.notify_waiters();
+        if is_relay {
+            self.retrying.lock().take();
+        }
+        if self.client.group.order.lock().end_write(newest_writer) {
+            self.client.group.write_ended.notify_waiters();
         }
         reply
     }
@@ -249,7 +363,7 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
     }
 
     fn probe_client(&self, send: impl FnOnce()) {
-        self.probe.send_if_wanted(send);
+        self.client.probe.send_if_wanted(send);
     }
 }
 
@@ -284,6 +398,37 @@ mod tests {
         let connection = connections.add(DiskId::nil(), Requester::Plain, Sink);
         connection.set_socket(Arc::new(ours.into()));
         (connection, theirs)
+    }
+
+    #[tokio::test]
+    async fn two_live_relays_do_not_go_on_refusing_each_other() {
+        let write = || Request::Write {
+            offset: 0,
+            data: Bytes::from_static(&[1; 512]),
+            fua: false,
+        };
+        let connections = Connections::default();
+        let relay = |host: &str, standing| {
+            (connect(&connections).0).relayed(host.parse().unwrap(), standing)
+        };
+        let first = relay("ash", Standing::New);
+        first.execute(write()).await.unwrap();
+        let sibling = relay("ash", Standing::New);
+        for connection in [&sibling, &first] {
+            connection.execute(write()).await.unwrap();
+        }
+        let second = relay("birch", Standing::New);
+        second.execute(write()).await.unwrap();
+        assert_eq!(first.execute(write()).await, Err(Error::NotOwner));
+        let first = relay("ash", Standing::Known);
+        for connection in [&first, &second, &first] {
+            connection.execute(write()).await.unwrap();
+        }
+
+        // A new connection lets a write that was refused go first.
+        let (first, third) = (relay("ash", Standing::Refused), connect(&connections).0);
+        let (new, retried) = tokio::join!(third.execute(write()), first.execute(write()));
+        assert_eq!((new, retried), (Ok(Reply::Done), Ok(Reply::Done)));
     }
 
     #[tokio::test]

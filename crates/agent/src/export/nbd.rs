@@ -119,7 +119,11 @@ impl tidewater_nbd::Exports for Exports {
             guest: self.0.context.guests.add(&name),
             _counted: self.0.count_guest(&name),
         };
-        Ok(self.0.connections.add(disk, requester, export))
+        let ordered = self.0.connections.add(disk, requester, export);
+        if let Kind::Follow(proxy) = &ordered.inner().kind {
+            proxy.set_guest(ordered.client());
+        }
+        Ok(ordered)
     }
 
     fn dirty_bitmap(&self, export: &str, peer: &Peer) -> Option<String> {

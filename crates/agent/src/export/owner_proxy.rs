@@ -6,32 +6,40 @@
 //! for a write whose guest has gone. Second, the guest is disconnected if the owner may have lost
 //! acknowledged writes, so no flush hides that loss.
 //!
+//! A guest on a plain export may have been replaced by one on another host, which only the owner sees. So
+//! such a guest must show that it is alive before it writes on a new route, and the owner refuses its writes
+//! on a route that is older than another guest's first request.
+//!
 //! A guest must not depend on a controller for its next request. So it has a route even while it is idle,
 //! and a former owner both ends its sessions and says where the disk has gone.
 
 use std::ops::Deref;
 use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Once, Weak};
+use std::sync::{Arc, Once, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, Error, Reply, Request};
 use tidewater_nbd::{Client, ClientError};
-use tidewater_ownership::{Attachment, CopyId, DiskId, DiskRecord, Epoch, Requester, WriteSession};
+use tidewater_ownership::{
+    Attachment, ConnectionNumber, CopyId, DiskId, DiskRecord, Epoch, Requester, WriteSession,
+};
 use tidewater_transport::ClientCertProof;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::connections::Group;
+use super::connections::{Client as Guest, Group};
 use super::own_copy::OwnCopy;
 use super::silence::{Outstanding, SocketWatch};
 use crate::context::{Backoff, CachedRecord, RecordCache};
 use crate::copy::LocalCopy;
 use crate::host::Host;
 use crate::peer::forwarding::Pacer;
-use crate::peer::handshake::{PeerHello, PeerRequest, PeerResponse, Redirect, Session, dial_at};
+use crate::peer::handshake::{
+    PeerHello, PeerRequest, PeerResponse, Redirect, Session, Standing, dial_at,
+};
 use crate::peer::socket_route::overhead;
 
 /// After this long without a reply, the registry is asked whether the owner has changed. It is a
@@ -67,6 +75,14 @@ pub(crate) struct OwnerProxy {
     requester: Requester,
     group: Arc<Group>,
     cert_proof: Option<ClientCertProof>,
+    /// The guest, if it uses a plain export.
+    plain_guest: OnceLock<Arc<Guest>>,
+    /// When the latest route was made, unless the owner has been on this host ever since the guest connected.
+    routed_at: AtomicU64,
+    /// The latest owner that has answered a read or a write on a route that has ended.
+    known_to: Mutex<Option<(CopyId, Standing)>>,
+    /// The owner when the guest connected.
+    first_owner: CopyId,
     /// Logs only the first time that an owner forbids this connection.
     forbidden_warning: Once,
     route: Mutex<Option<Arc<Route>>>,
@@ -113,6 +129,8 @@ struct Remote {
     pacer: Pacer,
     /// When the last reply to a guest's request came.
     heard_at: Mutex<Instant>,
+    /// What the owner's answers on this route have made of the guest.
+    standing: Mutex<Standing>,
     /// Held by the one slow request that watches the connection for all of them.
     watch: tokio::sync::Mutex<SocketWatch>,
     abandoned: CancellationToken,
@@ -137,6 +155,7 @@ impl OwnerProxy {
         let size_bytes = cached_record.record.size_bytes;
         let write_session = cached_record.record.write_session();
         let group = (host.connections).group(cached_record.record.id, requester);
+        let first_owner = cached_record.record.owner.copy;
         let record_cache = RecordCache::default();
         record_cache.learn(cached_record);
         Self {
@@ -148,6 +167,10 @@ impl OwnerProxy {
             requester,
             group,
             cert_proof: None,
+            plain_guest: OnceLock::new(),
+            routed_at: 0.into(),
+            known_to: None.into(),
+            first_owner,
             forbidden_warning: Once::new(),
             route: None.into(),
             redirect: None.into(),
@@ -160,6 +183,13 @@ impl OwnerProxy {
 
     pub(super) fn requester(&self) -> Requester {
         self.requester
+    }
+
+    /// Names the guest, whose signs of life the owner needs if it uses a plain export.
+    pub(super) fn set_guest(&self, guest: Arc<Guest>) {
+        if self.requester == Requester::Plain {
+            self.plain_guest.get_or_init(|| guest);
+        }
     }
 
     /// Accepts requests up to a larger size, which the owner must have reached.
@@ -291,6 +321,10 @@ impl OwnerProxy {
         if let Some(Route::Remote(remote, _)) = self.route.lock().take().as_deref() {
             self.group.revoke_sessions(remote.session_number);
             remote.abandoned.cancel();
+            let standing = *remote.standing.lock();
+            if standing != Standing::New {
+                *self.known_to.lock() = Some((remote.owner, standing));
+            }
         }
         let mut backoff = Backoff::up_to(RETRY_MAX);
         for tries in 0.. {
@@ -309,6 +343,12 @@ impl OwnerProxy {
             match found {
                 Some(route) if route.no_loss_since() > self.write_session.since => break,
                 Some(route) => {
+                    if matches!(route, Route::Remote(..))
+                        || tried.copy != self.first_owner
+                        || self.routed_at.load(Ordering::SeqCst) > 0
+                    {
+                        self.routed_at.store(self.group.now().0, Ordering::SeqCst);
+                    }
                     return Ok(Arc::clone(self.route.lock().insert(Arc::new(route))));
                 }
                 None if self.record().owner != record.owner => {}
@@ -335,14 +375,25 @@ impl OwnerProxy {
                 .then_some(Route::Local(copy, since));
         }
         let session_number = self.group.session_number();
-        let request = PeerRequest::Forward {
-            session: Session {
-                through: context.name().clone(),
-                incarnation: context.incarnation,
-                number: session_number,
-                requester: self.requester,
+        let session = Session {
+            through: context.name().clone(),
+            incarnation: context.incarnation,
+            number: session_number,
+            requester: self.requester,
+        };
+        let cert_proof = self.cert_proof.clone();
+        let known_to = self.known_to.lock().filter(|(copy, _)| *copy == owner.copy);
+        let standing = known_to.map_or(Standing::New, |(_, standing)| standing);
+        let request = match self.plain_guest.get() {
+            None => PeerRequest::Forward {
+                session,
+                cert_proof,
             },
-            cert_proof: self.cert_proof.clone(),
+            Some(_) => PeerRequest::Relay {
+                session,
+                cert_proof,
+                standing,
+            },
         };
         let hello = PeerHello {
             disk,
@@ -388,6 +439,7 @@ impl OwnerProxy {
             pacer: Pacer::new(context, &owner.host, overhead(&connection)),
             client: Client::over(connection),
             heard_at: Instant::now().into(),
+            standing: standing.min(Standing::Known).into(),
             watch: SocketWatch::new(socket).into(),
             _watcher: abandoned.clone().drop_guard(),
             abandoned,
@@ -468,6 +520,15 @@ impl OwnerProxy {
             },
         };
         *remote.heard_at.lock() = Instant::now();
+        if reply != Err(ClientError::Disconnected)
+            && (request.is_write() || matches!(request, Request::Read { .. }))
+        {
+            let mut standing = remote.standing.lock();
+            *standing = match reply {
+                Err(ClientError::Device(Error::NotOwner)) => Standing::Refused,
+                _ => Standing::Known.max(*standing),
+            };
+        }
         match reply {
             Ok(reply) => Some(Ok(reply)),
             Err(ClientError::Disconnected) => None,
@@ -492,6 +553,18 @@ impl BlockDevice for OwnerProxy {
         let mut may_have_landed = false;
         let mut counted = None;
         let refusal = loop {
+            let routed_at = ConnectionNumber(self.routed_at.load(Ordering::SeqCst));
+            if let Some(guest) = self.plain_guest.get()
+                && request.is_write()
+                && route.is_some()
+                && !guest.is_alive_after(routed_at)
+            {
+                let proved = self.hung_up.run_until_cancelled(guest.outlive(routed_at));
+                Box::pin(proved)
+                    .await
+                    .and_then(Result::ok)
+                    .ok_or_else(gone)?;
+            }
             let reply = match route.as_deref() {
                 None => None,
                 // A forced start can end the write session of an owner that goes on serving.

@@ -18,7 +18,7 @@ use crate::host::Host;
 use crate::host::disk::Disk;
 use crate::peer::access::{is_owner, may_open, no_part};
 use crate::peer::handshake::{
-    BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, Redirect, Session,
+    BackupInstant, OwnerHistory, PeerHello, PeerRequest, PeerResponse, Redirect, Session, Standing,
     read_hello_with_version, send_response,
 };
 
@@ -48,6 +48,8 @@ pub(super) enum Grant {
         copy: Arc<LocalCopy>,
         session: Session,
         guest: Option<Identity>,
+        /// For a [`PeerRequest::Relay`], what the guest is to this owner.
+        relay: Option<Standing>,
     },
     /// Read this standby's recovery point, to rebuild the owner.
     Fetch { copy: Arc<LocalCopy>, epoch: Epoch },
@@ -117,6 +119,11 @@ impl PeerAuthorizer {
             PeerRequest::Forward {
                 ref session,
                 ref cert_proof,
+            }
+            | PeerRequest::Relay {
+                ref session,
+                ref cert_proof,
+                ..
             } => {
                 // No host may end the sessions of another.
                 if let Some(peer) = peer.filter(|peer| peer.name != session.through.as_str()) {
@@ -133,6 +140,14 @@ impl PeerAuthorizer {
                     copy,
                     session: session.clone(),
                     guest,
+                    relay: match hello.request {
+                        PeerRequest::Relay { standing, .. }
+                            if session.requester == Requester::Plain =>
+                        {
+                            Some(standing)
+                        }
+                        _ => None,
+                    },
                 });
             }
             PeerRequest::Fetch { from, epoch } => {
@@ -238,7 +253,9 @@ impl PeerAuthorizer {
     /// Returns the disk's owner, if the peer wants to forward requests to a copy that will never serve again.
     /// That copy may be gone already, and the peer may be unable to ask a controller.
     async fn redirect(&self, hello: &PeerHello, peer: Option<&Identity>) -> Option<Redirect> {
-        let PeerRequest::Forward { cert_proof, .. } = &hello.request else {
+        let (PeerRequest::Forward { cert_proof, .. } | PeerRequest::Relay { cert_proof, .. }) =
+            &hello.request
+        else {
             return None;
         };
         let context = &self.host.context;
@@ -351,7 +368,7 @@ impl PeerAuthorizer {
         let copy = disk.await_copy(hello.copy).await;
         let copy = copy.ok_or_else(|| PeerResponse::Refused(disk.why_missing(hello.copy)))?;
         match hello.request {
-            PeerRequest::Forward { .. } => {
+            PeerRequest::Forward { .. } | PeerRequest::Relay { .. } => {
                 // The session checks the outcome. Only the wait for it is needed here.
                 copy.ownership().await;
             }

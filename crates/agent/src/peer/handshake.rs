@@ -122,6 +122,46 @@ pub enum PeerRequest {
         /// The owner's copy.
         from: CopyId,
     },
+    /// Like [`PeerRequest::Forward`], for a guest on a plain export. The caller sends no write before that guest
+    /// has shown that it was alive after the response. The owner refuses writes once another guest has begun since.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Relay {
+        /// Whose requests they are.
+        session: Session,
+        /// Proof of the guest's certificate.
+        cert_proof: Option<ClientCertProof>,
+        /// What this owner has had to do with the same guest's connection before.
+        standing: Standing,
+    },
+}
+
+/// What an owner has made of a guest on a plain export, as the agent that forwards its requests has seen it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    /// It has answered no read and no write, so the guest may be another's successor.
+    New,
+    /// It has given the guest its place among the disk's connections.
+    Known,
+    /// It has then refused a write, which is about to be sent again.
+    Refused,
+}
+
+impl PeerHello {
+    /// This hello in a form that a peer of `version` understands.
+    fn for_version(&self, version: Version) -> Self {
+        let request = match self.request.clone() {
+            PeerRequest::Relay {
+                session,
+                cert_proof,
+                ..
+            } if version < Version::RELAYS => PeerRequest::Forward {
+                session,
+                cert_proof,
+            },
+            request => request,
+        };
+        Self { request, ..*self }
+    }
 }
 
 /// The instant that a standby is to export for a backup.
@@ -328,7 +368,7 @@ async fn connect(
     if matches!(hello.request, PeerRequest::Point { .. }) && version < Version::LENT_WRITES {
         return Ok((connection, PeerResponse::NoPoint, version));
     }
-    match ask(&mut connection, hello).await? {
+    match ask(&mut connection, &hello.for_version(version)).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),
         PeerResponse::Forbidden(reason) => Err(HandshakeError::Forbidden(shorten(reason))),
         response => Ok((connection, response, version)),

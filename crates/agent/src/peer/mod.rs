@@ -60,9 +60,10 @@ async fn serve_grant(connection: Connection, grant: Grant, host: &Host) -> io::R
             copy,
             session,
             guest,
+            relay,
         } => {
             host.sessions
-                .forward(&host.connections, connection, copy, session, guest)
+                .forward(&host.connections, connection, copy, session, guest, relay)
                 .await
         }
         Grant::Backup {

@@ -18,7 +18,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::copy::{LocalCopy, LocalRole};
 use crate::export::{Connections, OwnCopy};
 use crate::peer::forwarding::{PacedReads, Pacer};
-use crate::peer::handshake::{PeerResponse, Session, send_response};
+use crate::peer::handshake::{PeerResponse, Session, Standing, send_response};
 use crate::peer::socket_route::overhead;
 use crate::threads;
 
@@ -54,6 +54,7 @@ impl Sessions {
         copy: Arc<LocalCopy>,
         session: Session,
         guest: Option<Identity>,
+        relay: Option<Standing>,
     ) -> io::Result<()> {
         let Some(open) = self.open(&copy, session).await else {
             let refusal = PeerResponse::Refused("too late, or too many sessions".into());
@@ -96,6 +97,10 @@ impl Sessions {
         let device = connections
             .add(disk, requester, device)
             .forwarded_to(volume);
+        let device = match relay {
+            Some(standing) => device.relayed(open.session.through.clone(), standing),
+            None => device,
+        };
         let ended = threads::FORWARDED
             .serve(drive, connection, async move |mut connection| {
                 device.set_socket(connection.as_fd().try_clone_to_owned()?.into());

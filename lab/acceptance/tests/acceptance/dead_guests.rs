@@ -165,6 +165,45 @@ fn a_late_write_is_revoked_after_its_agent_has_restarted() -> Result<()> {
     })
 }
 
+/// The old guest's machine vanishes, so its agent on birch sees no close.
+#[test]
+fn a_late_write_through_a_plain_export_does_not_land_over_a_successor_on_another_host() -> Result<()>
+{
+    if !have_root() {
+        return Ok(());
+    }
+    run_scenario(three_hosts()?.namespaces(), |cluster| {
+        cluster.cli().disk_create("db", GIB, "ash")?;
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let uri = cluster.node("birch").follow_uri("db");
+        let connect = || Ok(runtime.block_on(Client::connect(&uri, &Security::insecure()))?);
+        let old = cluster.node("cedar").place().within(connect)?;
+        let write = |offset| Request::Write {
+            offset,
+            data: Bytes::from_static(&OLD),
+            fua: false,
+        };
+        runtime.block_on(old.execute(write(512)))?;
+        cluster.block(&["birch"], &["ash"])?;
+        let late = async { tokio::time::timeout(HEAD_START, old.execute(write(0))).await };
+        ensure!(runtime.block_on(late).is_err(), "nothing delayed the write");
+        cluster.block(&["cedar"], &["birch"])?;
+        drop((old, runtime));
+
+        let successor = Connection::open(&cluster.node("ash").follow_uri("db"))?;
+        successor.write(0, &NEW)?;
+        successor.execute(Request::Flush)?;
+        let [ash, birch] = ["ash", "birch"].map(|host| cluster.node(host).place());
+        cluster.network().unblock(&[birch], &[ash])?;
+        // This read waits until the late write has ended on birch, one way or the other.
+        ensure!(
+            Connection::open(&uri)?.read(0, 512)? == NEW[..],
+            "the late write won"
+        );
+        Ok(())
+    })
+}
+
 /// The agent's socket is empty and open when the successor writes. The dead client's kernel
 /// delivers the write afterwards, as it does with the end of a very deep queue.
 #[test]
