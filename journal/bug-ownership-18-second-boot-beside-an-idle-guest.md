@@ -18,9 +18,15 @@ The owner marked a newcomer as a second boot only if that had read. Now the lead
 (`decide/second_boots.rs`). A later write through the old attachment then bars the migrated guest, whose memory it has outdated. The list of defects calls this part ownership 18a.
 `a_newcomer_whose_source_has_gone_counts_as_having_read` in the controller's API tests covers it, and was seen to fail without the fix.
 
-A second boot that comes sooner, or while no controller is up, is the story `soon`. On NBD it looks like a source that reconnects in the middle of a migration, and marking the newcomer at every new connection would fence
-such migrations. The old host's agent could still tell the two apart if the first hypervisor has said goodbye, and on vhost-user. It has no way yet to tell an owner on another host.
+A second boot that comes sooner is the story `soon`, listed as ownership 18b. The old host's agent now remembers that an attachment's last client ended its connection by itself, so the next one is a new boot.
+Before that guest's first request it tells the owner, which has each later newcomer that is connected recorded as having read. `a_second_boot_on_the_old_host_bars_a_migrated_guest_that_has_not_read`
+in `second_boots.rs` was seen to fail without that, and `only_a_guest_that_follows_a_goodbye_is_a_new_boot` covers the agent's memory.
+
+What stays open is `soon restart`, in which the old host's agent is down when the source ends. It then sees a connection that broke and a new one that writes, just as when the source reconnects in the middle
+of a migration. Marking the newcomer there would fence a migrating VM for an ordinary restart of an agent, which is promised to cost only a pause.
 
 ## Cost
 
 If a migration's source loses its connection for more than 15 s while its agent is up, and then writes again, the migrated guest is fenced. The disk stays consistent.
+A new boot costs one more connection to an owner on another host, and waits for a controller if a newcomer is connected. A client that closes its only connection and
+opens another in the middle of a migration counts as a new boot. The protocol has one more request, which an owner of version 8 is not sent.

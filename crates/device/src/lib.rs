@@ -60,6 +60,9 @@ pub trait BlockDevice: Send + Sync + 'static {
     /// the guest writes after it reconnects.
     fn hang_up(&self) {}
 
+    /// A server calls this last if its client has ended the connection by itself, and so is not about to reconnect.
+    fn note_goodbye(&self) {}
+
     /// A server whose guest may be on a TCP socket calls this after it has polled its requests. A
     /// device that needs a sign of life calls `send`, which makes the server send bytes for the
     /// guest's host to acknowledge. A server that will have none to send closes the connection.

@@ -88,6 +88,9 @@ impl Version {
     /// The first version whose forwarding agents answer for the life of a guest on a plain export.
     pub const RELAYS: Self = Self(9);
 
+    /// The first version whose owners are told that a guest is a new boot.
+    pub const BOOTS: Self = Self(9);
+
     /// The first version whose disk records list backups.
     pub const BACKUPS: Self = Self(9);
     /// The first version that can store the failover of a whole host.

@@ -72,6 +72,9 @@ pub async fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
     // hypervisor that reconnects has them done again.
     session.hang_up();
     while session.running.next().await.is_some() {}
+    if let (Ok(()), Some((_, device))) = (&ended, &session.device) {
+        device.note_goodbye();
+    }
     ended
 }
 

@@ -140,6 +140,12 @@ impl Gate {
         self.state.lock().fence.has_reading_newcomer()
     }
 
+    /// Waits until `requester` counts as having read, or has been fenced. Returns false if the copy is not the owner.
+    pub async fn count_as_read(&self, requester: Requester) -> bool {
+        let entered = self.enter(requester, Access::Read).await;
+        !matches!(entered, Err(Error::NotOwner))
+    }
+
     /// Waits until a guest's request needs the registry to record a step of a newcomer.
     pub async fn newcomer_request(&self) -> NewcomerRequest {
         let is_refusing = |state: &State| state.setting == Setting::Refusing;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_device::{BlockDevice, ChangeExtent, Error, Reply, Request};
 use tidewater_ownership::{
-    AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, HostName, Requester,
+    AttachmentNumber, ConnectionNumber, ConnectionOrder, DiskId, HostName, NewcomerStage, Requester,
 };
 use tidewater_transport::LivenessProbe;
 use tidewater_volume::Volume;
@@ -35,11 +35,19 @@ pub(crate) struct Connections {
     /// The last number that was given to a connection or to a session. It is shared by all groups,
     /// so that a group which is forgotten and made again goes on with higher numbers.
     last_number: Arc<AtomicU64>,
+    vacated: Arc<Vacated>,
 }
+
+/// For each disk, the attachment whose next guest is a new boot, because the last one has said goodbye.
+type Vacated = Mutex<HashMap<DiskId, Requester>>;
 
 /// The connections that share a disk and an attachment, or that use its plain exports.
 #[derive(Debug)]
 pub(super) struct Group {
+    key: (DiskId, Requester),
+    /// Whether the guest is known to be a new boot, and the owner has yet to hear of that.
+    pub is_new_boot: AtomicBool,
+    vacated: Arc<Vacated>,
     order: Mutex<ConnectionOrder>,
     write_ended: Notify,
     /// The number of the newest connection from each relay's host, and of the newest that is no relay.
@@ -78,6 +86,7 @@ pub(super) struct Client {
     probe: LivenessProbe,
     /// The host of a client that is an agent, and answers for its guest's life only once, as it opens the connection.
     relay: OnceLock<HostName>,
+    has_said_goodbye: AtomicBool,
 }
 
 fn next(last_number: &AtomicU64) -> u64 {
@@ -90,6 +99,9 @@ impl Connections {
         let mut groups = self.groups.lock();
         groups.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             let group = Arc::new(Group {
+                key,
+                is_new_boot: (self.vacated.lock().get(&disk) == Some(&requester)).into(),
+                vacated: Arc::clone(&self.vacated),
                 order: Mutex::default(),
                 write_ended: Notify::new(),
                 newest_by_host: Mutex::default(),
@@ -109,6 +121,27 @@ impl Connections {
         (self.groups.lock().get(&key)).is_some_and(|group| group.strong_count() > 0)
     }
 
+    /// Prepares this owner for a new boot through the attachment `boot`. A VM that has migrated
+    /// from there has a cache which that boot's first write outdates, even if it has read nothing. So each later newcomer that is
+    /// connected counts as having read. Returns false if the copy is not the owner.
+    pub(crate) async fn note_boot(&self, volume: &Volume, boot: AttachmentNumber) -> bool {
+        let attachments = volume.gate().enforced_attachments();
+        if (attachments.get(boot)).is_none_or(|it| it.stage == NewcomerStage::SecondBoot) {
+            return true;
+        }
+        for newcomer in attachments.newcomers().iter().filter(|it| it.number > boot) {
+            if self.is_used(volume.identity().disk, newcomer.number)
+                && !(volume
+                    .gate()
+                    .count_as_read(Requester::Attached(newcomer.number)))
+                .await
+            {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Adds a connection that uses `device` on behalf of `requester`. The caller must see a sign
     /// of life before any write, which an NBD client gives by waiting for its handshake's answer.
     pub(crate) fn add<D>(&self, disk: DiskId, requester: Requester, device: D) -> Ordered<D> {
@@ -120,6 +153,7 @@ impl Connections {
             socket: OnceLock::new(),
             probe: LivenessProbe::default(),
             relay: OnceLock::new(),
+            has_said_goodbye: false.into(),
         };
         Ordered {
             device,
@@ -218,6 +252,20 @@ impl<D> Ordered<D> {
                 return self.is_clear.store(true, Ordering::Relaxed);
             }
             write_ended.await;
+        }
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        let (disk, requester) = self.group.key;
+        let mut vacated = self.group.vacated.lock();
+        if *self.has_said_goodbye.get_mut() && requester != Requester::Plain {
+            vacated.insert(disk, requester);
+        } else if vacated.get(&disk) == Some(&requester)
+            && !self.group.is_new_boot.load(Ordering::SeqCst)
+        {
+            vacated.remove(&disk);
         }
     }
 }
@@ -362,6 +410,10 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
         self.device.hang_up();
     }
 
+    fn note_goodbye(&self) {
+        self.client.has_said_goodbye.store(true, Ordering::Relaxed);
+    }
+
     fn probe_client(&self, send: impl FnOnce()) {
         self.client.probe.send_if_wanted(send);
     }
@@ -398,6 +450,24 @@ mod tests {
         let connection = connections.add(DiskId::nil(), Requester::Plain, Sink);
         connection.set_socket(Arc::new(ours.into()));
         (connection, theirs)
+    }
+
+    #[test]
+    fn only_a_guest_that_follows_a_goodbye_is_a_new_boot() {
+        let connections = Connections::default();
+        let connect =
+            || connections.add(DiskId::nil(), Requester::Attached(AttachmentNumber(1)), ());
+        let is_new = |it: &Ordered<()>| it.client.group.is_new_boot.load(Ordering::SeqCst);
+        let say_goodbye =
+            |it: Ordered<()>| it.client.has_said_goodbye.store(true, Ordering::SeqCst);
+        let guest = connect();
+        say_goodbye(connect());
+        drop(guest);
+        let reconnected = connect();
+        assert!(!is_new(&reconnected));
+        say_goodbye(reconnected);
+        assert!(is_new(&connect()));
+        assert!(is_new(&connect()), "it stays so until the owner has heard");
     }
 
     #[tokio::test]

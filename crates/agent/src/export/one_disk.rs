@@ -114,6 +114,12 @@ impl BlockDevice for Device {
         }
     }
 
+    fn note_goodbye(&self) {
+        if let Self::Serving(export) = self {
+            export.note_goodbye();
+        }
+    }
+
     fn probe_client(&self, send: impl FnOnce()) {
         if let Self::Serving(export) = self {
             export.probe_client(send);

@@ -336,8 +336,13 @@ impl OwnerProxy {
                 break;
             }
             let tried = self.owner();
+            let announced = async {
+                let route = self.connect(record.id, &tried).await?;
+                let has_heard = Box::pin(self.announce_boot(&route, &tried)).await;
+                has_heard.then_some(route)
+            };
             let found = tokio::select! {
-                found = self.connect(record.id, &tried) => found,
+                found = announced => found,
                 replaced = self.until_replaced(tried.copy) => replaced.map(|()| None)?,
             };
             match found {
@@ -375,12 +380,7 @@ impl OwnerProxy {
                 .then_some(Route::Local(copy, since));
         }
         let session_number = self.group.session_number();
-        let session = Session {
-            through: context.name().clone(),
-            incarnation: context.incarnation,
-            number: session_number,
-            requester: self.requester,
-        };
+        let session = self.session(session_number);
         let cert_proof = self.cert_proof.clone();
         let known_to = self.known_to.lock().filter(|(copy, _)| *copy == owner.copy);
         let standing = known_to.map_or(Standing::New, |(_, standing)| standing);
@@ -400,7 +400,7 @@ impl OwnerProxy {
             copy: owner.copy,
             request,
         };
-        let address = (owner.address.clone()).or_else(|| context.address_of(&owner.host))?;
+        let address = self.address_of(owner)?;
         let dialled = dial_at(context, &owner.host, address, &hello).await;
         let (connection, no_loss_since) = match dialled {
             Ok((
@@ -445,6 +445,53 @@ impl OwnerProxy {
             abandoned,
         };
         Some(Route::Remote(Box::new(remote), no_loss_since))
+    }
+
+    fn session(&self, number: u64) -> Session {
+        Session {
+            through: self.host.context.name().clone(),
+            incarnation: self.host.context.incarnation,
+            number,
+            requester: self.requester,
+        }
+    }
+
+    /// Tells the owner if the guest is a new boot. Returns false if it has yet to hear that.
+    async fn announce_boot(&self, route: &Route, owner: &Redirect) -> bool {
+        let is_new_boot = &self.group.is_new_boot;
+        let (Requester::Attached(number), true) =
+            (self.requester, is_new_boot.load(Ordering::SeqCst))
+        else {
+            return true;
+        };
+        let context = &self.host.context;
+        let has_heard = match route {
+            Route::Local(copy, _) => tokio::select! {
+                has_heard = self.host.connections.note_boot(&copy.volume, number) => has_heard,
+                () = copy.await_closed() => false,
+            },
+            Route::Remote(remote, _) => {
+                let hello = PeerHello {
+                    disk: self.record().id,
+                    copy: owner.copy,
+                    request: PeerRequest::Boot {
+                        session: self.session(remote.session_number),
+                        cert_proof: self.cert_proof.clone(),
+                    },
+                };
+                let Some(address) = self.address_of(owner) else {
+                    return false;
+                };
+                let dialled = dial_at(context, &owner.host, address, &hello).await;
+                matches!(dialled, Ok((_, PeerResponse::Boot, _)))
+            }
+        };
+        is_new_boot.fetch_and(!has_heard, Ordering::SeqCst);
+        has_heard
+    }
+
+    fn address_of(&self, owner: &Redirect) -> Option<String> {
+        (owner.address.clone()).or_else(|| self.host.context.address_of(&owner.host))
     }
 
     /// Notes the size that an owner states, and returns whether it covers what the guest was told.

@@ -124,6 +124,10 @@ impl PeerAuthorizer {
                 ref session,
                 ref cert_proof,
                 ..
+            }
+            | PeerRequest::Boot {
+                ref session,
+                ref cert_proof,
             } => {
                 // No host may end the sessions of another.
                 if let Some(peer) = peer.filter(|peer| peer.name != session.through.as_str()) {
@@ -136,6 +140,17 @@ impl PeerAuthorizer {
                     .check_forwarder(&disk, peer, cert_proof.as_ref())
                     .await?;
                 self.check_attachment(&disk, &copy, session).await?;
+                if let (PeerRequest::Boot { .. }, Requester::Attached(number)) =
+                    (&hello.request, session.requester)
+                {
+                    let noted = self.host.connections.note_boot(&copy.volume, number);
+                    return Err(match timeout(COPY_TIMEOUT, noted).await {
+                        Ok(true) => PeerResponse::Boot,
+                        _ => {
+                            PeerResponse::Refused("a migrated guest has yet to be recorded".into())
+                        }
+                    });
+                }
                 return Ok(Grant::Forward {
                     copy,
                     session: session.clone(),

@@ -133,6 +133,14 @@ pub enum PeerRequest {
         /// What this owner has had to do with the same guest's connection before.
         standing: Standing,
     },
+    /// A guest that has been booted after an earlier one left the same attachment has connected.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Boot {
+        /// The session that will carry its requests.
+        session: Session,
+        /// Proof of the guest's certificate.
+        cert_proof: Option<ClientCertProof>,
+    },
 }
 
 /// What an owner has made of a guest on a plain export, as the agent that forwards its requests has seen it.
@@ -253,6 +261,9 @@ pub enum PeerResponse {
     /// The standby has no recovery point to serve.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     NoPoint,
+    /// The owner has heard of the new boot.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    Boot,
 }
 
 /// The owner of a disk, as a former owner's host knows it. It is only a hint: a copy serves only while its
@@ -367,6 +378,9 @@ async fn connect(
     let version = exchange_versions(&mut connection).await?;
     if matches!(hello.request, PeerRequest::Point { .. }) && version < Version::LENT_WRITES {
         return Ok((connection, PeerResponse::NoPoint, version));
+    }
+    if matches!(hello.request, PeerRequest::Boot { .. }) && version < Version::BOOTS {
+        return Ok((connection, PeerResponse::Boot, version));
     }
     match ask(&mut connection, &hello.for_version(version)).await? {
         PeerResponse::Refused(reason) => Err(HandshakeError::Refused(shorten(reason))),

@@ -126,7 +126,8 @@ async fn serve_on_pool(
         let outcome = THREADS.serve(export.thread_group, connection, async move |connection| {
             // All of `export` moves here, so that it is counted for as long as it is served.
             let export = export;
-            transmission::run(connection, &export.device, dialect, revoked).await
+            let ended = transmission::run(connection, &export.device, dialect, revoked).await;
+            ended.inspect(|()| export.device.note_goodbye())
         });
         if let Err(error) = outcome.await.flatten() {
             tracing::info!(%error, "a guest's connection ended");

@@ -86,6 +86,29 @@ fn a_vm_that_its_returning_host_starts_is_fenced_and_the_real_one_can_migrate_ba
 }
 
 #[test]
+fn a_second_boot_on_the_old_host_bars_a_migrated_guest_that_has_not_read() -> Result<()> {
+    for old_host in ["ash", "cedar"] {
+        with_cluster(|cluster| {
+            let (uri, source) = first_guest(cluster, old_host)?;
+            let await_guests = |count: u64| {
+                wait_for("the old host to count its guests", TIMEOUT, || {
+                    let hosts = cluster.operate("host list")?;
+                    let mut hosts = hosts.as_array().context("no list")?.iter();
+                    ensure!(hosts.any(|it| it["name"] == old_host && it["guests"] == count));
+                    Ok(())
+                })
+            };
+            let migrated = start_hypervisor(&attach(cluster, "--host birch --migrating")?)?;
+            await_guests(1)?;
+            drop(source);
+            await_guests(0)?;
+            ensure_keeps_disk(cluster, &boot(&uri)?, &migrated)
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_start_that_was_abandoned_before_it_wrote_does_not_spoil_a_later_migration() -> Result<()> {
     with_cluster(|cluster| {
         let (_, running) = first_guest(cluster, "ash")?;
