@@ -13,7 +13,7 @@ use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Run;
-use super::tunnel::Tunnel;
+use super::tunnel::{DirectConnections, Tunnel};
 use crate::virsh::{Outcome, Virsh, field};
 use crate::xml::DomainXml;
 
@@ -129,7 +129,7 @@ async fn supervise(run: &Run, vm: &str, args: &[&str], limit: Duration) -> Outco
                 let _refused = virsh.on(vm, "domjobabort", &[]).await;
                 aborts += 1;
                 if aborts >= ABORTS_MAX {
-                    disconnect_if_unstarted(virsh, vm).await;
+                    disconnect_if_unstarted(run, vm).await;
                 }
             } else if let Ok(job) = virsh.on(vm, "domjobinfo", &[]).await
                 && let Some(left) = field(&job, "Data remaining")
@@ -146,13 +146,31 @@ async fn supervise(run: &Run, vm: &str, args: &[&str], limit: Duration) -> Outco
 
 /// Ends the connection of an ordered migration that has sent nothing. One that has got further can be aborted,
 /// and near its end the loss of its connection may leave the VM running twice.
-async fn disconnect_if_unstarted(virsh: &Virsh, vm: &str) {
-    if let Ok(job) = virsh.on(vm, "domjobinfo", &[]).await
-        && field(&job, "Data processed").is_none()
-        && !is_paused_by_migration(virsh, vm).await
-    {
-        Tunnel::of(vm).close();
+async fn disconnect_if_unstarted(run: &Run, vm: &str) {
+    let direct = DirectConnections::find(&run.service.config.peer_uri);
+    if !is_unstarted(&run.virsh, vm).await {
+        return;
     }
+    Tunnel::of(vm).close();
+    // Any of these may be another migration's, so they are left alone until none has started.
+    let virsh = &run.service.virsh;
+    if !direct.is_empty()
+        && let Ok(domains) = virsh.list().await
+    {
+        for (other, _) in domains.iter().filter(|(_, it)| it.state.is_active()) {
+            if !is_unstarted(virsh, other).await {
+                return;
+            }
+        }
+        direct.close();
+    }
+}
+
+/// Whether `vm` is known to have no migration that has sent anything.
+async fn is_unstarted(virsh: &Virsh, vm: &str) -> bool {
+    let job = virsh.on(vm, "domjobinfo", &[]).await;
+    job.is_ok_and(|job| field(&job, "Data processed").is_none())
+        && !is_paused_by_migration(virsh, vm).await
 }
 
 /// Like [`await_idle`], but does not wait for ever for a migration that an earlier run of the service has
@@ -165,7 +183,7 @@ pub(super) async fn await_end(run: &Run, vm: &str) -> Outcome<()> {
         }
         let is_its_order = |task: &Task| matches!(task, Task::Migrate { vm: it, .. } if it == vm);
         if !run.service.orders.borrow().tasks.values().any(is_its_order) {
-            disconnect_if_unstarted(&run.virsh, vm).await;
+            disconnect_if_unstarted(run, vm).await;
         }
     }
 }

@@ -1,11 +1,21 @@
 //! Ends a migration that libvirt cannot abort, because it is still connecting to a libvirtd that hangs.
 //!
 //! That connection has no time limit until it has been opened. Over ssh it is a process of its own, and libvirt
-//! gives the migration up when that process ends.
+//! gives the migration up when that process ends. Over TCP or TLS it is one of libvirtd's sockets, which root can shut down.
 
 use std::fs;
+use std::net::{Shutdown, TcpStream};
+use std::path::PathBuf;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{
+    Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open,
+};
+
+/// The programs that carry out a migration.
+const DAEMONS: [&str; 2] = ["libvirtd", "virtqemud"];
+/// libvirt's usual ports.
+const TCP_PORT: u16 = 16509;
+const TLS_PORT: u16 = 16514;
 
 /// The ssh process of one migration. libvirt passes a URI's unknown parameters on in ssh's arguments, and the
 /// destination ignores them, so one of those tells the process from all others.
@@ -29,15 +39,9 @@ impl Tunnel {
 
     /// Kills the process, if there is one.
     pub(super) fn close(&self) {
-        for process in fs::read_dir("/proc").into_iter().flatten().flatten() {
-            let id = process.file_name().to_str().and_then(|it| it.parse().ok());
-            let Some(id) = id.and_then(Pid::from_raw) else {
-                continue;
-            };
-            let line = fs::read(process.path().join("cmdline")).unwrap_or_default();
-            let line = String::from_utf8_lossy(&line);
-            let program = line.split('\0').next().and_then(|it| it.rsplit('/').next());
-            if program == Some("ssh") && line.contains(&self.0) {
+        for (id, directory) in processes(&["ssh"]) {
+            let line = fs::read(directory.join("cmdline")).unwrap_or_default();
+            if String::from_utf8_lossy(&line).contains(&self.0) {
                 let killed = kill_process(id, Signal::KILL);
                 tracing::warn!(
                     ?killed,
@@ -48,12 +52,104 @@ impl Tunnel {
     }
 }
 
+/// The processes that run one of these programs, each with its directory in `/proc`.
+fn processes(programs: &[&str]) -> impl Iterator<Item = (Pid, PathBuf)> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    entries.filter_map(|entry| {
+        let id = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        let line = fs::read(entry.path().join("cmdline")).ok()?;
+        let line = String::from_utf8_lossy(&line);
+        let program = line.split('\0').next()?.rsplit('/').next()?;
+        programs.contains(&program).then(|| (id, entry.path()))
+    })
+}
+
+/// The connections that this host's libvirt has made directly to those of other hosts. Nothing says which migration
+/// each belongs to.
+pub(super) struct DirectConnections(Vec<TcpStream>);
+
+impl DirectConnections {
+    /// Finds those that go to the port of `peer_uri`. There are none if that uses another transport.
+    pub(super) fn find(peer_uri: &str) -> Self {
+        let Some(port) = direct_port(peer_uri) else {
+            return Self(Vec::new());
+        };
+        let sockets = processes(&DAEMONS).flat_map(|(id, directory)| {
+            let process = pidfd_open(id, PidfdFlags::empty()).ok();
+            let entries = fs::read_dir(directory.join("fd")).into_iter().flatten();
+            entries.flatten().filter_map(move |entry| {
+                let target = fs::read_link(entry.path()).ok()?;
+                target.to_str()?.strip_prefix("socket:")?;
+                let number = entry.file_name().to_str()?.parse().ok()?;
+                let copy = pidfd_getfd(process.as_ref()?, number, PidfdGetfdFlags::empty());
+                copy.ok().map(TcpStream::from)
+            })
+        });
+        let goes_to_libvirt = |it: &TcpStream| it.peer_addr().is_ok_and(|to| to.port() == port);
+        Self(sockets.filter(goes_to_libvirt).collect())
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn close(self) {
+        for socket in self.0 {
+            let (peer, closed) = (socket.peer_addr(), socket.shutdown(Shutdown::Both));
+            tracing::warn!(
+                ?peer,
+                ?closed,
+                "ending a connection of libvirt's, for a migration that cannot be aborted"
+            );
+        }
+    }
+}
+
+fn direct_port(uri: &str) -> Option<u16> {
+    let (scheme, rest) = uri.split_once("://")?;
+    let usual = match scheme {
+        "qemu+tcp" => TCP_PORT,
+        "qemu+tls" | "qemu" => TLS_PORT,
+        _ => return None,
+    };
+    let named = rest.split('/').next()?.rsplit_once(':');
+    Some(
+        named
+            .and_then(|(_, port)| port.parse().ok())
+            .unwrap_or(usual),
+    )
+}
+
 #[cfg(test)]
 mod tests {
     use std::os::unix::process::CommandExt;
     use std::process::{Command, Stdio};
 
     use super::*;
+
+    #[test]
+    fn only_libvirts_connections_to_the_port_of_its_peers_are_ended() {
+        let [(port, mut daemons, mut ended), (_, mut others, mut kept)] = [(); 2].map(|()| {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap();
+            let socket = std::os::fd::OwnedFd::from(TcpStream::connect(address).unwrap());
+            let mut command = Command::new("sh");
+            command
+                .arg0("/usr/sbin/libvirtd")
+                .args(["-c", "echo >&0; read line"]);
+            let process = command.stdin(socket).spawn().unwrap();
+            let mut far_end = listener.accept().unwrap().0;
+            std::io::Read::read_exact(&mut far_end, &mut [0]).unwrap();
+            (address.port(), process, far_end)
+        });
+        assert!(DirectConnections::find(&format!("qemu+ssh://birch:{port}/system")).is_empty());
+        let found = DirectConnections::find(&format!("qemu+tls://birch:{port}/system"));
+        assert!(!found.is_empty());
+        found.close();
+        assert_eq!(std::io::Read::read(&mut ended, &mut [0]).unwrap(), 0);
+        std::io::Write::write_all(&mut kept, b"\n").unwrap();
+        assert!(!daemons.wait().unwrap().success() && others.wait().unwrap().success());
+    }
 
     #[test]
     fn only_the_ssh_of_that_migration_is_ended() {
