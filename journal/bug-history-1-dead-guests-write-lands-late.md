@@ -18,7 +18,7 @@ With plain exports on two hosts (`hosts`, listed as history 1b), the owner's pro
 there. The owner refuses a write that would need a later sign of life, so the agent opens another session and probes again. That session says that it continues an earlier one, and does not count as a newer
 guest. Otherwise two live guests would end each other's sessions for ever.
 
-Sessions from one host do not end each other, since that host orders its own guests. A new connection also waits for a write that has just been refused, so that a series of them cannot starve it.
+Sessions from one host do not end each other, since that host orders its own guests. A new connection also waits for each write that is being sent again, so that a series of them cannot starve it.
 
 NBD lets a client be probed only three times between two replies. The first version of this fix then sent the write without a probe, which was review 103. Now the probe turns to a TCP keepalive. The kernel
 of a dead process answers those too, so one counts only while the socket is empty and open, when a close could not be hidden. If it is not, the guest is disconnected. A keepalive's answer carries no

@@ -24,7 +24,8 @@ def serve():
     while True:
         client = listener.accept()[0]
         if is_last.is_set(): flowing.wait()
-        server = socket.create_connection((ash.ip, 7500))
+        try: server = socket.create_connection((ash.ip, 7500))
+        except OSError: client.close(); continue
         for way in (client, server), (server, client): threading.Thread(target=carry, args=way, daemon=True).start()
 threading.Thread(target=serve, daemon=True).start()
 start_all(); tw('disk create db --size 16M --host ash')

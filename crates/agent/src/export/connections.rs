@@ -52,9 +52,9 @@ pub(super) struct Group {
     write_ended: Notify,
     /// The number of the newest connection from each relay's host, and of the newest that is no relay.
     newest_by_host: Mutex<HashMap<Option<HostName>, ConnectionNumber>>,
-    /// Is cancelled once the write that a relay was last refused has been tried again. A new connection waits for
-    /// that, or a series of them could have it refused for ever. No promise about data depends on this.
-    retry: Mutex<Option<CancellationToken>>,
+    /// One for each relay that was opened to send a write again, until that has ended. A new connection waits for
+    /// them, or a series of such could have the write refused for ever. No promise about data depends on this.
+    retries: Mutex<Vec<CancellationToken>>,
     /// The number that the group's new sessions to an owner get. Writes may be sent on no other.
     session_number: AtomicU64,
     last_number: Arc<AtomicU64>,
@@ -69,7 +69,7 @@ pub(crate) struct Ordered<D> {
     is_clear: AtomicBool,
     /// The volume of an owner to which another host forwards requests through this connection.
     volume: Option<Arc<Volume>>,
-    /// Keeps new connections waiting until a write has ended here. See [`Group::retry`].
+    /// Keeps new connections waiting until a write has ended here. See [`Group::retries`].
     retrying: Mutex<Option<DropGuard>>,
     hung_up: CancellationToken,
 }
@@ -105,7 +105,7 @@ impl Connections {
                 order: Mutex::default(),
                 write_ended: Notify::new(),
                 newest_by_host: Mutex::default(),
-                retry: None.into(),
+                retries: Mutex::default(),
                 session_number: next(&self.last_number).into(),
                 last_number: Arc::clone(&self.last_number),
             });
@@ -179,11 +179,15 @@ impl Group {
         others.map(|(_, number)| *number).max().unwrap_or_default()
     }
 
-    async fn await_retry(&self) {
-        let retry = self.retry.lock().clone();
-        if let Some(retry) = retry {
-            let _given_up = timeout(PROBE_TIMEOUT, retry.cancelled()).await;
-            retry.cancel();
+    async fn await_retries(&self) {
+        let open = || (self.retries.lock().iter().find(|it| !it.is_cancelled())).cloned();
+        let ended = async {
+            while let Some(retry) = open() {
+                retry.cancelled().await;
+            }
+        };
+        if open().is_some() && timeout(PROBE_TIMEOUT, ended).await.is_err() {
+            self.retries.lock().drain(..).for_each(|it| it.cancel());
         }
     }
 
@@ -226,14 +230,16 @@ impl<D> Ordered<D> {
     pub(crate) fn relayed(self, through: HostName, standing: Standing) -> Self {
         let group = &self.client.group;
         self.client.relay.get_or_init(|| through);
-        if standing != Standing::New {
+        if standing.is_known {
             let newest = (group.order.lock()).begin_use(ConnectionNumber::default());
             self.client.numbers.get_or_init(|| (newest, newest));
         }
-        if standing == Standing::Refused {
+        if standing.has_write {
             let retry = CancellationToken::new();
             *self.retrying.lock() = Some(retry.clone().drop_guard());
-            *group.retry.lock() = Some(retry);
+            let mut retries = group.retries.lock();
+            retries.retain(|it| !it.is_cancelled());
+            retries.push(retry);
         }
         self
     }
@@ -341,7 +347,8 @@ impl<D: BlockDevice> BlockDevice for Ordered<D> {
         if self.client.numbers.get().is_none()
             && (request.is_write() || matches!(request, Request::Read { .. }))
         {
-            let retry = self.client.group.await_retry();
+            self.retrying.lock().take();
+            let retry = self.client.group.await_retries();
             Box::pin(self.hung_up.run_until_cancelled(retry)).await;
         }
         if !request.is_write() {
@@ -478,25 +485,29 @@ mod tests {
             fua: false,
         };
         let connections = Connections::default();
-        let relay = |host: &str, standing| {
+        let relay = |host: &str, is_known, has_write| {
+            let standing = Standing {
+                is_known,
+                has_write,
+            };
             (connect(&connections).0).relayed(host.parse().unwrap(), standing)
         };
-        let first = relay("ash", Standing::New);
+        let first = relay("ash", false, false);
         first.execute(write()).await.unwrap();
-        let sibling = relay("ash", Standing::New);
+        let sibling = relay("ash", false, false);
         for connection in [&sibling, &first] {
             connection.execute(write()).await.unwrap();
         }
-        let second = relay("birch", Standing::New);
+        let second = relay("birch", false, false);
         second.execute(write()).await.unwrap();
         assert_eq!(first.execute(write()).await, Err(Error::NotOwner));
-        let first = relay("ash", Standing::Known);
+        let first = relay("ash", true, false);
         for connection in [&first, &second, &first] {
             connection.execute(write()).await.unwrap();
         }
 
         // A new connection lets a write that was refused go first.
-        let (first, third) = (relay("ash", Standing::Refused), connect(&connections).0);
+        let (first, third) = (relay("ash", true, true), connect(&connections).0);
         let (new, retried) = tokio::join!(third.execute(write()), first.execute(write()));
         assert_eq!((new, retried), (Ok(Reply::Done), Ok(Reply::Done)));
     }

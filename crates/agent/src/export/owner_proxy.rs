@@ -15,7 +15,7 @@
 
 use std::ops::Deref;
 use std::os::fd::AsFd;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Once, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
@@ -80,7 +80,9 @@ pub(crate) struct OwnerProxy {
     /// When the latest route was made, unless the owner has been on this host ever since the guest connected.
     routed_at: AtomicU64,
     /// The latest owner that has answered a read or a write on a route that has ended.
-    known_to: Mutex<Option<(CopyId, Standing)>>,
+    known_to: Mutex<Option<CopyId>>,
+    /// Each write holds a reference to this until it has ended.
+    writes: Arc<()>,
     /// The owner when the guest connected.
     first_owner: CopyId,
     /// Logs only the first time that an owner forbids this connection.
@@ -129,8 +131,8 @@ struct Remote {
     pacer: Pacer,
     /// When the last reply to a guest's request came.
     heard_at: Mutex<Instant>,
-    /// What the owner's answers on this route have made of the guest.
-    standing: Mutex<Standing>,
+    /// Whether the owner has answered a read or a write, and so has given the guest its place in the order.
+    is_known: AtomicBool,
     /// Held by the one slow request that watches the connection for all of them.
     watch: tokio::sync::Mutex<SocketWatch>,
     abandoned: CancellationToken,
@@ -170,6 +172,7 @@ impl OwnerProxy {
             plain_guest: OnceLock::new(),
             routed_at: 0.into(),
             known_to: None.into(),
+            writes: Arc::default(),
             first_owner,
             forbidden_warning: Once::new(),
             route: None.into(),
@@ -321,9 +324,8 @@ impl OwnerProxy {
         if let Some(Route::Remote(remote, _)) = self.route.lock().take().as_deref() {
             self.group.revoke_sessions(remote.session_number);
             remote.abandoned.cancel();
-            let standing = *remote.standing.lock();
-            if standing != Standing::New {
-                *self.known_to.lock() = Some((remote.owner, standing));
+            if remote.is_known.load(Ordering::Relaxed) {
+                *self.known_to.lock() = Some(remote.owner);
             }
         }
         let mut backoff = Backoff::up_to(RETRY_MAX);
@@ -382,8 +384,10 @@ impl OwnerProxy {
         let session_number = self.group.session_number();
         let session = self.session(session_number);
         let cert_proof = self.cert_proof.clone();
-        let known_to = self.known_to.lock().filter(|(copy, _)| *copy == owner.copy);
-        let standing = known_to.map_or(Standing::New, |(_, standing)| standing);
+        let standing = Standing {
+            is_known: *self.known_to.lock() == Some(owner.copy),
+            has_write: Arc::strong_count(&self.writes) > 1,
+        };
         let request = match self.plain_guest.get() {
             None => PeerRequest::Forward {
                 session,
@@ -439,7 +443,7 @@ impl OwnerProxy {
             pacer: Pacer::new(context, &owner.host, overhead(&connection)),
             client: Client::over(connection),
             heard_at: Instant::now().into(),
-            standing: standing.min(Standing::Known).into(),
+            is_known: false.into(),
             watch: SocketWatch::new(socket).into(),
             _watcher: abandoned.clone().drop_guard(),
             abandoned,
@@ -570,11 +574,7 @@ impl OwnerProxy {
         if reply != Err(ClientError::Disconnected)
             && (request.is_write() || matches!(request, Request::Read { .. }))
         {
-            let mut standing = remote.standing.lock();
-            *standing = match reply {
-                Err(ClientError::Device(Error::NotOwner)) => Standing::Refused,
-                _ => Standing::Known.max(*standing),
-            };
+            remote.is_known.store(true, Ordering::Relaxed);
         }
         match reply {
             Ok(reply) => Some(Ok(reply)),
@@ -599,6 +599,7 @@ impl BlockDevice for OwnerProxy {
         let mut route = self.route.lock().clone();
         let mut may_have_landed = false;
         let mut counted = None;
+        let _write = request.is_write().then(|| Arc::clone(&self.writes));
         let refusal = loop {
             let routed_at = ConnectionNumber(self.routed_at.load(Ordering::SeqCst));
             if let Some(guest) = self.plain_guest.get()

@@ -130,7 +130,7 @@ pub enum PeerRequest {
         session: Session,
         /// Proof of the guest's certificate.
         cert_proof: Option<ClientCertProof>,
-        /// What this owner has had to do with the same guest's connection before.
+        /// What has happened on the guest's connection so far.
         standing: Standing,
     },
     /// A guest that has been booted after an earlier one left the same attachment has connected.
@@ -143,15 +143,13 @@ pub enum PeerRequest {
     },
 }
 
-/// What an owner has made of a guest on a plain export, as the agent that forwards its requests has seen it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Standing {
-    /// It has answered no read and no write, so the guest may be another's successor.
-    New,
-    /// It has given the guest its place among the disk's connections.
-    Known,
-    /// It has then refused a write, which is about to be sent again.
-    Refused,
+/// What an owner must know of a guest on a plain export, as a session for it is opened.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    /// Whether this owner has answered a read or a write of the guest's. If not, it may be another's successor.
+    pub is_known: bool,
+    /// Whether a write is waiting for this session.
+    pub has_write: bool,
 }
 
 impl PeerHello {
