@@ -27,6 +27,7 @@ so it waits until no migration on the host has sent anything.
 ## Cost
 
 Each migration makes one more connection to its destination. Calling a hung one off over TCP or TLS also fails any other that is just connecting, and needs Linux 5.6.
+A container may forbid that system call, as the tests' did until it was allowed there.
 
 ## Attempts to break it
 

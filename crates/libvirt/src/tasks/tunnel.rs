@@ -82,7 +82,9 @@ impl DirectConnections {
                 target.to_str()?.strip_prefix("socket:")?;
                 let number = entry.file_name().to_str()?.parse().ok()?;
                 let copy = pidfd_getfd(process.as_ref()?, number, PidfdGetfdFlags::empty());
-                copy.ok().map(TcpStream::from)
+                let warn =
+                    |error: &_| tracing::warn!(%error, "cannot look at a socket of libvirt's");
+                copy.inspect_err(warn).ok().map(TcpStream::from)
             })
         });
         let goes_to_libvirt = |it: &TcpStream| it.peer_addr().is_ok_and(|to| to.port() == port);
