@@ -71,6 +71,8 @@ fn saved_memory_is_never_resumed_after_the_vm_has_run_elsewhere() -> Result<()> 
         libvirt.virsh("ash", "start --domain web")?;
         libvirt.set("ash", "web/saved", true)?;
         libvirt.virsh("ash", "destroy --domain web")?;
+        // The state is also unknown until the first report that has this domain.
+        libvirt.await_shown("web", |shown| shown["machine"]["state"] != "unknown")?;
         libvirt.kill_service("ash");
         libvirt.await_shown("web", |shown| shown["machine"]["state"] == "unknown")?;
         let refusal = libvirt.refused_start("web", "birch")?;
