@@ -14,6 +14,7 @@ Mending grouped disks by their owner and in parts of 24, and each group chose it
 
 A unit is placed as a whole, wherever its owners are, and a larger VM is divided only into transactions. Replacements that lie on several hosts are placed again.
 They take over without a common point if the old host is down, the VM is apart, and no move is about to bring it together.
+[Review 220](bug-review-220-restart-costs-common-point.md) and [review 221](bug-review-221-mending-waits-for-sound-standby.md) have since narrowed both rules.
 If the old host is up, its common point is kept, and `move_stuck` advises `vm move`.
 
 ## Test

@@ -322,6 +322,8 @@ impl Controllers {
             exchange(request).await
         };
         let mut preferred = self.preferred.subscribe();
+        // Brief tries notice when the preferred controller falls silent, but nothing else watches another.
+        let is_unwatched = *preferred.borrow() != index;
         let gave_up = async {
             match policy {
                 RetryPolicy::Brief => {
@@ -331,6 +333,7 @@ impl Controllers {
                 RetryPolicy::Poll => tokio::select! {
                     () = sleep(POLL_TIMEOUT) => {}
                     _ = preferred.changed() => {}
+                    () = self.until_unhealthy(index, BRIEF_TIMEOUT), if is_unwatched => {}
                 },
                 RetryPolicy::WaitForLeader | RetryPolicy::WaitForWork => {
                     self.until_unhealthy(index, HEALTH_TIMEOUT).await
@@ -451,5 +454,22 @@ mod tests {
         let called = controllers.call(RetryPolicy::WaitForLeader, Method::POST, "/", |it| it);
 
         timeout(REPEAT_AFTER, called).await.unwrap().unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_long_poll_does_not_wait_for_a_silent_controller_that_is_not_the_preferred_one() {
+        let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = [
+            "127.0.0.1:1".to_owned(),
+            paused.local_addr().unwrap().to_string(),
+        ];
+        let controllers = Controllers::new(&addresses, &Security::insecure());
+
+        let called = controllers.call(RetryPolicy::Poll, Method::GET, "/", |it| it);
+
+        timeout(POLL_TIMEOUT / 2, called)
+            .await
+            .unwrap()
+            .unwrap_err();
     }
 }

@@ -28,11 +28,17 @@ pub(crate) struct State {
     pub uses_tls: bool,
     /// How long a host may be silent before it counts as waived, if an operator has set that.
     pub waive_after: Option<SignedDuration>,
+    /// How long a standby may be out of service before it is replaced, unless that is never.
+    pub replace_standby_after: Option<SignedDuration>,
 }
 
 impl State {
     /// The state of a controller that has not loaded the registry yet.
-    pub(crate) fn new(uses_tls: bool, waive_after: Option<SignedDuration>) -> Self {
+    pub(crate) fn new(
+        uses_tls: bool,
+        waive_after: Option<SignedDuration>,
+        replace_standby_after: Option<SignedDuration>,
+    ) -> Self {
         let catalog = Catalog::default();
         Self {
             fleet: Fleet::new(&catalog),
@@ -40,6 +46,7 @@ impl State {
             leading: false,
             uses_tls,
             waive_after,
+            replace_standby_after,
         }
     }
 
@@ -52,6 +59,7 @@ impl State {
             leading: self.leading,
             uses_tls: self.uses_tls,
             waive_after: self.waive_after,
+            replace_standby_after: self.replace_standby_after,
         }
     }
 
@@ -76,6 +84,7 @@ pub(crate) struct Cluster<'a> {
     pub leading: bool,
     pub uses_tls: bool,
     pub waive_after: Option<SignedDuration>,
+    pub replace_standby_after: Option<SignedDuration>,
 }
 
 impl Cluster<'_> {

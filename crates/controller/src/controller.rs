@@ -155,7 +155,11 @@ impl Controller {
             peers: tidewater_api::wire::http_client(&security),
             relay: Relay::new(&security),
             last_catch_up: tokio::sync::Mutex::default(),
-            state: StateLock::new(State::new(security.is_tls(), config.waive_after)),
+            state: StateLock::new(State::new(
+                security.is_tls(),
+                config.waive_after,
+                config.replace_standby_after.0,
+            )),
             config,
             security,
             address,

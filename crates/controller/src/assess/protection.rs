@@ -117,8 +117,9 @@ pub(crate) fn is_unit_apart(cluster: &Cluster, record: &DiskRecord) -> bool {
 /// what is shown afterwards. There is no need to wait for that if the old host is known to have none either.
 /// Only its own copies tell that, because it keeps its point while the unit gains a disk.
 ///
-/// A unit that is apart would wait for ever. It does without the point if its old host is down, and no move
-/// is about to bring it together.
+/// A unit that is apart would wait for ever. It does without the point once its old host has been down for
+/// `--replace-standby-after`, unless a move is about to bring it together. It also waits while one of its disks
+/// is not served, because the point may then be all that is left of the VM at one instant.
 pub(crate) fn may_replace_standby(
     cluster: &Cluster,
     record: &DiskRecord,
@@ -130,15 +131,19 @@ pub(crate) fn may_replace_standby(
     let has_none_to_lose = record.standby.as_ref().is_some_and(|standby| {
         let old = &standby.location;
         let is_down = cluster.is_known_down(&old.host);
-        let stays_apart = || {
+        let is_given_up = is_down
+            && (cluster.replace_standby_after)
+                .is_some_and(|delay| cluster.seconds_silent(&old.host) >= delay.as_secs_f64());
+        let runs_apart = || {
             is_unit_apart(cluster, record)
                 && unit(cluster, record).all(|it| {
-                    (it.foreground_move()).is_none_or(|job| it.is_promotion(job) || job.held)
+                    cluster.is_serving(it)
+                        && (it.foreground_move()).is_none_or(|job| it.is_promotion(job) || job.held)
                 })
         };
         (lacks_common_point(cluster, record, old)
             && (reports_common_point(cluster, old) == Some(false) || is_down))
-            || (is_down && is_out_of_service(cluster, record, old) && stays_apart())
+            || (is_given_up && is_out_of_service(cluster, record, old) && runs_apart())
     });
     let has_needed_point =
         !record.needs_common_point() || reports_common_point(cluster, replacement) == Some(true);

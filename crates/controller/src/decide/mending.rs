@@ -38,8 +38,7 @@ pub(crate) fn is_unprotected(cluster: &Cluster, record: &DiskRecord) -> bool {
         Some(standby) => {
             let replacement =
                 (standby.replacement.as_ref()).filter(|_| !standby.background_replacement);
-            unit(cluster, record)
-                .any(|member| has_failed_standby(cluster, member, &standby.location.host))
+            must_leave(cluster, record, &standby.location.host)
                 && replacement.is_none_or(|at| {
                     is_out_of_service(cluster, record, at) || is_parted(cluster, record, &at.host)
                 })
@@ -99,7 +98,12 @@ pub(crate) fn mend(
     let catalog = cluster.catalog;
     let mut records = BTreeMap::new();
     for record in (catalog.records(group)).filter(|record| is_unprotected(cluster, record)) {
-        let others = assess::unit(cluster, record).filter(|member| member.standby.is_some());
+        // A unit that is apart gets no common point, without which a sound standby could not be replaced.
+        let is_apart = assess::is_unit_apart(cluster, record);
+        let others = assess::unit(cluster, record).filter(|member| {
+            (member.standby.as_ref())
+                .is_some_and(|it| !is_apart || must_leave(cluster, member, &it.location.host))
+        });
         records.extend(others.chain([record]).map(|member| (member.id, member)));
     }
     let records = Vec::from_iter(records.into_values());
@@ -169,10 +173,12 @@ fn unit<'a>(cluster: &'a Cluster, record: &'a DiskRecord) -> impl Iterator<Item 
     std::iter::once(record).chain(others.map(|other| &other.value))
 }
 
-/// Whether the disk's standby is on `host`, and is out of service.
-fn has_failed_standby(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
-    let standby = record.standby.as_ref().map(|standby| &standby.location);
-    standby.is_some_and(|at| at.host == *host && is_out_of_service(cluster, record, at))
+/// Whether the disk's standby must leave `host`, because it or another of its unit is out of service there.
+fn must_leave(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> bool {
+    unit(cluster, record).any(|member| {
+        let standby = member.standby.as_ref().map(|standby| &standby.location);
+        standby.is_some_and(|at| at.host == *host && is_out_of_service(cluster, member, at))
+    })
 }
 
 /// How many standbys `owner` is seeding, not counting those that are stuck or only being prepared.

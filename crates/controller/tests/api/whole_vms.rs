@@ -2,7 +2,7 @@
 //! redirected, given up or listed as blocked.
 
 use reqwest::Method;
-use tidewater_api::agent::Report;
+use tidewater_api::agent::{CopyReport, Report};
 use tidewater_api::*;
 use tidewater_ownership::{Change, DiskRecord};
 
@@ -15,6 +15,9 @@ on_both_registries! {
     a_new_disk_does_not_join_its_vm_on_a_cordoned_host,
     a_host_that_is_cordoned_after_it_has_died_with_a_guest_keeps_its_alert,
     the_standbys_of_a_vm_on_two_hosts_are_mended_on_one,
+    a_vm_on_two_hosts_keeps_its_common_point_while_that_host_restarts,
+    a_vm_that_has_lost_an_owner_keeps_its_common_point,
+    a_vm_on_two_hosts_has_only_its_dead_standby_replaced,
     the_standbys_of_a_large_vm_are_mended_on_one_host,
     a_dead_standby_is_replaced_although_a_move_waits_for_it,
     a_return_takes_along_a_disk_that_its_vm_has_gained,
@@ -55,6 +58,10 @@ async fn lose_standbys(cluster: &mut Cluster, disks: &[&str]) {
             }
         });
     }
+}
+
+fn is_being_mended(standby: &Standby) -> bool {
+    standby.moving_to.is_some() || standby.host.as_str() != "birch"
 }
 
 /// Waits until no standby of `disks` is on `birch`, and checks that they are on one host.
@@ -116,6 +123,61 @@ async fn the_standbys_of_a_vm_on_two_hosts_are_mended_on_one(mut cluster: Cluste
     cluster.relocate(DISKS[0], "aspen").await;
     lose_standbys(&mut cluster, &DISKS).await;
     until_mended(&cluster, &DISKS).await;
+}
+
+/// Waits until the leader has had the chance to exchange a standby for its replacement, and checks that the
+/// standbys are still on `birch`.
+async fn assert_standbys_stay(cluster: &Cluster) {
+    let is_down = async || (!cluster.host("birch").await.up).then_some(());
+    until(is_down).await;
+    // A move needs several of the leader's rounds, any of which would make the exchange.
+    cluster.create_for(Some("other"), "other", "ash").await;
+    let request = MoveVm {
+        to: Some(name("beech")),
+        ..Default::default()
+    };
+    until_completed(cluster, cluster.client.move_vm("other", &request).await).await;
+    for disk in DISKS {
+        let standby = cluster.record(disk).await.standby.unwrap();
+        assert_eq!(standby.location.host.as_str(), "birch");
+    }
+}
+
+async fn a_vm_on_two_hosts_keeps_its_common_point_while_that_host_restarts(mut cluster: Cluster) {
+    protected_vm(&cluster).await;
+    cluster.relocate(DISKS[0], "aspen").await;
+    cluster.client.evacuate(&of("birch")).await.unwrap();
+    (cluster.standby_until(DISKS[0], |it| it.moving_to.is_some())).await;
+    lose_standbys(&mut cluster, &DISKS).await;
+    assert_standbys_stay(&cluster).await;
+}
+
+async fn a_vm_that_has_lost_an_owner_keeps_its_common_point(mut cluster: Cluster) {
+    mend_at_once(&mut cluster).await;
+    protected_vm(&cluster).await;
+    cluster.relocate(DISKS[0], "aspen").await;
+    cluster.agent("aspen").stop().await;
+    lose_standbys(&mut cluster, &DISKS).await;
+    cluster.standby_until(DISKS[1], is_being_mended).await;
+    assert_standbys_stay(&cluster).await;
+}
+
+async fn a_vm_on_two_hosts_has_only_its_dead_standby_replaced(mut cluster: Cluster) {
+    mend_at_once(&mut cluster).await;
+    protected_vm(&cluster).await;
+    for host in ["birch", "aspen"] {
+        cluster.relocate(DISKS[0], host).await;
+    }
+    let sound = cluster.record(DISKS[0]).await.standby.unwrap().location;
+    let keep_point = |copy: &mut CopyReport| copy.common_point_taken_at = Some(1);
+    cluster.agents["ash"].edit(sound.copy, keep_point).await;
+    lose_standbys(&mut cluster, &DISKS[1..]).await;
+
+    cluster.standby_until(DISKS[1], is_being_mended).await;
+
+    let standby = cluster.record(DISKS[0]).await.standby.unwrap();
+    assert_eq!((standby.location, standby.replacement), (sound, None));
+    until_mended(&cluster, &DISKS[1..]).await;
 }
 
 async fn the_standbys_of_a_large_vm_are_mended_on_one_host(mut cluster: Cluster) {
