@@ -1,6 +1,7 @@
 # An idle guest hung after a move while no controller was up
 
 Date: 2027-01-05. Finding: controller 12, promises 2. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # Mending never ended for a protected VM on two hosts, or with more than 24 disks
 
 Date: 2027-01-05. Finding: controller 13 and promises 4. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

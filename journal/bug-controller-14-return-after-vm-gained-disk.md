@@ -1,6 +1,7 @@
 # A return never ended, or split the VM, if that had gained a disk
 
 Date: 2027-01-05. Finding: controller 14. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # An evacuation waited in silence for a replacement that could not be reached
 
 Date: 2027-01-05. Finding: controller 15. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

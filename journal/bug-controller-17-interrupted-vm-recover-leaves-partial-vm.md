@@ -1,6 +1,7 @@
 # An interrupted `vm recover` left a partial VM
 
 Date: 2027-01-05. Finding: controller 17. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

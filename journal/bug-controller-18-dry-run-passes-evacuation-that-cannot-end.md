@@ -1,6 +1,7 @@
 # A dry run exited 0 for an evacuation that could never end
 
 Date: 2027-01-05. Finding: controller 18. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

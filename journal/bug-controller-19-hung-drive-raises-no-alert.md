@@ -1,6 +1,7 @@
 # A drive that hung raised no alert
 
 Date: 2027-01-05. Finding: controller 19, promises 7. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A large evacuation could not be returned
 
 Date: 2027-01-05. Finding: controller 22. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

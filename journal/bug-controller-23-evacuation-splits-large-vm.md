@@ -1,6 +1,7 @@
 # An evacuation split a VM of more than 24 disks
 
 Date: 2027-01-05. Finding: controller 23. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

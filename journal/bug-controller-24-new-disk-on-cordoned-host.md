@@ -1,6 +1,7 @@
 # A new disk of a VM was placed on a cordoned host
 
 Date: 2027-01-05. Finding: controller 24. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # An imported image whose volume hung stopped the guests of a sound drive
 
 Date: 2027-01-05. Finding: exports 10, suspicions 19, suspicions 20. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # Guests hung on a file system that blocked writes, even after their disks had been promoted
 
 Date: 2027-01-05. Finding: exports 11. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A slow forwarded request was begun again for ever, and a dead connection was kept for 8 s
 
 Date: 2027-01-05. Finding: exports 5, controller 25. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A dead hypervisor's waiting requests kept the next VM out, and landed late
 
 Date: 2027-01-05. Finding: exports 7. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A standby fenced its healthy owner although no controller was up
 
 Date: 2027-01-05. Finding: handoff 1. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A move of a protected VM to its standbys' host destroys its only common point
 
 Date: 2027-01-05. Finding: history 4. Status: fixed, after a first fix was taken back. A remainder is open as review 112.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # One imported image whose volume hung kept a rebooted host down
 
 Date: 2027-01-05. Finding: history 5. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

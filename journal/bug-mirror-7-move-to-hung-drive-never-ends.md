@@ -1,6 +1,7 @@
 # A move whose destination hung in a sync never ended
 
 Date: 2027-01-05. Finding: mirror 7. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A command waited for ever for an answer that was lost on a live connection
 
 Date: 2027-01-05. Finding: review 170. Status: fixed.
+Found in session 1, while the defects from the review of 7da652d4 were being reproduced.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A disk could be attached while its VM was still being recovered
 
 Date: 2027-01-05. Finding: new. Status: fixed.
+Found by its fixer, by reading, in session 1.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A dry run passed standbys that fit only one at a time
 
 Date: 2027-01-05. Finding: new. Status: fixed.
+Found by its fixer, by reading, in session 1.
 
 ## How it showed
 

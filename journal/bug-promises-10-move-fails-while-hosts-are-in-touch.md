@@ -1,6 +1,7 @@
 # A move failed "without contact" although its two hosts were in touch
 
 Date: 2027-01-05. Finding: promises 10. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

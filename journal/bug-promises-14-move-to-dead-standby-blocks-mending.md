@@ -1,6 +1,7 @@
 # A dead standby was not replaced while a move to it was pending
 
 Date: 2027-01-05. Finding: promises 14. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # An evacuation or a return never ended if a unit's replacements were not all on one host
 
 Date: 2027-01-05. Finding: promises 5. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A dead host's VM was split if one standby's host died before it had won its disk
 
 Date: 2027-01-05. Finding: review 10. Status: fixed for a dead host, as review 110. It is open for a host that is alive.
+Found by the fixer of controller 10, in session 1.
 
 ## How it showed
 

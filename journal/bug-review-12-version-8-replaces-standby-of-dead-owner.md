@@ -1,6 +1,7 @@
 # At version 8 an evacuation retired an in-sync standby after its owner had died
 
 Date: 2027-01-05. Finding: review 12. Status: fixed in part, as review 111. The flushed writes are recovered, but the failover is still refused.
+Found in session 1, while the replacement of an in-sync standby was being fixed.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A return and a preparation of one large protected VM never started
 
 Date: 2027-01-05. Finding: suspicions 13. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

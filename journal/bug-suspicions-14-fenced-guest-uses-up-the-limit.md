@@ -1,6 +1,7 @@
 # A fenced guest's refused writes used up the disk's limit
 
 Date: 2027-01-05. Finding: suspicions 14. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A queued `vm move` whose destination died ignored `--give-up`
 
 Date: 2027-01-05. Finding: suspicions 22. Status: fixed.
+Found by the review of 7da652d4.
 
 ## How it showed
 
