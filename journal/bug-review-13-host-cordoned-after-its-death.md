@@ -1,7 +1,7 @@
 # A host that was cordoned after it had died with guests lost its alert
 
 Date: 2027-01-05. Finding: review 13. Status: fixed.
-Found in session 1, while the death of a cordoned host with guests was being fixed.
+Found in session 1, during the fixes of the defects from the review of 7da652d4.
 
 ## How it showed
 
