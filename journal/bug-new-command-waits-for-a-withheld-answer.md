@@ -16,7 +16,7 @@ A try lasts as long as its controller passes health checks, and those go over ot
 A request that has had no response for 30 s is sent again, and then after twice as long each time (`api/failover.rs`). The earlier tries go on, and the first final response counts. A change carries its
 request id, so it is made at most once, as when a second controller is asked.
 
-`disk verify` is not repeated, because each try compares the copies anew. It still waits if something between it and the controller keeps a dead connection open, until the operator interrupts it. That is review 171.
+`disk verify` was at first left out, as [review 171](bug-review-171-verify-waits-for-a-withheld-answer.md).
 
 ## Test
 

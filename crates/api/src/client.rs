@@ -340,7 +340,7 @@ impl Client {
         options: VerifyOptions,
     ) -> ClientResult<Verification> {
         let path = format!("/v1/disks/{disk}/verify");
-        self.call(RetryPolicy::WaitForWork, Method::POST, &path, |request| {
+        self.call(RetryPolicy::WaitForLeader, Method::POST, &path, |request| {
             request.query(&options)
         })
         .await

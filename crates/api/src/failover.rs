@@ -57,15 +57,6 @@ pub(crate) enum RetryPolicy {
     /// A try lasts as long as its controller stays healthy, and passes are repeated for long enough
     /// to outlast an election. A change carries a request id, so it is made at most once.
     WaitForLeader,
-    /// The same, but the request is not repeated while its controller stays healthy, because each try
-    /// would start long work of its own.
-    WaitForWork,
-}
-
-impl RetryPolicy {
-    fn waits_for_leader(self) -> bool {
-        matches!(self, Self::WaitForLeader | Self::WaitForWork)
-    }
 }
 
 /// The controllers that a client knows, and its connections to them.
@@ -152,7 +143,8 @@ impl Controllers {
         path: &str,
         fill: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, ClientError> {
-        let id = (policy.waits_for_leader() && method != Method::GET).then(uuid::Uuid::new_v4);
+        let id = (policy == RetryPolicy::WaitForLeader && method != Method::GET)
+            .then(uuid::Uuid::new_v4);
         let build = |url: &str, is_retry: bool| {
             let mut request = fill(self.http().request(method.clone(), format!("{url}{path}")));
             if let Some(id) = id {
@@ -188,7 +180,7 @@ impl Controllers {
             } else {
                 RETRY_TIMEOUT_IF_NOT_SENT
             };
-            if !policy.waits_for_leader() || since.elapsed() > retry_for {
+            if policy != RetryPolicy::WaitForLeader || since.elapsed() > retry_for {
                 let effect = if may_have_arrived && id.is_some() {
                     "The change may still take effect: look before trying again"
                 } else if was_answered {
@@ -255,7 +247,7 @@ impl Controllers {
                 // A controller stores only the refusal of a retry. After the refusal of a first
                 // try, a try that overlaps it could still take effect.
                 Err(TryFailure::Refused(refusal))
-                    if policy.waits_for_leader() && overlapped && !is_retry =>
+                    if policy == RetryPolicy::WaitForLeader && overlapped && !is_retry =>
                 {
                     *may_have_arrived = true;
                     reasons.push(format!("{}: {refusal}", self.urls[index]));
@@ -284,7 +276,7 @@ impl Controllers {
     async fn until_next_try(&self, policy: RetryPolicy, index: Option<usize>) {
         match (policy, index) {
             (RetryPolicy::Brief, Some(_)) => sleep(HEAD_START).await,
-            (RetryPolicy::WaitForLeader | RetryPolicy::WaitForWork, Some(index)) => {
+            (RetryPolicy::WaitForLeader, Some(index)) => {
                 self.until_unhealthy(index, HEAD_START).await
             }
             (RetryPolicy::Poll, _) | (_, None) => std::future::pending().await,
@@ -335,9 +327,7 @@ impl Controllers {
                     _ = preferred.changed() => {}
                     () = self.until_unhealthy(index, BRIEF_TIMEOUT), if is_unwatched => {}
                 },
-                RetryPolicy::WaitForLeader | RetryPolicy::WaitForWork => {
-                    self.until_unhealthy(index, HEALTH_TIMEOUT).await
-                }
+                RetryPolicy::WaitForLeader => self.until_unhealthy(index, HEALTH_TIMEOUT).await,
             }
         };
         tokio::select! {

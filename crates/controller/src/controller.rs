@@ -34,6 +34,7 @@ use crate::state_lock::StateLock;
 use crate::store::{
     COMMITS_AT_ONCE, Generation, Incompatible, RegistryUpdate, RequestEntry, Store,
 };
+use crate::verifications::Verifications;
 use crate::{assess, decide, render};
 
 /// How long a request waits for the catalog to catch up with the registry before its client is told
@@ -100,6 +101,7 @@ pub(crate) struct Controller {
     /// Held for a check of the alerts, so that an older result never overwrites a newer one.
     pub alerting: Mutex<()>,
     pub inbox: Inbox,
+    pub verifications: Verifications,
     /// Limits how many requests may claim epochs at once. An agent claims all of its disks when it
     /// starts, and the limit leaves the registry room for handoffs and operators' requests.
     pub claim_permits: Semaphore,
@@ -176,6 +178,7 @@ impl Controller {
             replan: Notify::new(),
             planning: tokio::sync::Mutex::new(()),
             ordering_evacuation: tokio::sync::Mutex::new(()),
+            verifications: Verifications::default(),
             alerting: Mutex::new(()),
             inbox: Inbox::default(),
             claim_permits: Semaphore::new(COMMITS_AT_ONCE),

@@ -1,7 +1,7 @@
 """A relay between the operator and the controller withholds the answer to one command, and keeps its connection open. The controller's health
 checks, which use other connections, go on passing. The command must end all the same, by asking again.
 
-The command is `disk verify`, which is not repeated because each try would compare the copies anew. With the argument `promote` it is `standby promote`."""
+The command is `disk verify`. With the argument `promote` it is `standby promote`."""
 from cluster import *
 from relay import Relay
 start('ash birch')

@@ -17,6 +17,7 @@ on_both_registries! {
     a_host_can_compare_and_swap_only_for_its_own_copies,
     lists_are_paged_and_filtered,
     verification_is_a_task_for_the_owner,
+    the_tries_of_one_verification_share_one_comparison,
     a_second_agent_under_one_name_is_refused_but_a_restarted_one_is_welcome,
     heartbeats_write_nothing_and_high_water_marks_never_fall,
     a_host_is_removed_only_when_it_is_down_and_its_disks_are_written_off,
@@ -283,6 +284,32 @@ async fn verification_is_a_task_for_the_owner(cluster: Cluster) {
             .then_some(())
     })
     .await;
+}
+
+async fn the_tries_of_one_verification_share_one_comparison(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let verify = async |id: uuid::Uuid| {
+        let request = cluster.request(reqwest::Method::POST, "/v1/disks/db/verify");
+        let request = request.header(wire::REQUEST_ID_HEADER, id.to_string());
+        let response = request.send().await.unwrap();
+        response.json::<Verification>().await.unwrap().equal
+    };
+    let first = uuid::Uuid::new_v4();
+    assert!(verify(first).await);
+
+    // From now on every comparison finds a difference.
+    cluster.agents["ash"].script(|report| {
+        for verified in report.host_tasks.iter_mut().flat_map(|task| &mut task.1) {
+            verified.compared = vec![Comparison {
+                host: name("birch"),
+                copy: tidewater_ownership::CopyId(1),
+                bytes_compared: 8192,
+                bytes_different: 4096,
+            }];
+        }
+    });
+    assert!(verify(first).await, "the repeated try compared anew");
+    assert!(!verify(uuid::Uuid::new_v4()).await);
 }
 
 async fn a_second_agent_under_one_name_is_refused_but_a_restarted_one_is_welcome(

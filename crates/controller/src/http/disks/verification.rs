@@ -23,6 +23,19 @@ pub(super) async fn verify_disk(
     Path(disk): Path<DiskName>,
     Query(VerifyOptions { repair }): Query<VerifyOptions>,
 ) -> Reply<Verification> {
+    let shared = (caller.request).map(|id| (id, disk.clone(), repair));
+    let result = shared.map(|request| controller.verifications.result_of(request));
+    let result = result.unwrap_or_default();
+    let work = || verify_and_repair(&controller, caller, disk, repair);
+    Ok(Json(result.get_or_try_init(work).await?.clone()))
+}
+
+async fn verify_and_repair(
+    controller: &Controller,
+    caller: Caller,
+    disk: DiskName,
+    repair: bool,
+) -> ApiResult<Verification> {
     controller.await_hosts().await;
     // A repair destroys the evidence of a difference, and may be cut short. So it begins only once the
     // difference is stored, which also ends the trust in the backups that the replica has served.
@@ -33,12 +46,12 @@ pub(super) async fn verify_disk(
             .all(|replica| record.differs(replica.copy)))
     };
     if !repair || !controller.read_current(is_stored).await? {
-        let verification = verify(&controller, caller.clone(), disk.clone(), false).await?;
+        let verification = verify(controller, caller.clone(), disk.clone(), false).await?;
         if !repair || verification.equal {
-            return Ok(Json(verification));
+            return Ok(verification);
         }
     }
-    verify(&controller, caller, disk, true).await.map(Json)
+    verify(controller, caller, disk, true).await
 }
 
 /// Has the owner compare its replicas once, and stores the result.
@@ -97,7 +110,7 @@ async fn verify(
         equal: replicas.map(|replica| replica.copy).collect(),
         found,
     }];
-    // A retry compares the copies anew, so it must store its own finding.
+    // A retry that gets here has compared the copies anew, so it must store its own finding.
     let caller = Caller {
         is_retry: false,
         ..caller.without_request()
