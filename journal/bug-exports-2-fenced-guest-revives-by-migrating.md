@@ -32,7 +32,9 @@ The record has a new field, which is stored from a disk's next attachment once t
 the disk was detached and attached again now gets errors.
 
 The mark has only 8,191 codes of each kind. A wrong guest is always noticed if its attachment and its session's epoch are each less than 90 from the right ones, and otherwise passes with a chance of 1 in 8,191 for each
-attachment in the lineage. A registry that is restored has the lineage of its backup.
+attachment in the lineage.
+
+The lineage and the mark have since been changed by [review 181](bug-review-181-guest-fenced-on-a-later-attachment-revives.md) to review 185.
 
 ## Attempts to break it
 

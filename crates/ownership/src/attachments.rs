@@ -269,6 +269,16 @@ impl Attachments {
         self.keep_only(|attachment| attachment.number != number);
     }
 
+    /// Fences every attachment, and gives its host a new one in its place.
+    pub(crate) fn renumber(&mut self) {
+        for attachment in &mut self.live {
+            if let Some(number) = self.issued.0.checked_add(1) {
+                self.issued = AttachmentNumber(number);
+                attachment.number = self.issued;
+            }
+        }
+    }
+
     /// Takes one step for a newcomer. A step that is repeated or delayed does no harm: it changes
     /// nothing once the attachment is the writer, and a takeover never fences a later migration.
     pub(crate) fn advance(

@@ -3,31 +3,103 @@
 //! A guest that migrates takes nothing along but its memory, so the number of its attachment is kept there.
 //! That attachment has often been detached by the time the guest runs again, so the list of attachments
 //! cannot say whether it was the migration's source or was fenced for another guest. The lineage can.
+//!
+//! It lists the ended attachments that are allowed, and not those that are barred. So a record that has
+//! forgotten something, as after a restore, refuses a guest that it cannot vouch for.
 
 use serde::{Deserialize, Serialize};
 
-use crate::attachments::AttachmentNumber;
+use crate::attachments::{Attachment, AttachmentNumber, Attachments, NewcomerStage};
 
-/// The attachments through which the disk's present guest may have come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// A lineage keeps this many of the latest sources. A VM needs more than one only if it is migrated again
+/// before it has run.
+const SOURCES_MAX: usize = 32;
+
+/// The attachments that have ended, and through which the disk's present guest may have come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lineage {
-    /// A guest whose memory is from an attachment before this one has been replaced by another.
-    pub first: AttachmentNumber,
-    /// The latest newcomer that has taken the disk, which becomes `first` with the next attachment. Until
-    /// then its own guest may have yet to show where it came from.
-    pub(crate) heir: AttachmentNumber,
-    /// How many forced starts may have lost flushed writes. Such a start outdates even a guest that had
-    /// flushed all its writes and stopped.
-    pub rollbacks: u32,
+    /// The attachments that were detached while a later one went on, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    sources: Vec<AttachmentNumber>,
+    /// The attachments that were fenced while a later one went on, and the sources before those. The later one's
+    /// guest may have yet to show where it came from, so they count until the disk is next attached.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    replaced: Vec<AttachmentNumber>,
     /// The attachment of the disk's guest when the lineage began. That guest's memory may name no attachment.
     /// There is none if a guest that had been fenced by then may still exist, because its memory would look the same.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) founder: Option<AttachmentNumber>,
+    founder: Option<AttachmentNumber>,
+}
+
+/// What a change of the attachments says of the guests of those that it ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ending {
+    /// They have left, perhaps for a later attachment.
+    Left,
+    /// They may still be there, and must not come back.
+    Fenced,
+    /// They are fenced, and so is every guest from before the writer, even if the writer has not changed.
+    Replaced,
 }
 
 impl Lineage {
-    /// Whether a guest may go on whose memory is from before the lineage began, and so names no attachment.
-    pub fn admits_founder(&self) -> bool {
-        self.rollbacks == 0 && self.founder.is_some_and(|founder| self.first <= founder)
+    pub(crate) fn founded_by(founder: Option<AttachmentNumber>) -> Self {
+        Self {
+            founder,
+            ..Self::default()
+        }
     }
+
+    /// The attachments before `own` from which a guest may come to it, given the disk's `attachments`.
+    pub fn ancestors(
+        &self,
+        own: AttachmentNumber,
+        attachments: &Attachments,
+    ) -> Vec<AttachmentNumber> {
+        let ended = self.sources.iter().chain(&self.replaced).copied();
+        let all = ended.chain(rightful(attachments).map(|attachment| attachment.number));
+        all.filter(|number| *number < own).collect()
+    }
+
+    /// Whether a guest may go on under `own` whose memory is from before the lineage began, and so names no
+    /// attachment.
+    pub fn admits_founder(&self, own: AttachmentNumber, attachments: &Attachments) -> bool {
+        self.founder.is_some_and(|founder| {
+            founder == own || self.ancestors(own, attachments).contains(&founder)
+        })
+    }
+
+    /// Bars the guests that have been replaced. This comes before each request to attach the disk.
+    pub(crate) fn forget_replaced(&mut self) {
+        self.replaced.clear();
+    }
+
+    /// Follows a change of the attachments from `before` to `after`.
+    pub(crate) fn follow(&mut self, before: &Attachments, after: &Attachments, ending: Ending) {
+        let ended = rightful(before).map(|attachment| attachment.number);
+        let ended = ended.filter(|number| after.get(*number).is_none());
+        match ending {
+            Ending::Left => self.sources.extend(ended),
+            Ending::Fenced | Ending::Replaced => self.replaced.extend(ended),
+        }
+        let has_new_writer = before.writer() != after.writer();
+        if ending == Ending::Replaced || (ending == Ending::Fenced && has_new_writer) {
+            let is_older = |source: &mut AttachmentNumber| Some(*source) < after.writer();
+            self.replaced.extend(self.sources.extract_if(.., is_older));
+        }
+        // A guest can have gone on only to a later attachment, and only to one that existed in its time.
+        let going_on = rightful(after).map(|attachment| attachment.number);
+        let latest = going_on.filter(|number| before.has_issued(*number)).last();
+        for list in [&mut self.sources, &mut self.replaced] {
+            list.retain(|number| Some(*number) < latest);
+            list.sort_unstable();
+            list.drain(..list.len().saturating_sub(SOURCES_MAX));
+        }
+    }
+}
+
+/// The live attachments whose guests are not known to be second boots, oldest first.
+fn rightful(attachments: &Attachments) -> impl Iterator<Item = &Attachment> {
+    let live = attachments.live().iter();
+    live.filter(|attachment| attachment.stage != NewcomerStage::SecondBoot)
 }

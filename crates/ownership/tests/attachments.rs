@@ -395,28 +395,54 @@ fn a_newcomer_that_a_detach_leaves_alone_writes_without_asking() {
     assert_eq!(fence.admit(SECOND, WRITE), Admission::Admit);
 }
 
+/// The attachments from which a guest may come to the newest one after `changes`.
+fn ancestors(changes: &[Change]) -> Vec<u32> {
+    let record = apply(after(&[Change::KeepLineage]).unwrap(), changes).unwrap();
+    let newest = record.attachments.live().last().unwrap().number;
+    let ancestors = (record.lineage.unwrap()).ancestors(newest, &record.attachments);
+    let mut numbers = Vec::from_iter(ancestors.iter().map(|number| number.0));
+    numbers.sort_unstable();
+    numbers
+}
+
 #[test]
 fn a_guest_may_come_only_from_attachments_that_no_other_guest_has_followed() {
-    let first = |changes: &[Change]| {
-        let record = after(&[Change::KeepLineage]).unwrap();
-        apply(record, changes).unwrap().lineage.unwrap().first.0
-    };
     let detach = || Change::Detach(host("ash"));
     let force = |name| attach(name, AttachMode::Force);
-    assert_eq!(first(&[force("birch"), migrate("cedar")]), 2);
-    assert_eq!(first(&[detach(), migrate("birch")]), 2);
+    assert_eq!(ancestors(&[force("birch"), migrate("cedar")]), [2]);
+    assert!(ancestors(&[detach(), migrate("birch")]).is_empty());
     // A paused VM passes through birch without running there.
-    assert!(first(&[migrate("birch"), detach(), migrate("cedar")]) <= 1);
+    let passed = [migrate("birch"), detach(), migrate("cedar")];
+    assert_eq!(ancestors(&passed), [1, 2]);
     for taken in [take_over(2), force("birch"), Change::Fence(host("ash"))] {
         let history = [migrate("birch"), taken, migrate("cedar")];
-        assert!(first(&history[..2]) <= 1);
-        assert_eq!(first(&history), 2);
+        assert_eq!(ancestors(&history[..2]), [1]);
+        assert_eq!(ancestors(&history), [2]);
+    }
+}
+
+#[test]
+fn a_guest_that_was_stopped_on_a_later_attachment_than_the_writers_cannot_come_back() {
+    let stops = [
+        attach("ash", AttachMode::Force),
+        Change::Fence(host("birch")),
+        Change::Detach(host("birch")),
+        Change::FenceAttachment(AttachmentNumber(2)),
+        step(2, NewcomerStep::MarkSecondBoot),
+    ];
+    for stop in stops {
+        let history = [migrate("birch"), stop, migrate("cedar")];
+        assert_eq!(ancestors(&history), [1], "{history:?}");
     }
 }
 
 #[test]
 fn a_guest_from_before_the_lineage_is_admitted_only_if_it_cannot_have_been_replaced() {
-    let admits = |changes: &[Change]| after(changes).unwrap().lineage.unwrap().admits_founder();
+    let admits = |changes: &[Change]| {
+        let record = after(changes).unwrap();
+        let newest = record.attachments.live().last().unwrap().number;
+        (record.lineage.unwrap()).admits_founder(newest, &record.attachments)
+    };
     let (keep, detach) = (|| Change::KeepLineage, || Change::Detach(host("ash")));
     let force = |name| attach(name, AttachMode::Force);
     let onward = || migrate("cedar");

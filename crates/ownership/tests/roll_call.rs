@@ -760,3 +760,42 @@ fn a_promotion_is_forgotten_if_the_owner_that_may_have_seen_it_aborted_is_waived
         .apply(&common::promote(common::SECOND, BIRCH), 0)
         .unwrap();
 }
+
+fn attach(copy: CopyId, mode: AttachMode) -> Change {
+    Change::Attach(host(copy), mode)
+}
+
+#[test]
+fn a_restored_record_does_not_let_a_guest_come_from_an_attachment_whose_end_it_has_forgotten() {
+    let backup = record_after(&[Change::KeepLineage, attach(ASH, AttachMode::Exclusive)]);
+    let fenced = backup.attachments.writer().unwrap();
+    let forgotten = backup.apply(&attach(BIRCH, AttachMode::Force), 0).unwrap();
+    let mut answer = owner(ASH, at(1, 5));
+    answer.attachments = forgotten.record.attachments;
+    let record = settle(&backup, COLD, &[answer], Silent).record.unwrap();
+    let successor = record.attachments.writer().unwrap();
+    let onward = attach(CEDAR, AttachMode::Migrating);
+    let record = record.apply(&onward, 0).unwrap().record;
+    let newest = record.attachments.on(&host(CEDAR)).unwrap().number;
+    let ancestors = (record.lineage.unwrap()).ancestors(newest, &record.attachments);
+    assert_eq!(ancestors, [successor], "{fenced} was fenced");
+}
+
+#[test]
+fn a_start_that_may_lose_flushed_writes_fences_every_guest_and_leaves_its_host_attached() {
+    let attached = attach(CEDAR, AttachMode::Exclusive);
+    let record = record_after(&[add_standby(BIRCH, Mode::Async), attached]);
+    let guest = record.attachments.writer().unwrap();
+    let answers = [rebooted(owner(ASH, at(1, 5))), replica(BIRCH, at(1, 5))];
+    let waived = settle(&record, WARM, &answers[..1], Waived).record.unwrap();
+    let forced = hold(WARM, &answers[..1], Silent, |call| {
+        record.force_start(&answers[0], call)
+    });
+    for started in [waived, forced] {
+        assert!(started.attachments.is_fenced(guest));
+        assert!(started.attachments.on(&host(CEDAR)).is_some());
+        assert_ne!(started.write_session(), record.write_session());
+    }
+    let proven = settle(&record, WARM, &answers, Silent).record.unwrap();
+    assert_eq!(proven.attachments, record.attachments);
+}

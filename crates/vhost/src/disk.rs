@@ -9,14 +9,14 @@ use tidewater_device::BlockDevice;
 pub type WriteSessionId = [u64; 2];
 
 /// What a server needs in order to tell a guest that has migrated here from one that was fenced elsewhere.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Provenance {
+    /// A number that tells the disk from others that have had its name.
+    pub disk: u64,
     /// The number of the guest's attachment on this host.
     pub attachment: u32,
-    /// The oldest attachment from which a guest may come.
-    pub first_attachment: u32,
-    /// How often the disk may have lost writes that had been flushed.
-    pub rollbacks: u32,
+    /// The other attachments from which a guest may come.
+    pub ancestors: Vec<u32>,
     /// Whether every server that the guest may migrate to understands a ring that names an attachment.
     pub is_carried: bool,
     /// Whether a guest whose rings name no attachment has been replaced, or may have been.

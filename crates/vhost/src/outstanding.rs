@@ -61,22 +61,22 @@ impl WriteSessionCode {
     pub(crate) const UNUSABLE: Self = Self(1);
     /// The codes from here up to [`Self::RUNNING`] are a write session alone, beginning with session 0.
     const FIRST_SESSION: u64 = 2;
-    /// The codes from here on combine a write session with an attachment.
+    /// The codes from here on combine a disk and a write session with an attachment.
     const RUNNING: u16 = 0x4000;
-    /// The codes from here on combine a count of rollbacks with an attachment. Such a guest has flushed all
+    /// The codes from here on combine a disk with an attachment. Such a guest has flushed all
     /// its writes and stopped, so it depends on no write session.
     const STOPPED: u16 = 0x6000;
     /// The number of codes of either kind, which is a prime.
     const MODULUS: u16 = 8191;
-    /// This is about the square root of [`Self::MODULUS`]. Two pairs of numbers thus have different codes if
-    /// their attachments are less than 90 apart, and so are their other halves.
+    /// This is about the square root of [`Self::MODULUS`]. Two guests of a disk thus have different codes if
+    /// their attachments are less than 90 apart, and so are their sessions.
     const STRIDE: u64 = 90;
 
     /// The code for a ring that is in use.
-    pub(crate) fn of(session_state: SessionState, provenance: Provenance) -> Self {
+    pub(crate) fn of(session_state: SessionState, provenance: &Provenance) -> Self {
         match session_state {
             SessionState::Bound([word, _]) if provenance.is_carried => {
-                Self::combine(Self::RUNNING, word, provenance.attachment)
+                Self::combine(Self::RUNNING, provenance.disk, word, provenance.attachment)
             }
             SessionState::Bound([word, _]) => Self::of_session(word),
             SessionState::New | SessionState::WritesLost => Self::UNUSABLE,
@@ -84,10 +84,9 @@ impl WriteSessionCode {
     }
 
     /// The code for a ring whose guest has stopped with all its writes durable, if it needs one.
-    pub(crate) fn of_stopped(provenance: Provenance) -> Option<Self> {
-        let rollbacks = provenance.rollbacks.into();
+    pub(crate) fn of_stopped(provenance: &Provenance) -> Option<Self> {
         (provenance.is_carried)
-            .then(|| Self::combine(Self::STOPPED, rollbacks, provenance.attachment))
+            .then(|| Self::combine(Self::STOPPED, provenance.disk, 0, provenance.attachment))
     }
 
     fn of_session(word: u64) -> Self {
@@ -96,9 +95,10 @@ impl WriteSessionCode {
             .map_or(Self::UNUSABLE, Self)
     }
 
-    fn combine(kind: u16, word: u64, attachment: u32) -> Self {
+    fn combine(kind: u16, disk: u64, word: u64, attachment: u32) -> Self {
         let modulus = u64::from(Self::MODULUS);
-        let sum = (word % modulus + u64::from(attachment) * Self::STRIDE) % modulus;
+        let sum =
+            (disk % modulus + word % modulus + u64::from(attachment) * Self::STRIDE) % modulus;
         Self(kind + u16::try_from(sum).expect("it is below the modulus"))
     }
 
@@ -108,20 +108,20 @@ impl WriteSessionCode {
 
     /// Whether a guest that arrived from another host with this code may continue here, where it is
     /// bound as `session_state` says.
-    pub(crate) fn is_valid_for(self, session_state: SessionState, provenance: Provenance) -> bool {
+    pub(crate) fn is_valid_for(self, session_state: SessionState, provenance: &Provenance) -> bool {
         let SessionState::Bound([word, _]) = session_state else {
             return false;
         };
         let (kind, word) = match self.0 {
-            Self::STOPPED.. => (Self::STOPPED, provenance.rollbacks.into()),
+            Self::STOPPED.. => (Self::STOPPED, 0),
             Self::RUNNING.. => (Self::RUNNING, word),
             _ if provenance.needs_attachment => return false,
             0 => return true,
             _ => return self != Self::UNUSABLE && self == Self::of_session(word),
         };
-        (provenance.first_attachment..=provenance.attachment)
-            .take(Self::MODULUS.into())
-            .any(|attachment| self == Self::combine(kind, word, attachment))
+        let mut attachments = provenance.ancestors.iter().chain([&provenance.attachment]);
+        attachments
+            .any(|attachment| self == Self::combine(kind, provenance.disk, word, *attachment))
     }
 }
 

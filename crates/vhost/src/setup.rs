@@ -90,7 +90,7 @@ impl Setup {
 
     /// The code for the rings of a guest that runs here.
     pub(crate) fn code(&self) -> WriteSessionCode {
-        WriteSessionCode::of(self.session_state(), self.provenance)
+        WriteSessionCode::of(self.session_state(), &self.provenance)
     }
 
     /// Stores that code in every ring. A ring that is idle goes along with its guest too.
@@ -113,7 +113,7 @@ impl Setup {
             .filter_map(|ring| ring.inherited.take())
         {
             if let Some(inflight) = &self.inflight
-                && !code.is_valid_for(session_state, self.provenance)
+                && !code.is_valid_for(session_state, &self.provenance)
             {
                 inflight.mark_writes_lost(
                     "it has come with memory from before a fence, or before a loss of writes",
@@ -367,7 +367,7 @@ impl VhostUserBackendReqHandlerMut for Setup {
         let code = match session_state {
             SessionState::WritesLost => Some(Some(WriteSessionCode::UNUSABLE)),
             SessionState::Bound(_) if self.is_quiesced => {
-                Some(WriteSessionCode::of_stopped(self.provenance))
+                Some(WriteSessionCode::of_stopped(&self.provenance))
             }
             SessionState::Bound(_) | SessionState::New => None,
         };

@@ -294,13 +294,16 @@ impl tidewater_vhost::Disk for Hypervisor {
     }
 
     fn provenance(&self, id: WriteSessionId) -> Provenance {
-        let lineage = self.disk.record().lineage;
+        let (record, own) = (self.disk.record(), attachment_in(id));
+        let lineage = record.lineage.clone().unwrap_or_default();
+        let ancestors = lineage.ancestors(own, &record.attachments);
+        let is_carried = record.lineage.is_some();
         Provenance {
-            attachment: attachment_in(id).0,
-            first_attachment: lineage.unwrap_or_default().first.0,
-            rollbacks: lineage.unwrap_or_default().rollbacks,
-            is_carried: lineage.is_some(),
-            needs_attachment: lineage.is_some_and(|it| !it.admits_founder()),
+            disk: id[1] & u64::from(u32::MAX),
+            attachment: own.0,
+            ancestors: ancestors.into_iter().map(|number| number.0).collect(),
+            is_carried,
+            needs_attachment: is_carried && !lineage.admits_founder(own, &record.attachments),
         }
     }
 

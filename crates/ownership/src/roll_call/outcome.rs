@@ -59,10 +59,7 @@ impl DiskRecord {
             && chosen.doubt.is_none()
             && !self.may_have_successor(chosen, call);
         if !has_every_write {
-            next.no_loss_since = next.epoch;
-            if let Some(lineage) = &mut next.lineage {
-                lineage.rollbacks = lineage.rollbacks.wrapping_add(1);
-            }
+            next.outdate_guests();
         }
         self.succeeded_by(next, call)
     }
@@ -188,8 +185,9 @@ impl DiskRecord {
         if is_new_owner {
             next.owner_since = next.epoch;
         }
-        if has_forked {
-            next.no_loss_since = next.epoch;
+        // An owner that has rebooted may have been rolled back, which only a waived host might know.
+        if has_forked || (is_overruled && owner.doubt.is_some()) {
+            next.outdate_guests();
         }
         if is_overruled || skips_epoch || self.doubts(owner) {
             next.approve(owner, is_overruled);

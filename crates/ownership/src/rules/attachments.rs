@@ -4,58 +4,65 @@
 
 use crate::attachments::{ATTACHED_MAX, AttachMode, AttachmentNumber, Attachments, NewcomerStep};
 use crate::ids::{CopyId, HostName};
-use crate::lineage::Lineage;
+use crate::lineage::{Ending, Lineage};
 use crate::record::DiskRecord;
 use crate::refusal::{Refusal, require};
 
 impl DiskRecord {
     pub(super) fn attach(&mut self, host: &HostName, mode: AttachMode) -> Result<(), Refusal> {
         self.expect_initialized()?;
-        let before = self.attachments.clone();
-        self.attachments.attach(host, mode)?;
+        let mut after = self.attachments.clone();
+        after.attach(host, mode)?;
         // Only the silent owner knows which numbers have been issued since the record's backup.
         require(
-            self.provisional.is_none() || mode == AttachMode::Force || self.attachments == before,
+            self.provisional.is_none() || mode == AttachMode::Force || self.attachments == after,
             Refusal::AttachmentsUnknown,
         )?;
         if let Some(lineage) = &mut self.lineage {
-            lineage.first = lineage.first.max(lineage.heir);
-            match self.attachments.live() {
-                // No migration leads to an attachment that is alone from the start.
-                [only] if !before.has_issued(only.number) => lineage.first = only.number,
-                [only] if mode == AttachMode::Force => lineage.heir = only.number,
-                _ => {}
-            }
+            lineage.forget_replaced();
         }
+        let ending = match mode {
+            AttachMode::Force => Ending::Replaced,
+            AttachMode::Exclusive | AttachMode::Migrating => Ending::Fenced,
+        };
+        self.change_attachments(ending, |attachments| *attachments = after);
         self.give_sockets();
         Ok(())
+    }
+
+    /// Every change of the attachments goes through here, so that the lineage follows it.
+    fn change_attachments<T>(
+        &mut self,
+        ending: Ending,
+        change: impl FnOnce(&mut Attachments) -> T,
+    ) -> T {
+        let before = self.attachments.clone();
+        let result = change(&mut self.attachments);
+        if let Some(lineage) = &mut self.lineage {
+            lineage.follow(&before, &self.attachments, ending);
+        }
+        result
     }
 
     pub(super) fn keep_lineage(&mut self) {
         let has_fenced_host =
             (self.attached.iter()).any(|host| self.attachments.on(host).is_none());
-        self.lineage.get_or_insert(Lineage {
-            founder: self.attachments.writer().filter(|_| !has_fenced_host),
-            ..Lineage::default()
-        });
+        let founder = self.attachments.writer().filter(|_| !has_fenced_host);
+        self.lineage.get_or_insert(Lineage::founded_by(founder));
     }
 
     pub(super) fn detach(&mut self, host: &HostName) {
-        self.attachments.detach(host);
+        self.change_attachments(Ending::Left, |attachments| attachments.detach(host));
         self.attached.retain(|attached| attached != host);
     }
 
-    /// Fences the guest on `host`. If that was the writer, the next guest to boot may get an attachment that
-    /// a migration has left behind, and the fenced one must not follow it.
+    /// Fences the guest on `host`, which keeps its socket.
     pub(super) fn fence(&mut self, host: &HostName) {
-        let writer = self.attachments.writer();
-        self.attachments.detach(host);
-        if let Some(lineage) = &mut self.lineage
-            && let Some(next) = self.attachments.writer()
-            && Some(next) != writer
-        {
-            lineage.heir = next;
-        }
+        self.change_attachments(Ending::Fenced, |attachments| attachments.detach(host));
+    }
+
+    pub(super) fn fence_attachment(&mut self, number: AttachmentNumber) {
+        self.change_attachments(Ending::Fenced, |attachments| attachments.fence(number));
     }
 
     pub(super) fn advance_newcomer(
@@ -65,22 +72,27 @@ impl DiskRecord {
         step: NewcomerStep,
     ) -> Result<(), Refusal> {
         require(self.owner.copy == copy, Refusal::Copy(copy))?;
-        self.attachments.advance(attachment, step)?;
-        if let Some(lineage) = &mut self.lineage
-            && step == NewcomerStep::TakeOver
-            && self.attachments.writer() == Some(attachment)
-        {
-            lineage.heir = attachment;
-        }
-        Ok(())
+        let ending = match step {
+            NewcomerStep::TakeOver => Ending::Replaced,
+            _ => Ending::Fenced,
+        };
+        self.change_attachments(ending, |list| list.advance(attachment, step))
     }
 
     /// Updates a record that may have been rolled back with the attachments that a copy has stored.
     pub(crate) fn adopt_attachments(&mut self, stored: &Attachments) {
         if stored.live().len() <= ATTACHED_MAX && !self.attachments.includes(stored) {
-            self.attachments = self.attachments.merge(stored);
+            self.change_attachments(Ending::Fenced, |list| *list = list.merge(stored));
             self.give_sockets();
         }
+    }
+
+    /// Ends the write session and fences every guest, because flushed writes may have been lost. The session
+    /// alone would not stop a guest that had flushed all its writes and was then paused or saved. Its host
+    /// stays attached, for the guest that boots next.
+    pub(crate) fn outdate_guests(&mut self) {
+        self.no_loss_since = self.epoch;
+        self.change_attachments(Ending::Fenced, Attachments::renumber);
     }
 
     /// Adds the host of every live attachment to `attached`. If that makes too many hosts, the

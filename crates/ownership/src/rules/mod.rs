@@ -164,7 +164,7 @@ impl DiskRecord {
             Change::SetIoLimits(limits) => self.io_limits = *limits,
             Change::Attach(host, mode) => self.attach(host, *mode)?,
             Change::KeepLineage => self.keep_lineage(),
-            Change::FenceAttachment(number) => self.attachments.fence(*number),
+            Change::FenceAttachment(number) => self.fence_attachment(*number),
             Change::Detach(host) => self.detach(host),
             Change::Fence(host) => self.fence(host),
             Change::Newcomer {

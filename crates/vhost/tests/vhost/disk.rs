@@ -20,7 +20,7 @@ pub(crate) struct State {
     pub write_session: WriteSessionId,
     /// The oldest attachment from which a guest may come. The present one is the second word of the session.
     pub first_attachment: u32,
-    pub rollbacks: u32,
+    pub id: u64,
     pub has_no_lineage: bool,
     pub executed: Vec<Request>,
     /// Whether the server has said that the hypervisor has gone.
@@ -98,11 +98,11 @@ impl Disk for Ram {
     }
 
     fn provenance(&self, [_, attachment]: WriteSessionId) -> Provenance {
-        let state = self.state.lock();
+        let (state, attachment) = (self.state.lock(), attachment.try_into().unwrap());
         Provenance {
-            attachment: attachment.try_into().unwrap(),
-            first_attachment: state.first_attachment,
-            rollbacks: state.rollbacks,
+            disk: state.id,
+            attachment,
+            ancestors: (state.first_attachment..attachment).collect(),
             is_carried: !state.has_no_lineage,
             needs_attachment: state.first_attachment > 0,
         }
