@@ -422,6 +422,14 @@ fn a_guest_may_come_only_from_attachments_that_no_other_guest_has_followed() {
 }
 
 #[test]
+fn a_detached_guest_cannot_follow_one_that_has_booted_on_a_leftover_attachment() {
+    let boot = attach("birch", AttachMode::Exclusive);
+    let detach = Change::Detach(host("ash"));
+    let history = [migrate("birch"), detach, boot, migrate("cedar")];
+    assert_eq!(ancestors(&history), [2]);
+}
+
+#[test]
 fn a_guest_that_was_stopped_on_a_later_attachment_than_the_writers_cannot_come_back() {
     let stops = [
         attach("ash", AttachMode::Force),

@@ -22,8 +22,9 @@ impl DiskRecord {
             lineage.forget_replaced();
         }
         let ending = match mode {
-            AttachMode::Force => Ending::Replaced,
-            AttachMode::Exclusive | AttachMode::Migrating => Ending::Fenced,
+            // These are for a guest that boots.
+            AttachMode::Exclusive | AttachMode::Force => Ending::Replaced,
+            AttachMode::Migrating => Ending::Fenced,
         };
         self.change_attachments(ending, |attachments| *attachments = after);
         self.give_sockets();

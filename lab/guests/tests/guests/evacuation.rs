@@ -213,6 +213,18 @@ fn a_vm_can_leave_ahead_of_its_disk_even_if_its_agent_is_dead_or_dies_meanwhile(
 }
 
 #[test]
+fn the_example_succeeds_at_once_for_a_vm_that_it_has_migrated_already() -> Result<()> {
+    run_scenario(three_hosts()?, |cluster| {
+        let mut guest = start(cluster, "birch", DISK)?;
+        ensure!(migrate(cluster, "birch", "cedar")?);
+        ensure!(migrate(cluster, "birch", "cedar")?);
+        ensure!(qmp(cluster, "cedar", "query-status")?["status"] == "running");
+        guest.host = "cedar".into();
+        guest.wait_for_more()
+    })
+}
+
+#[test]
 fn the_documented_libvirt_hook_leaves_one_attachment_and_reports_every_failure() -> Result<()> {
     run_scenario(three_hosts()?, |cluster| {
         let page = fs::read_to_string(repository().join("docs/guests.md"))?;

@@ -212,6 +212,60 @@ fn the_blocks_by_which_a_disk_has_grown_are_marked() -> Result<()> {
 }
 
 #[test]
+fn a_chain_starts_anew_before_it_is_too_long_to_restore() -> Result<()> {
+    with_cluster(|cluster| {
+        let (disk, chain) = (KnownDisk::create(cluster, "db", "")?, Chain::new(cluster));
+        // The backup becomes the top of 150 empty layers, whose names are as long as the script's.
+        let top = chain.take(&["db"])?;
+        let file = |name: &str| chain.directory.join(name).join("db.qcow2");
+        let layers = Vec::from_iter((0..150).map(|number| format!("{number:022}")));
+        fs::rename(chain.directory.join(&top), chain.directory.join(&layers[0]))?;
+        for (below, name) in layers.iter().zip(layers[1..].iter().chain([&top])) {
+            fs::create_dir(chain.directory.join(name))?;
+            let mut create = Command::new("qemu-img");
+            create.args(["create", "-q", "-u", "-f", "qcow2", "-F", "qcow2", "-b"]);
+            create.arg(format!("../{below}/db.qcow2")).arg(file(name));
+            create.arg(super::SIZE_BYTES.to_string()).run()?;
+        }
+        let mut name = top;
+        for _ in 0..8 {
+            disk.change()?;
+            name = chain.take(&["db"])?;
+        }
+        assert!(chain.read_bytes(&name)? < super::SIZE_BYTES);
+        chain.ensure_restores(&name, "db", &disk.content())
+    })
+}
+
+#[test]
+fn a_backup_whose_file_could_not_be_flushed_fails_and_is_not_the_latest() -> Result<()> {
+    with_cluster(|cluster| {
+        let (disk, chain) = (KnownDisk::create(cluster, "db", "")?, Chain::new(cluster));
+        let (first, content) = (chain.take(&["db"])?, disk.content());
+        disk.change()?;
+        // Like the real program on a failing volume, this one exits 0 unless it is asked to flush.
+        let stand_in = cluster.sandbox().path("failing/qemu-io");
+        let programs = stand_in.with_file_name("");
+        fs::create_dir(&programs)?;
+        fs::write(
+            cluster.sandbox().path("script"),
+            "#!/bin/sh\n! grep -q flush\n",
+        )?;
+        // Another program writes it, so that no thread of this one can hold it open as it is executed.
+        let mut install = Command::new("install");
+        install.arg(cluster.sandbox().path("script"));
+        install.arg(&stand_in).run()?;
+        let mut take = chain.example("take");
+        let path = take.get_envs().find(|(name, _)| *name == "PATH");
+        let path = path.and_then(|(_, path)| path).unwrap_or_default();
+        let path = format!("{}:{}", programs.display(), path.display());
+        ensure!(take.arg("db").env("PATH", path).run().is_err());
+        assert_eq!(fs::read_link(chain.directory.join("latest"))?, first);
+        chain.ensure_restores("latest", "db", &content)
+    })
+}
+
+#[test]
 fn every_block_is_marked_after_the_owner_was_rolled_back() -> Result<()> {
     with_cluster(|cluster| {
         let disk = KnownDisk::create(cluster, "db", "")?;
