@@ -125,3 +125,11 @@ The parts were storm, trials, strict, drills, with the seed 11 and the scale 1. 
 
 All six are known defects that were still open: promises 11 (P35), review 51 (P60), controller 12 (P81), promises 15 (P87), upgrades 3 (P119) and security 15 (P120).
 The promises about libvirt have no part in this check yet. The scenarios in `lab/hypervisors` cover them, but were written with knowledge of the code.
+
+## e37c3ea2, on 2027-01-06 at 05:27
+
+The parts were storm, trials, strict, drills, with the seed 2027 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P89, P90, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (194483), P2 (151303), P3 (194631), P4 (78043), P5 (151361), P6 (151303), P7 (3), P8 (1), P9 (2), P10 (2085), P11 (13715), P12 (73502), P13 (1964), P14 (11500), P15 (67), P16 (77810), P17 (77844), P18 (34), P19 (180), P20 (55), P21 (4), P22 (355), P23 (14), P24 (1), P25 (26), P26 (269649), P27 (268965), P28 (9), P29 (14), P30 (14), P31 (3), P32 (4), P33 (7614), P34 (3), P35 (2), P36 (722), P37 (104), P38 (10151), P39 (689), P40 (479), P41 (1), P42 (69), P43 (4), P44 (268965), P45 (16), P46 (7), P47 (10), P48 (9), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1456), P54 (13), P55 (1), P56 (214), P57 (11), P58 (183), P59 (17), P60 (12), P61 (150), P62 (551), P63 (40), P64 (28), P65 (28), P66 (3), P67 (7726), P68 (6), P69 (2), P70 (107), P71 (61), P72 (30), P73 (2), P74 (53), P75 (15), P76 (3), P77 (1), P78 (188), P79 (14), P80 (1), P81 (5), P82 (122), P83 (11323), P84 (686), P85 (574), P86 (1149), P87 (16), P88 (2), P91 (18), P92 (14), P93 (297), P94 (4), P95 (8), P96 (4), P97 (7), P98 (46), P99 (5), P100 (1), P101 (2), P102 (7), P103 (3), P104 (41), P105 (1), P106 (1), P107 (1), P108 (1), P109 (5), P110 (1), P111 (1), P112 (1), P113 (1), P114 (4), P115 (2), P116 (3), P117 (4), P118 (2), P119 (30), P120 (1), P121 (2).

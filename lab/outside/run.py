@@ -8,6 +8,7 @@ PROJECT = HERE.parent.parent
 PROMISES = {int(number): (text, re.findall(r'`(\w+)`', claims))
             for number, text, claims in re.findall(r'^\| P(\d+) \| (.*?) \|.*\|(.*)\|$', (PROJECT / 'docs/promises.md').read_text(), re.M)}
 DRILLS = 'moves promotions failovers fences evacuations vm-evacuations standbys vm-standbys old-devices'.split()
+LIBVIRT_STORIES = dict(migrations='migration new_mark second_start failover', adoptions='adoption refused_adoption stranger')
 OVERTIME_SECONDS = 420  # For setting up, for the last round and for judging.
 
 
@@ -18,6 +19,8 @@ def jobs():
     def scaled(seconds): return round(seconds * OPTIONS.scale)
     for seed in OPTIONS.seed, OPTIONS.seed + 1:
         yield 'storm', f'storm-{seed}', scaled(150), python(HERE / 'promise_check.py', '--seed', seed, '--seconds', scaled(150), '--keep', OPTIONS.out / f'storm-{seed}')
+    for name, stories in LIBVIRT_STORIES.items():
+        yield 'libvirt', f'libvirt-{name}', scaled(120), python(HERE / 'machines.py', OPTIONS.seed, scaled(120), *stories.split())
     for trial in sorted(HERE.glob('trials/[a-z]*.py')):
         if trial.stem != 'common': yield 'trials', f'trial-{trial.stem}', scaled(60), python(trial, OPTIONS.seed, scaled(60))
     for mode in 'plain', 'vm':
@@ -46,7 +49,7 @@ def from_strict(text):
     for what, number in ('the common point', 47), ('backup', 70):
         for suspect in re.findall(f'SUSPECT: ({what}.*)', text)[:1]: yield number, 0, suspect
 
-READERS = dict(storm=from_table, trials=from_table, strict=from_strict, drills=from_drill)
+READERS = dict(storm=from_table, libvirt=from_table, trials=from_table, strict=from_strict, drills=from_drill)
 
 
 def run(job):
@@ -104,7 +107,7 @@ running = []
 with tempfile.TemporaryDirectory() as copies:  # So that a build meanwhile does not change what is tested.
     os.chmod(copies, 0o755)
     BINARIES = {variable: shutil.copy(os.environ[variable], f'{copies}/{name}')
-                for variable, name in dict(TIDEWATER_BINARY='tidewater', TIDEWATER_PREVIOUS_BINARY='previous', OUTSIDE_BINARY='outside').items()}
+                for variable, name in dict(TIDEWATER_BINARY='tidewater', TIDEWATER_PREVIOUS_BINARY='previous', OUTSIDE_BINARY='outside', SITE_BINARY='site').items()}
     if unknown := set(OPTIONS.parts) - {word for job in jobs() for word in job[:2]}: parser.error(f'there is no part {unknown.pop()}')
     pool = ThreadPoolExecutor(OPTIONS.jobs)
     try: outcomes = list(pool.map(run, [job for job in jobs() if set(job[:2]) & set(OPTIONS.parts)]))
