@@ -133,3 +133,11 @@ The parts were storm, trials, strict, drills, with the seed 2027 and the scale 1
 - **Broken:** none.
 - **Not checked:** P89, P90, P122, P123, P124, P125, P126.
 - **Held,** with the number of tests: P1 (194483), P2 (151303), P3 (194631), P4 (78043), P5 (151361), P6 (151303), P7 (3), P8 (1), P9 (2), P10 (2085), P11 (13715), P12 (73502), P13 (1964), P14 (11500), P15 (67), P16 (77810), P17 (77844), P18 (34), P19 (180), P20 (55), P21 (4), P22 (355), P23 (14), P24 (1), P25 (26), P26 (269649), P27 (268965), P28 (9), P29 (14), P30 (14), P31 (3), P32 (4), P33 (7614), P34 (3), P35 (2), P36 (722), P37 (104), P38 (10151), P39 (689), P40 (479), P41 (1), P42 (69), P43 (4), P44 (268965), P45 (16), P46 (7), P47 (10), P48 (9), P49 (5), P50 (1), P51 (1), P52 (1), P53 (1456), P54 (13), P55 (1), P56 (214), P57 (11), P58 (183), P59 (17), P60 (12), P61 (150), P62 (551), P63 (40), P64 (28), P65 (28), P66 (3), P67 (7726), P68 (6), P69 (2), P70 (107), P71 (61), P72 (30), P73 (2), P74 (53), P75 (15), P76 (3), P77 (1), P78 (188), P79 (14), P80 (1), P81 (5), P82 (122), P83 (11323), P84 (686), P85 (574), P86 (1149), P87 (16), P88 (2), P91 (18), P92 (14), P93 (297), P94 (4), P95 (8), P96 (4), P97 (7), P98 (46), P99 (5), P100 (1), P101 (2), P102 (7), P103 (3), P104 (41), P105 (1), P106 (1), P107 (1), P108 (1), P109 (5), P110 (1), P111 (1), P112 (1), P113 (1), P114 (4), P115 (2), P116 (3), P117 (4), P118 (2), P119 (30), P120 (1), P121 (2).
+
+## e37c3ea2, on 2027-01-06 at 05:40
+
+The parts were libvirt, with the seed 2027 and the scale 1. Clusters that did not finish: none.
+
+- **Broken:** P125 (in libvirt-migrations).
+- **Not checked:** P1, P2, P3, P4, P5, P6, P7, P8, P9, P10, P11, P12, P13, P14, P15, P16, P17, P18, P19, P20, P21, P22, P23, P24, P25, P26, P27, P28, P29, P31, P32, P33, P34, P35, P36, P37, P38, P39, P40, P41, P42, P43, P44, P45, P46, P47, P48, P49, P50, P51, P52, P53, P54, P55, P56, P57, P58, P59, P60, P61, P62, P63, P64, P65, P66, P67, P68, P69, P70, P71, P72, P73, P74, P75, P76, P77, P78, P79, P80, P81, P82, P83, P84, P85, P86, P87, P88, P91, P92, P93, P94, P95, P96, P97, P98, P99, P100, P101, P102, P103, P104, P105, P106, P107, P108, P109, P110, P111, P112, P113, P114, P115, P116, P117, P118, P119, P120, P121.
+- **Held,** with the number of tests: P30 (1), P89 (20), P90 (11), P122 (8), P123 (4), P124 (2), P126 (6).

@@ -148,7 +148,7 @@ while time.time() - T0 < SECONDS:
         if g.h and g.host != show(g.d)['owner']: pause(); g.h = None; resume()
     for _ in range(R.choice([1, 3, 6])): time.sleep(R.random() * 1.5); look()
     s = show(); owner, sb = s['owner'], s['standby'] and s['standby']['host']
-    action = R.choice('kill kill cut cut cut stop verify verify backup grow calm recover'.split() + 'move promote evacuate abort'.split() * (KIND != 'tight'))
+    action = R.choice('kill kill cut cut cut stop verify verify backup grow calm recover'.split() + 'move promote evacuate abort'.split() * (KIND != 'tight') + ['failover'] * 5 * (MODE == 'sync'))
     say(action, owner, sb, s['standby'] and (s['standby']['state'], s['standby']['lag_seconds'], s['standby'].get('error'))); count(action)
     third = next(h for h in HOSTS if h not in (owner, sb))
     if action in ('kill', 'cut'):
@@ -160,6 +160,11 @@ while time.time() - T0 < SECONDS:
                 D[v].cut_power(agents[v]['p'], R.choice([0, 50, 95]))
             else: agents[v]['p'].kill(); agents[v]['p'].wait()
         for v in reversed(victims): boot(v); time.sleep(0.3); look()
+    if action == 'failover':
+        until(lambda: show()['standby']['can_promote'], R.choice([0.1, 10]), 0.05); time.sleep(R.choice([0, 0, 1]))
+        agents[owner]['p'].kill(); agents[owner]['p'].wait()
+        if R.random() < 0.3: agents[sb]['p'].kill(); agents[sb]['p'].wait(); boot(sb)
+        job = background('standby promote db'); until(lambda: job.poll() is not None, 8); count(f'failover exit {job.poll()}'); boot(owner); job.wait(90)
     if action == 'stop': v = R.choice([owner, sb]); agents[v]['p'].send_signal(19); time.sleep(R.choice([0.5, 3])); agents[v]['p'].send_signal(18)
     if action == 'verify':
         job = background('disk verify db')
