@@ -141,3 +141,16 @@ The parts were libvirt, with the seed 2027 and the scale 1. Clusters that did no
 - **Broken:** P125 (in libvirt-migrations).
 - **Not checked:** P1, P2, P3, P4, P5, P6, P7, P8, P9, P10, P11, P12, P13, P14, P15, P16, P17, P18, P19, P20, P21, P22, P23, P24, P25, P26, P27, P28, P29, P31, P32, P33, P34, P35, P36, P37, P38, P39, P40, P41, P42, P43, P44, P45, P46, P47, P48, P49, P50, P51, P52, P53, P54, P55, P56, P57, P58, P59, P60, P61, P62, P63, P64, P65, P66, P67, P68, P69, P70, P71, P72, P73, P74, P75, P76, P77, P78, P79, P80, P81, P82, P83, P84, P85, P86, P87, P88, P91, P92, P93, P94, P95, P96, P97, P98, P99, P100, P101, P102, P103, P104, P105, P106, P107, P108, P109, P110, P111, P112, P113, P114, P115, P116, P117, P118, P119, P120, P121.
 - **Held,** with the number of tests: P30 (1), P89 (20), P90 (11), P122 (8), P123 (4), P124 (2), P126 (6).
+
+## e37c3ea2, on 2027-01-06 at 06:01
+
+The parts were storm, trial-copies, trial-storage, strict, drill-promotions, drill-failovers, drill-old-devices, with the seed 606 and the scale 2. Clusters that did not finish: none.
+
+- **Broken:** none.
+- **Not checked:** P9, P10, P21, P24, P30, P31, P32, P34, P35, P41, P43, P49, P50, P51, P52, P59, P61, P62, P66, P69, P73, P77, P83, P88, P89, P90, P91, P92, P93, P94, P95, P96, P97, P98, P99, P106, P107, P108, P109, P110, P111, P113, P116, P117, P118, P119, P120, P121, P122, P123, P124, P125, P126.
+- **Held,** with the number of tests: P1 (190069), P2 (174662), P3 (190224), P4 (144144), P5 (174771), P6 (174662), P7 (6), P8 (1), P11 (9158), P12 (30807), P13 (3110), P14 (29305), P15 (181), P16 (143857), P17 (143869), P18 (76), P19 (440), P20 (35), P22 (1490), P23 (26), P25 (83), P26 (512192), P27 (511769), P28 (14), P29 (26), P33 (27030), P36 (906), P37 (184), P38 (14204), P39 (880), P40 (303), P42 (53), P44 (511769), P45 (34), P46 (6), P47 (4), P48 (13), P53 (4924), P54 (26), P55 (2), P56 (351), P57 (1), P58 (26), P60 (2), P63 (61), P64 (62), P65 (44), P67 (27262), P68 (6), P70 (166), P71 (96), P72 (71), P74 (168), P75 (26), P76 (2), P78 (174), P79 (26), P80 (1), P81 (5), P82 (158), P84 (1239), P85 (1000), P86 (1369), P87 (34), P100 (1), P101 (2), P102 (15), P103 (6), P104 (30), P105 (1), P112 (1), P114 (10), P115 (3).
+
+These three runs together checked every promise. The second was the first of the part `libvirt`, and its P125 is a new bug of rank 3: `vm move` loses a mark for autostart that was changed just before it (the story `new_mark`).
+The story `migration` first met that bug too. It now waits 5 s after changing the mark, so that it tests the faults and `new_mark` tests the race.
+
+Three stories in `lab/defects/testers`, which are no part of the check, broke P43, P78 and P80 at the same commit. All concern an async standby, and two of them a large trim, which no part sends.
