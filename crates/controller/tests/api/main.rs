@@ -37,6 +37,7 @@ mod monitoring;
 mod moves;
 mod namesakes;
 mod protected_vms;
+mod races;
 mod reminders;
 mod replaced_hosts;
 mod restores;
