@@ -390,7 +390,11 @@ impl World {
                 (0..any(&[1, 1, 8])).for_each(|_| tolerate(replica.fold_some().map(drop)));
             }
             Action::Verify => {
-                self.always(peer, |stream| stream.is_verifying = true);
+                let is_unsound = self.disk(Some(peer)).has_unreadable_block("spill".as_ref());
+                self.always(peer, |stream| {
+                    stream.is_verifying = true;
+                    stream.may_differ |= is_unsound;
+                });
                 self.verify(peer);
             }
             Action::OpenSnapshot => {

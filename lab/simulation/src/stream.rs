@@ -64,6 +64,8 @@ pub(crate) struct Stream {
     /// send the cutover.
     pub has_stale_status: bool,
     pub is_verifying: bool,
+    /// Whether the verification began while the replica's spill had a bad sector, which counts as a difference.
+    pub may_differ: bool,
     /// A step of the verification that waits to be read.
     pub unhashed: Option<StepReader>,
     /// The bytes that have been sent as data or as hashes.
@@ -96,6 +98,7 @@ impl Stream {
             awaiting_response: None,
             has_stale_status: fastrand::bool(),
             is_verifying: false,
+            may_differ: false,
             unhashed: None,
             copied: Vec::new(),
             reported_position: hello.durable,

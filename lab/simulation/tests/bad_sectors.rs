@@ -209,3 +209,35 @@ fn a_commit_log_is_moved_off_a_sector_that_cannot_be_written() {
 
     assert!(commit(&mut world));
 }
+
+/// Recovery appends to the intent log, and a log that replaces a damaged one is written to the same file.
+#[test]
+fn an_intent_log_is_moved_off_a_sector_that_cannot_be_written() {
+    for (is_applied, is_unreadable) in [(true, false), (false, false), (true, true)] {
+        let mut world = moving();
+        world.write(0..8);
+        if is_applied {
+            world.volume(None).apply_staged().unwrap();
+        }
+        let (disk, written) = end(world, Fault::Kill);
+        let mut names = disk.list().into_iter().map(|(name, _)| name);
+        let log = (names.find(|name| name.to_string_lossy().starts_with("intents"))).unwrap();
+        disk.spoil(&log, 0, BadSector::Unwritable);
+        if is_unreadable {
+            disk.spoil(&log, 0, BadSector::Unreadable);
+        }
+
+        let volume = open(&disk);
+        assert!(volume.lost_writes() || contents(&volume) == written);
+        assert!((0..2).any(|_| volume.track(|_| Ok(())).is_ok()));
+    }
+}
+
+#[test]
+fn a_small_file_is_read_although_its_damaged_half_cannot_be_repaired() {
+    let (disk, written) = staged();
+    for how in [BadSector::Unreadable, BadSector::Unwritable] {
+        disk.spoil(Path::new("identity"), 0, how);
+    }
+    assert!(contents(&open(&disk)) == written);
+}

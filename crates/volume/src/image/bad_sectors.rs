@@ -1,18 +1,22 @@
 //! Reads and writes an image so that a bad sector costs only its own block.
 
 use std::io;
+use std::path::Path;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 
 use super::{Image, whole_blocks_in};
 use crate::error::Corruption;
-use crate::storage::{is_media_error, read_each_block};
+use crate::storage::{Directory, is_media_error, read_each_block, set_aside_if_bad};
 use crate::units::{BLOCK_BYTES, BlockRange, BlockSet, ByteRange, in_memory, overlap, within};
 use crate::write_op::{WriteOp, net_effect};
 
 /// An image that refuses more blocks than this has a drive that fails as a whole, and that may take them
 /// all later. The value is a judgement.
 const REFUSED_BLOCKS_MAX: usize = 256;
+/// The file in which a block is tried out before the image is given it.
+const TRIAL_FILE: &str = "trial";
 
 impl Image {
     /// Like [`Image::read`], with zeroes for bad sectors. It also returns the numbers of their blocks.
@@ -97,9 +101,36 @@ impl Image {
 
     /// Writes the block at `offset` to another place on the drive. Its old contents go first, so `data`
     /// must be durable elsewhere.
-    pub(crate) fn relocate(&self, offset: u64, data: Bytes) -> io::Result<()> {
+    pub(crate) fn relocate(
+        &self,
+        directory: &dyn Directory,
+        offset: u64,
+        data: Bytes,
+    ) -> io::Result<()> {
+        let shared = self.share_sound_block(directory, offset, &data);
+        directory.remove(Path::new(TRIAL_FILE))?;
+        if shared.is_ok() {
+            return Ok(());
+        }
         (self.reserve).spend(0, || self.file.punch(offset..offset + BLOCK_BYTES))?;
         self.apply_from_reserve(&WriteOp::Data { offset, data })
+    }
+
+    /// Gives the image a block that the drive has just taken, if the file system can share blocks. XFS
+    /// would otherwise fill the hole with the bad sector that was freed last, at every try.
+    fn share_sound_block(
+        &self,
+        directory: &dyn Directory,
+        offset: u64,
+        data: &[u8],
+    ) -> io::Result<()> {
+        let name = Path::new(TRIAL_FILE);
+        let trial = directory.create(name)?;
+        (trial.write_at(&[data], offset).and_then(|()| trial.sync()))
+            .inspect_err(|error| set_aside_if_bad(directory, name, error))?;
+        let shared = (self.file).share_from(&*trial, offset..offset + data.len() as u64);
+        self.write_count.fetch_add(1, Ordering::Release);
+        shared
     }
 
     /// Treats the image as if a sync had failed, so that its copy is opened anew and admits a loss.

@@ -4,16 +4,20 @@
 //! answers nothing may come back with all its data, so its errors are passed on, and nothing is given up.
 
 use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_device::Buffer;
 
-use super::{File, Operation, block_on};
+use super::{Directory, File, Operation, block_on};
 use crate::units::{BLOCK_BYTES, BlockRange, in_memory, overlap, within};
 
 /// A block counts as a bad sector if the block this far before or after it can be read. The value is a
 /// judgement, and covers a few damaged neighbours.
 const PROBE_DISTANCE_BYTES: u64 = 16 * BLOCK_BYTES;
+
+/// How many files with a bad sector one directory keeps. The value is a judgement.
+const SET_ASIDE_MAX: u64 = 16;
 
 /// Whether `error` says that the device or the file system cannot read or write some blocks. Direct I/O
 /// passes on the kind of failure that the drive has named.
@@ -87,6 +91,22 @@ pub(crate) fn write_over(file: &dyn File, parts: &[&[u8]], offset: u64) -> io::R
             file.write_at(&[parts, &[padding_after(end)]].concat(), offset)
         }
         result => result,
+    }
+}
+
+/// Renames a file whose contents do not matter, if writing it has failed with a media `error`. The next try
+/// would meet the same sector in that file, and also in a new one, to which a file system gives the blocks
+/// that were freed last. A drive that fails as a whole uses up the names, so they are then used again.
+pub(crate) fn set_aside_if_bad(directory: &dyn Directory, name: &Path, error: &io::Error) {
+    if !is_media_error(error) {
+        return;
+    }
+    let aside = |number| PathBuf::from(format!("bad-sector.{number}"));
+    let is_unused = |number: &u64| matches!(directory.open(&aside(*number)), Ok(None));
+    let number = (0..SET_ASIDE_MAX).find(is_unused);
+    let number = number.map_or_else(|| directory.salt().map(|it| it % SET_ASIDE_MAX), Ok);
+    if let Err(error) = number.and_then(|number| directory.rename(name, &aside(number))) {
+        tracing::debug!(%error, file = %name.display(), "cannot set a file aside");
     }
 }
 

@@ -33,7 +33,7 @@ use tidewater_ownership::DiskId;
 use crate::error::VolumeError;
 use crate::units::{BLOCK_BYTES, ByteRange};
 
-pub(crate) use bad_sectors::{is_media_error, read_around, read_each_block};
+pub(crate) use bad_sectors::{is_media_error, read_around, read_each_block, set_aside_if_bad};
 pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes};
 pub(crate) use drive_cache::{Flush, FlushWatcher};
 pub use limits::Limits;

@@ -19,7 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_version::{FILE_FORMAT, FILE_FORMAT_MIN};
 
-use super::bad_sectors::write_over;
+use super::bad_sectors::{set_aside_if_bad, write_over};
 use super::{Directory, File, Reserve, is_media_error, read_around, replace_unsynced};
 use crate::error::{Corruption, VolumeError};
 
@@ -55,7 +55,8 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
                 format: FILE_FORMAT,
                 value: PhantomData,
             };
-            slot.store_large(value)?;
+            (slot.store_large(value))
+                .inspect_err(|error| set_aside_if_bad(directory, &draft, error))?;
             directory.rename(&draft, name)?;
             Ok(slot)
         })?;
@@ -63,8 +64,8 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         Ok(slot)
     }
 
-    /// Returns the file and its value, if it exists. This repairs a damaged copy of the value, and
-    /// makes the value durable.
+    /// Returns the file and its value, if it exists. This makes the value durable, and repairs a
+    /// damaged copy of it if the drive allows.
     pub fn open(directory: &dyn Directory, name: &Path) -> io::Result<Option<(Self, T)>> {
         let Some(file) = directory.open(name)? else {
             return Ok(None);
@@ -77,14 +78,19 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
             })?;
         check_format(name, format)?;
         let value = postcard::from_bytes(encoded).map_err(Corruption::Undecodable)?;
+        // A crash may have come between the write and its sync. What is read now is relied on.
+        file.sync()?;
         let (first, second) = both.split_at(COPY_BYTES);
         for (damaged, sound, offset) in [(first, second, 0), (second, first, COPY_BYTES as u64)] {
             if parse(damaged).is_none() {
-                file.write_at(&[sound], offset)?;
+                match file.write_at(&[sound], offset).and_then(|()| file.sync()) {
+                    Err(error) if is_media_error(&error) => {
+                        tracing::warn!(%error, file = %name.display(), "cannot repair a file");
+                    }
+                    result => result?,
+                }
             }
         }
-        // A crash may have come between the write and its sync. What is read now is relied on.
-        file.sync()?;
         Ok(Some((
             Self {
                 file,

@@ -16,8 +16,8 @@ use super::staging_log::Batch;
 use crate::error::Corruption;
 use crate::image::Image;
 use crate::state::{COUNT_MAX, Cache, StateFile};
-use crate::storage::{Directory, Reader, sync_and_evict};
-use crate::units::{BlockBitmap, PackedBlocks, Runs, block_count};
+use crate::storage::{Directory, Reader, Writer, is_media_error, sync_and_evict};
+use crate::units::{BLOCK_BYTES, BlockBitmap, PackedBlocks, Runs, block_count};
 use crate::write_op::WriteOp;
 
 /// The state of tracking after recovery. The image is durable, and holds every batch up to
@@ -128,10 +128,7 @@ pub(crate) fn recover(
         |entry| matches!(entry, Entry::Batch { sequence, .. } if *sequence > replay.sequence),
     );
     if !commits.is_empty() {
-        commits
-            .iter()
-            .try_for_each(|entry| log.append(entry, &[]))?;
-        log.sync()?;
+        extend(&mut log, &commits)?;
         commits.into_iter().for_each(|entry| replay.step(entry));
     }
     // The commit log must be closed before any batch that it lacks reaches the image.
@@ -183,8 +180,7 @@ pub(crate) fn recover(
         let writes = read_staged(sequence)?;
         if !writes.is_empty() {
             let entry = Entry::batch(sequence, &writes);
-            log.append(&entry, &[])?;
-            log.sync()?;
+            extend(&mut log, std::slice::from_ref(&entry))?;
             replay.step(entry);
             apply_unflushed(image, state, &writes)?;
         }
@@ -194,6 +190,17 @@ pub(crate) fn recover(
         writer: log,
         snapshot_bytes,
     }))
+}
+
+/// Makes `entries` durable in the recovered `log`. A bad sector at its end counts as damage, because every
+/// later recovery would meet it too. If the whole drive fails, giving the log up fails as well.
+fn extend(log: &mut Writer, entries: &[Entry]) -> io::Result<()> {
+    let offset = log.length() - log.length() % BLOCK_BYTES;
+    let appended = entries.iter().try_for_each(|entry| log.append(entry, &[]));
+    match appended.and_then(|()| log.sync()) {
+        Err(error) if is_media_error(&error) => Err(Corruption::BadSector { offset }.into()),
+        result => result,
+    }
 }
 
 /// Durably gives up the logs of a copy whose image may not be the one that they were written for.

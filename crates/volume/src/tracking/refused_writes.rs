@@ -74,7 +74,7 @@ pub(super) fn apply_committed(
         (writes.iter()).for_each(|write| write.overlay(&mut data, block.start));
         let relocation: Relocation = (salt, block.start, data);
         Slot::create(directory, name, &relocation)?;
-        image.relocate(block.start, relocation.2.into())?;
+        image.relocate(directory, block.start, relocation.2.into())?;
         image.sync()?;
     }
     if has_file || !lacking.is_empty() {

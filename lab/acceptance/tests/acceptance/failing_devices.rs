@@ -95,6 +95,47 @@ fn a_write_that_the_image_refuses_for_a_while_is_still_read_and_moves_with_the_d
     })
 }
 
+/// XFS gives the blocks that were freed last to the next write, and here those are bad.
+#[test]
+fn a_flushed_write_is_moved_off_several_bad_blocks_on_xfs() -> Result<()> {
+    if !have_root() {
+        return Ok(());
+    }
+    let hosts = three_hosts()?
+        .namespaces()
+        .file_systems(FileSystem::Xfs, 512 * MIB);
+    run_scenario(hosts.faulty_devices(), |cluster| {
+        let (ash, cli) = (cluster.node("ash"), cluster.cli());
+        cli.disk_create("db", 16 * MIB, "ash")?;
+        cli.standby_add("db", &["--to", "birch"])?;
+        cli.wait_for_standby("db", StandbyState::Current)?;
+        let guest = Connection::open(&ash.copy_uri("db"))?;
+        let write_and_flush = |value| {
+            guest.write(0, &[value; 4 * 4096])?;
+            guest.execute(Request::Flush)
+        };
+        let image = cluster.image("db", "ash")?;
+        // Small flushes open the commit log. It is closed every few seconds, so a try may miss it.
+        wait_for("the commit log to take a refused write", TIMEOUT, || {
+            ash.repair_device()?;
+            for _ in 0..10 {
+                write_and_flush(1)?;
+            }
+            let files = vec![image.clone()];
+            ash.break_device(DeviceFault::FailingIn(Operation::Write, files))?;
+            write_and_flush(2)?;
+            Ok(())
+        })?;
+
+        ash.restart()?;
+        let read = wait_for("the disk to be served", TIMEOUT, || {
+            Connection::open(&ash.copy_uri("db"))?.read(0, 4 * 4096)
+        })?;
+        ensure!(read[..] == [2; 4 * 4096], "the write was lost");
+        Ok(())
+    })
+}
+
 /// The owner cannot hand over. It must not drop its standby either, once that has fenced it.
 #[test]
 fn a_promotion_takes_the_disk_from_an_image_that_refuses_a_write() -> Result<()> {

@@ -388,6 +388,12 @@ impl Disk {
         Vec::from_iter((inode.blocks().into_iter()).filter(|_| inode.unreadable.is_empty()))
     }
 
+    /// Whether the file exists, and has a block that [`Disk::spoil`] has made unreadable.
+    pub(crate) fn has_unreadable_block(&self, name: &Path) -> bool {
+        let files = &self.0.lock().files;
+        (files.names.get(name)).is_some_and(|inode| !files.inodes[*inode].unreadable.is_empty())
+    }
+
     /// Puts a bad sector into one block of a file.
     pub fn spoil(&self, name: &Path, block: u64, how: BadSector) {
         let state = &mut *self.0.lock();

@@ -467,7 +467,9 @@ impl World {
                     VerifyAction::Wait => {}
                     VerifyAction::Read(reader) => stream.unhashed = Some(reader),
                     VerifyAction::Finish(comparison) => {
-                        assert_eq!(comparison.bytes_different, 0, "sound copies compare equal");
+                        if !std::mem::take(&mut stream.may_differ) {
+                            assert_eq!(comparison.bytes_different, 0, "sound copies compare equal");
+                        }
                         stream.is_verifying = false;
                     }
                 }

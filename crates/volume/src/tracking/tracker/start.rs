@@ -14,7 +14,7 @@ use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::replica::CopyOnWriteImage;
 use crate::state::{Cache, StateFile};
-use crate::storage::{Directory, is_corrupt, is_out_of_space};
+use crate::storage::{Directory, is_corrupt, is_media_error, is_out_of_space};
 use crate::tracking::backlog::{AppliedBatch, Backlog};
 use crate::tracking::backpressure::Backpressure;
 use crate::tracking::intent_log::IntentLog;
@@ -125,8 +125,12 @@ impl Tracker {
         let mut intents = IntentLog::new(directory, state, staging_salt);
         // Recovery has synced the image.
         let is_synced = log.is_some();
-        match log {
-            Some(log) => intents.reopen(log)?,
+        match log.map(|log| intents.reopen(log)) {
+            Some(Err(error)) if is_media_error(&error) => {
+                tracing::warn!(%error, "moving the intent log off a bad sector");
+                intents.rewrite(&peer_trackers, sequence, true)?;
+            }
+            Some(result) => result?,
             None => intents.rewrite(&peer_trackers, sequence, false)?,
         }
         let batch_bytes = directory.limits().batch_bytes;
