@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Findings: history 3 and suspicions 8. Status: fixed for tracked disks, and open as review 141 for the others.
 
+Found by the review of 7da652d4.
+
 ## How it showed
 
 Yesterday's `image.raw` was copied over today's. The owner served it beside a current sync standby, and a move carried it on.

@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Findings: mirror 11 and durability 1. Status: fixed. Review 140 is open.
 
+Found by the review of 7da652d4.
+
 ## How it showed
 
 A block of a retired image changed while its host was away. Either the drive damaged it, or a program wrote it and a power cut undid the file's times. The return sent only the guest's

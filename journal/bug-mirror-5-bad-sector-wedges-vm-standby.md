@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Finding: mirror 5. Status: fixed.
 
+Found by the review of 7da652d4.
+
 ## How it showed
 
 The standby could not read a block that it was to overwrite. It stopped following its owner, and the VM had no common point from then on.

@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Finding: mirror 9. Status: fixed.
 
+Found by the review of 7da652d4.
+
 ## How it showed
 
 Each try of the scrub ended the stream, and so took the sync standby out of sync. No alert fired, and `disk verify` blamed the standby's host.

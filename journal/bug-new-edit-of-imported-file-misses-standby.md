@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Finding: review 142. Status: open.
 
+Found by the fixer of durability 1, while trying the same edit on a disk with a standby.
+
 ## How it showed
 
 Another program wrote to an imported file while its agent was down. Either the agent had been killed, or a power cut then undid the file's times. The owner served the edit, the standby was

@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Finding: promises 15. Status: fixed.
 
+Found by the review of 7da652d4.
+
 ## How it showed
 
 A second after the revert of an imported image had been noticed, `copy_quarantined` ended. `copy_missing` and `disk show` then said that the copy's directory was gone, and gave a path that

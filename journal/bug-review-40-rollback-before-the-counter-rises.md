@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Finding: review 40. Status: fixed.
 
+Found in session 1, by the attempts to break the fix of volume 1.
+
 ## How it showed
 
 The agent's device was reverted to just before a write that had reached an imported image on another volume. The guest read that write back and flushed. The standby was never sent it,

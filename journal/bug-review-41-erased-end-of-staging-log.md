@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Finding: review 41. Status: fixed.
 
+Found in session 1, by the attempts to break the fix of volume 10.
+
 ## How it showed
 
 The agent was killed, and the last block of a staging file then read as zeroes. Acknowledged writes were gone, and the guest's next flush succeeded.

@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Finding: review 42. Status: open.
 
+Found in session 1, by the attempts to break the fix of volume 3.
+
 ## How it shows
 
 Another program's sync makes the drive flush its cache. The flush fails, and the drive drops a guest's unflushed write. The guest's next flush succeeds.

@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Finding: suspicions 15. Status: fixed.
 
+Found by the review of 7da652d4.
+
 ## How it showed
 
 The image refused a staged write, and the sync standby then died. Reads of sound blocks waited, and `standby remove` did not end that.

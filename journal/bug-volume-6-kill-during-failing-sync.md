@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Finding: volume 6. Status: fixed.
 
+Found by the review of 7da652d4.
+
 ## How it showed
 
 An agent was killed while it waited for a sync. The drive then failed that flush and dropped its cache. The guest's flush was sent again after the restart and

@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Finding: volume 7. Status: fixed.
 
+Found by the review of 7da652d4.
+
 ## How it showed
 
 After one write to a bad sector every write failed, a move never ended, and after a restart the disk could not even be read.

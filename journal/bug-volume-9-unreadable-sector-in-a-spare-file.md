@@ -2,6 +2,8 @@
 
 Date: 2027-01-05. Finding: volume 9. Status: fixed.
 
+Found by the review of 7da652d4.
+
 ## How it showed
 
 After an orderly reboot, one sector of the intent log or of `state` could not be read. The copy could not be opened, although its image was whole.
