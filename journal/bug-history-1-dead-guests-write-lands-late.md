@@ -40,4 +40,7 @@ A guest that writes to a plain export from another host pays for a probe on each
 
 ## Attempts to break it
 
+Torture found that the first version abandoned a session's other writes after such a refusal. If the disk was attached, they then failed with `EIO` instead of `EPERM`, since they might have landed.
+They now wait for their answers, and `a_new_reader_does_not_turn_the_refusals_of_plain_writes_into_other_errors` covers that. With fifty new readers a second on other hosts, the longest pause of a writer was 1.3 s.
+
 `earlier` and `reader` were rerun, and pass. `proxy` still shows the defect, and stays in the list as an expected failure.

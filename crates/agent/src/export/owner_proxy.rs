@@ -133,6 +133,9 @@ struct Remote {
     heard_at: Mutex<Instant>,
     /// Whether the owner has answered a read or a write, and so has given the guest its place in the order.
     is_known: AtomicBool,
+    /// Whether the owner has refused the write of a guest on a plain export. The connection is then sound, so its other
+    /// requests wait for their answers. A write that was abandoned could not truthfully be refused afterwards.
+    has_refused: AtomicBool,
     /// Held by the one slow request that watches the connection for all of them.
     watch: tokio::sync::Mutex<SocketWatch>,
     abandoned: CancellationToken,
@@ -322,8 +325,10 @@ impl OwnerProxy {
         }
         self.route_dropped.notify_one();
         if let Some(Route::Remote(remote, _)) = self.route.lock().take().as_deref() {
-            self.group.revoke_sessions(remote.session_number);
-            remote.abandoned.cancel();
+            if !remote.has_refused.load(Ordering::Relaxed) {
+                self.group.revoke_sessions(remote.session_number);
+                remote.abandoned.cancel();
+            }
             if remote.is_known.load(Ordering::Relaxed) {
                 *self.known_to.lock() = Some(remote.owner);
             }
@@ -444,6 +449,7 @@ impl OwnerProxy {
             client: Client::over(connection),
             heard_at: Instant::now().into(),
             is_known: false.into(),
+            has_refused: false.into(),
             watch: SocketWatch::new(socket).into(),
             _watcher: abandoned.clone().drop_guard(),
             abandoned,
@@ -575,6 +581,9 @@ impl OwnerProxy {
             && (request.is_write() || matches!(request, Request::Read { .. }))
         {
             remote.is_known.store(true, Ordering::Relaxed);
+        }
+        if reply == Err(ClientError::Device(Error::NotOwner)) && self.plain_guest.get().is_some() {
+            remote.has_refused.store(true, Ordering::Relaxed);
         }
         match reply {
             Ok(reply) => Some(Ok(reply)),

@@ -165,6 +165,32 @@ fn a_late_write_is_revoked_after_its_agent_has_restarted() -> Result<()> {
     })
 }
 
+/// The owner has the forwarding agent check its guest again, which must leave no write's fate unknown.
+#[test]
+fn a_new_reader_does_not_turn_the_refusals_of_plain_writes_into_other_errors() -> Result<()> {
+    crate::harness::with_cluster(|cluster| {
+        crate::attachments::first_guest(cluster, "ash")?;
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let uri = cluster.node("birch").follow_uri("db");
+        let writer = runtime.block_on(Client::connect(&uri, &Security::insecure()))?;
+        let write = || Request::Write {
+            offset: 0,
+            data: vec![1; 1 << 16].into(),
+            fua: false,
+        };
+        for _ in 0..20 {
+            let writes = futures_util::future::join_all((0..32).map(|_| writer.execute(write())));
+            for reply in runtime.block_on(writes) {
+                // That is how the client reads `EPERM`.
+                let refusal = tidewater_nbd::ClientError::Device(tidewater_device::Error::NotOwner);
+                ensure!(reply == Err(refusal), "{reply:?}");
+            }
+            Connection::open(&cluster.node("ash").follow_uri("db"))?.read(0, 512)?;
+        }
+        Ok(())
+    })
+}
+
 /// The old guest's machine vanishes, so its agent on birch sees no close.
 #[test]
 fn a_late_write_through_a_plain_export_does_not_land_over_a_successor_on_another_host() -> Result<()>
