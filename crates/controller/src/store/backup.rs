@@ -107,16 +107,13 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
     let values = entries
         .into_iter()
         .map(|(key, value)| (key, value.get().to_owned()));
-    let mut values = values.chain([(generation_key, generation)]).peekable();
-    while values.peek().is_some() {
-        let mut transaction = Transaction::new().put(HEAD, "");
-        let mut bytes = 0;
-        for (key, value) in values.by_ref().take(Transaction::OPERATIONS_MAX - 1) {
-            bytes += key.len() + value.len();
-            transaction = transaction.put(key, value);
-            if bytes > Transaction::BYTES_MAX / 2 {
-                break;
-            }
+    let mut writes = (values.chain([(generation_key, generation)]))
+        .map(|(key, value)| Transaction::new().put(key, value))
+        .peekable();
+    while let Some(first) = writes.next() {
+        let mut transaction = first.put(HEAD, "");
+        while let Some(write) = writes.next_if(|write| transaction.can_join(write)) {
+            transaction = transaction.and(write);
         }
         let _unconditional = registry.commit(transaction).await?;
     }
@@ -126,4 +123,33 @@ pub async fn restore(location: &str, security: &Security, json: &[u8]) -> Result
 fn is_move_under_way(key: &str, json: &RawValue) -> bool {
     key.split('/').next() == Some(MoveEntry::PREFIX)
         && serde_json::from_str::<MoveEntry>(json.get()).is_ok_and(|entry| entry.ending.is_none())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn entries_that_do_not_fit_one_transaction_together_are_restored() {
+        let generation = Generation {
+            cluster_version: tidewater_version::Version::CURRENT,
+            ..Generation::default()
+        };
+        let tenths = |count| "x".repeat(Transaction::BYTES_MAX / 10 * count);
+        let entries = serde_json::json!({
+            "a": tenths(4),
+            "b": tenths(7),
+            Generation::key(Generation::ID): generation,
+        });
+        let backup = serde_json::json!({ "format": FORMAT, "entries": entries }).to_string();
+        let directory = tempfile::tempdir().unwrap();
+        let store = directory.path().to_str().unwrap();
+        let restored = restore(store, &Security::insecure(), backup.as_bytes()).await;
+        restored.unwrap();
+
+        let registry = tidewater_registry::open(store, None).await.unwrap();
+        let again = Backup::take(&*registry).await.unwrap().entries;
+        assert_eq!(again.len(), 3);
+        assert!(again["b"].get().contains(&tenths(7)));
+    }
 }
