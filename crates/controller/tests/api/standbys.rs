@@ -23,6 +23,7 @@ on_both_registries! {
     a_standby_that_fell_silent_while_seeding_stays_seeded_when_its_owner_forgets_it,
     without_its_owner_an_async_standby_is_recovered_from_and_never_promoted,
     a_standby_that_could_not_grow_is_recovered_at_its_own_size,
+    a_disk_that_is_recovered_from_a_replaced_standby_is_dated_by_its_point,
     a_sync_standby_is_promoted_over_a_dead_owner_and_its_move,
     a_promotion_that_loses_its_owner_is_withdrawn_even_if_nobody_waits,
     the_second_of_two_overlapping_promotions_succeeds_and_promotes_nothing_back,
@@ -300,6 +301,27 @@ async fn without_its_owner_an_async_standby_is_recovered_from_and_never_promoted
     assert_eq!(new.owner.as_str(), "birch");
     assert!(new.recovered_from.unwrap().age_seconds.unwrap() >= 4.0);
     assert_eq!(cluster.record("db").await.owner.host.as_str(), "ash");
+}
+
+async fn a_disk_that_is_recovered_from_a_replaced_standby_is_dated_by_its_point(cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    cluster.protect("db", Some("birch"), false).await;
+    let old = cluster.record("db").await.standby.unwrap().location.copy;
+    cluster.agents["birch"].script(move |report| {
+        for copy in report.copies.iter_mut().filter(|copy| copy.copy == old) {
+            copy.point_taken_at = Some(1000);
+        }
+    });
+    let request = crate::evacuations::of("birch");
+    cluster.client.evacuate(&request).await.unwrap();
+    cluster.until_stale("birch", old).await;
+    let request = RecoverDisk {
+        new_name: name("new"),
+        from: Some(name("birch")),
+    };
+    let new = cluster.client.recover_disk(&name("db"), &request).await;
+    let taken_at = new.unwrap().recovered_from.unwrap().point_taken_at;
+    assert_eq!(taken_at.unwrap().as_millisecond(), 1000);
 }
 
 async fn a_standby_that_could_not_grow_is_recovered_at_its_own_size(mut cluster: Cluster) {

@@ -264,12 +264,10 @@ fn choose_unkept<'a>(
         .clone()
         .filter(|retired| retired.kept.is_none() && Some(&retired.location.host) == from);
     if let Some(newest) = named.max_by_key(|retired| retired.owned) {
-        let retired_at = clock::from_unix_seconds(newest.since);
-        return Ok(described(
-            &newest.location,
-            CopyRole::Stale,
-            Some(retired_at),
-        ));
+        // A former owner was current until it was retired. A standby may have stopped long before that.
+        let taken_at = assess::point_taken_at(cluster, &newest.location)
+            .unwrap_or_else(|| clock::from_unix_seconds(newest.since));
+        return Ok(described(&newest.location, CopyRole::Stale, Some(taken_at)));
     }
 
     let why = match (standby, from) {
