@@ -6,7 +6,7 @@
 //! ```
 //!
 //! While a backup is open, one copy exports one instant of the disk. For as long as the record lists
-//! the backup, in any state, the owner also keeps a *change record* of the blocks that have been written
+//! the backup and does not distrust it, the owner also keeps a *change record* of the blocks that have been written
 //! since that instant. A later backup names it as its *base*, and so is incremental.
 //!
 //! Only a backup that has ended well can be a base. Until then its operator has no copy of it, and may mean an
@@ -130,6 +130,15 @@ impl DiskRecord {
     pub fn trusted_base(&self, backup: &Backup) -> Option<BackupId> {
         let base = self.backup(backup.base?)?;
         (!base.may_be_damaged && !self.gaps.has_overruled_since(base.epoch)).then_some(base.id)
+    }
+
+    /// Returns the backups whose change records are wanted, oldest first.
+    ///
+    /// That of a backup which may be damaged is dropped once the backup has begun. It is never used, and
+    /// without it the next backup is a full one even if a restored registry has forgotten the damage.
+    pub fn tracked_backups(&self) -> impl DoubleEndedIterator<Item = &Backup> {
+        (self.backups.iter())
+            .filter(|backup| !backup.may_be_damaged || backup.state == BackupState::Beginning)
     }
 
     /// Makes the next backup a full one, because two copies have been found to differ.

@@ -13,7 +13,7 @@ use super::task::CopyTask;
 /// Returns the peers whose backlogs an owner must keep.
 pub(super) fn backlogs_to_keep(record: &DiskRecord) -> Vec<CopyId> {
     let mut kept = Vec::from_iter(record.replicas().map(|replica| replica.copy));
-    kept.extend(record.backups.iter().map(|backup| backup.id.as_peer()));
+    kept.extend(record.tracked_backups().map(|backup| backup.id.as_peer()));
     kept
 }
 
@@ -53,6 +53,10 @@ impl CopyTask {
             tokio::task::spawn_blocking(move || {
                 if let Err(error) = volume.track_only(&[]) {
                     tracing::debug!(%error, "cannot remove the logs of a stale copy");
+                } else if volume.epochs().won > Epoch::UNINITIALIZED
+                    && let Err(error) = volume.release_import()
+                {
+                    tracing::warn!(%error, "a change of the imported file would go unnoticed");
                 }
             });
         }

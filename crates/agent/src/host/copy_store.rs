@@ -43,6 +43,12 @@ pub(crate) enum StoreError {
     },
     #[error("the copy to recover from is gone")]
     SourceGone,
+    #[error(
+        "{} has been changed, replaced or removed since the disk left it. If it still holds what you \
+         want, import a copy of it",
+        .0.display()
+    )]
+    SourceReused(PathBuf),
     #[error("that copy has no point to recover from")]
     NoRecoveryPoint,
     #[error("the copy to recover from has just grown; try again")]
@@ -272,6 +278,11 @@ impl CopyStore {
         source: &Volume,
         held: Option<Arc<SnapshotReader>>,
     ) -> Result<Volume, StoreError> {
+        let expect_unchanged = || match source.is_import_reused()? {
+            true => Err(StoreError::SourceReused(source.identity().image.clone())),
+            false => Ok(()),
+        };
+        expect_unchanged()?;
         let snapshot = if held.is_none() && source.epochs().won == Epoch::UNINITIALIZED {
             source.replica().open_snapshot(u64::MAX)?
         } else {
@@ -306,6 +317,7 @@ impl CopyStore {
                 }
             }
         }
+        expect_unchanged()?;
         // Only the file through which they were written knows whether the drive has dropped them.
         image.sync()?;
         drop(image);

@@ -28,7 +28,7 @@ impl OtherCopies {
     /// becomes the standby. In an evacuation it keeps its id, and the seed is only its final checkpoint.
     pub fn of(record: &DiskRecord, job: &Move) -> Self {
         let standbys = record.standby_locations();
-        let backups = record.backups.iter().rev();
+        let backups = record.tracked_backups().rev();
         Self {
             standbys: standbys.map(|standby| standby.copy).collect(),
             backups: backups.map(|backup| backup.id.as_peer()).collect(),

@@ -5,6 +5,7 @@ mod closed_image;
 mod final_checkpoint;
 mod image_file;
 mod interrupted;
+mod released_import;
 mod sequence;
 mod succession;
 

@@ -380,6 +380,31 @@ fn an_imported_disk_returns_into_its_file_unless_that_was_changed() -> Result<()
 }
 
 #[test]
+fn a_disk_is_recovered_from_its_former_imported_file_unless_that_was_changed() -> Result<()> {
+    for departure in [
+        "evacuate --host ash --wait",
+        "move start db --to birch --wait",
+    ] {
+        with_cluster(|cluster| {
+            let (path, _guest) = import(cluster)?;
+            cluster.operate(departure)?;
+            cluster.operate("host uncordon ash")?;
+            cluster.operate("disk recover db --as db-2 --from ash")?;
+            cluster.node("ash").restart()?;
+            cluster.wait_until_up()?;
+            cluster.operate("disk recover db --as db-3 --from ash")?;
+
+            let file = File::options().write(true).open(&path)?;
+            file.write_all_at(b"another tenant's", 0)?;
+            let refusal = cluster.refusal("disk recover db --as db-4 --from ash")?;
+            ensure!(refusal.contains("has been changed"), "{refusal}");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
 fn an_imported_image_whose_volume_was_reverted_is_compared_by_hash() -> Result<()> {
     if !have_root() {
         return Ok(());

@@ -44,7 +44,8 @@ impl Wanted {
         let record = owner.record_cache.record()?;
         let standby = (record.standby.as_ref()).filter(|standby| standby.mode == Mode::Sync)?;
         // The newest backup is the likeliest base of the next.
-        let taken = (record.backups.iter().rev()).filter(|it| it.state != BackupState::Beginning);
+        let taken =
+            (record.tracked_backups().rev()).filter(|it| it.state != BackupState::Beginning);
         let backups = Vec::from_iter(taken.map(|backup| backup.id));
         let mirror = owner.mirror(standby.location.copy);
         Some(Self {
@@ -166,9 +167,9 @@ impl LocalCopy {
         previous: Option<&DiskRecord>,
         record: &DiskRecord,
     ) {
-        let is_listed = |backup: &Backup| record.backup(backup.id).is_some();
+        let is_listed = |backup: &Backup| is_tracked(record, backup.id);
         let may_have_unlisted = match previous {
-            Some(previous) => !previous.backups.iter().all(is_listed),
+            Some(previous) => !previous.tracked_backups().all(is_listed),
             None => self.volume.replica().had_change_records(),
         };
         if may_have_unlisted && record.role(self.id()) == Some(Role::Standby) {
@@ -182,7 +183,11 @@ impl LocalCopy {
     }
 
     fn drop_unlisted_change_records(&self) -> io::Result<()> {
-        let is_listed = |id| (self.record_cache.record()).is_none_or(|it| it.backup(id).is_some());
+        let is_listed = |id| (self.record_cache.record()).is_none_or(|it| is_tracked(&it, id));
         self.volume.replica().retain_change_records(is_listed)
     }
+}
+
+fn is_tracked(record: &DiskRecord, id: BackupId) -> bool {
+    record.tracked_backups().any(|backup| backup.id == id)
 }

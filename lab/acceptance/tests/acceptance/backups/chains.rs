@@ -314,3 +314,27 @@ fn a_chain_that_was_read_from_a_damaged_standby_is_right_again_after_the_repair(
         Ok(())
     })
 }
+
+#[test]
+fn a_restored_registry_does_not_trust_a_backup_that_was_read_from_a_damaged_standby() -> Result<()>
+{
+    with_cluster(|cluster| {
+        let (disk, chain) = (KnownDisk::create(cluster, "db", "")?, Chain::new(cluster));
+        disk.protect("--to birch")?;
+        let image = fs::File::options()
+            .write(true)
+            .open(cluster.image("db", "birch")?)?;
+        image.write_all_at(&[!disk.content()[0]], 0)?;
+        image.sync_all()?;
+        chain.take(&["db"])?;
+        let backup = cluster.sandbox().path("registry.json");
+        cluster.back_up_registry(&backup)?;
+
+        cluster.refusal("disk verify db --repair")?;
+        cluster.cli().disk_verify("db")?;
+        cluster.replace_registry(Some(&backup))?;
+        cluster.wait_until_up()?;
+        (cluster.cli()).wait_for_standby("db", tidewater_rig::StandbyState::Current)?;
+        chain.ensure_restores(&chain.take(&["db"])?, "db", &disk.content())
+    })
+}
