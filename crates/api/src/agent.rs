@@ -156,7 +156,8 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub used_attachments: BTreeMap<DiskName, Vec<AttachmentNumber>>,
-    /// The new disks whose first contents this host is copying.
+    /// The new disks that this host has been told to make, and of which it has heard of no epoch. Only a
+    /// template's copy and a qcow2 image's conversion have figures.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub fillings: BTreeMap<DiskId, crate::Filling>,

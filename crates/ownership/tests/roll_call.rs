@@ -106,6 +106,7 @@ fn hold<T>(
         everyone: others,
         high_water_mark: Position::default(),
         is_move_forgotten: false,
+        is_being_created: false,
         deletion: None,
         new_copy_id: &|| CopyId(LAST_ID.replace(LAST_ID.get() + 1)),
         now: 0,
@@ -476,6 +477,24 @@ fn a_record_without_an_epoch_gets_one_before_it_becomes_provisional() {
     let answers = [answers[0].clone(), owner(BIRCH, at(2, 9))];
     let record = settle(&record, COLD, &answers, Answered).record.unwrap();
     assert_eq!((record.epoch, record.owner), (Epoch(2), location(BIRCH)));
+}
+
+#[test]
+fn a_record_without_an_epoch_stands_only_if_its_host_shows_that_the_creation_is_unfinished() {
+    let record = common::uninitialized_disk();
+    let settled = |answers: &[Answer], is_being_created| {
+        let settled = hold(COLD, answers, Answered, |call| {
+            record.settle(&RollCall {
+                is_being_created,
+                ..*call
+            })
+        });
+        settled.record.unwrap()
+    };
+    assert!(settled(&[], false).is_written_off());
+    assert_eq!(settled(&[], true).epoch, Epoch::UNINITIALIZED);
+    let unclaimed = [replica(ASH, Position::default())];
+    assert_eq!(settled(&unclaimed, false).epoch, Epoch::UNINITIALIZED);
 }
 
 #[test]

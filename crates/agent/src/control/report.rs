@@ -13,7 +13,7 @@ use tidewater_api::agent::{
     Report, StandbyReport, Standing,
 };
 use tidewater_api::{ClientError, ProblemKind};
-use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Position, ReplicaNotes};
+use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, ReplicaNotes};
 use tidewater_version::Version;
 use tokio::time::{sleep, sleep_until};
 
@@ -308,9 +308,12 @@ impl Reporter {
                 }
             }
             report.copies.extend(missing(&disk));
-            if let Some(filling) = disk.filling.lock().clone()
-                && let Some(record) = disk.record_cache.record()
+            if let Some(record) = disk.record_cache.record()
+                && record.epoch == Epoch::UNINITIALIZED
+                && record.owner.host == *context.name()
+                && !record.deleted
             {
+                let filling = disk.filling.lock().clone().unwrap_or_default();
                 report.fillings.insert(record.id, filling);
             }
         }

@@ -12,8 +12,7 @@ use tidewater_ownership::{
 use crate::assess;
 use crate::changes::keep;
 use crate::cluster::Cluster;
-use crate::roll_call::reported_copies;
-use crate::roll_call::spare_name;
+use crate::roll_call::{is_genuine, reported_copies, spare_name};
 use crate::store::Versioned;
 
 /// Whether the owner's copy is out of reach or unusable, so that any other copy of the disk may
@@ -247,19 +246,27 @@ pub(crate) fn is_unfinished(cluster: &Cluster, location: &CopyLocation) -> bool 
     })
 }
 
-/// The newest standby that is a candidate of a waiting disk, and that its record does not list. If
-/// `host` is given, only the standby there counts.
+/// The newest standby that the record does not list, while no roll call has confirmed an owner. If `host`
+/// is given, only the standby there counts.
 pub(crate) fn forgotten_standby<'a>(
     cluster: &'a Cluster,
     record: &DiskRecord,
     host: Option<&HostName>,
 ) -> Option<&'a CopyLocation> {
-    let candidates = &cluster.waiting(record)?.candidates;
+    let is_offered = |location: &CopyLocation, copy: &CopyReport| match cluster.waiting(record) {
+        Some(waiting) => (waiting.candidates.iter()).any(|listed| listed.host == location.host),
+        // A disk whose owner has been waived no longer waits, but its roll call leaves such a standby unlisted.
+        None => {
+            record.provisional.is_some()
+                && copy.state == CopyState::Replica
+                && (host.is_some() || is_genuine(cluster, record, location))
+        }
+    };
     let standbys = reported_copies(cluster, record.id).filter(|(location, copy)| {
         record.role(location.copy).is_none()
             && copy.point_taken_at.is_some()
             && host.is_none_or(|host| location.host == *host)
-            && candidates.iter().any(|listed| listed.host == location.host)
+            && is_offered(location, copy)
     });
     Some(standbys.max_by_key(|(_, copy)| copy.durable)?.0)
 }

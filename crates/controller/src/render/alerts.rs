@@ -387,6 +387,8 @@ fn advice_for_owned_disks(cluster: &Cluster, host: &HostName) -> String {
     let (promotable, others): (Vec<_>, Vec<_>) = (cluster.catalog.on_host(host))
         .filter(|record| record.owner.host == *host && !record.deleted)
         .partition(|record| decide::check_failover(cluster, record).is_ok());
+    let (recoverable, others): (Vec<_>, Vec<_>) = (others.into_iter())
+        .partition(|record| decide::forgotten_standby(cluster, record, None).is_some());
     let groups = [
         (
             promotable,
@@ -394,6 +396,11 @@ fn advice_for_owned_disks(cluster: &Cluster, host: &HostName) -> String {
                 "`tidewater failover --host {host}` or `tidewater standby promote DISK` brings \
                  these of its disks back"
             ),
+        ),
+        (
+            recoverable,
+            "These of its disks have a standby that the registry has forgotten, from which \
+             `tidewater disk recover DISK --as NEW` makes a new disk",
         ),
         (
             others,

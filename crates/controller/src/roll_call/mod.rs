@@ -186,9 +186,12 @@ pub(crate) fn hold<T>(
     let mut unreadable = Vec::new();
     // A disk whose first copy is still being filled has no other, whatever any host says. And a claim
     // that nothing supports must not hold a disk up after its host has been waived.
-    let is_unborn = cluster.filling(record).is_some() && is_evidence(&record.owner.host);
+    let is_being_created = record.epoch == Epoch::UNINITIALIZED
+        && is_evidence(&record.owner.host)
+        && (cluster.host_status(&record.owner.host))
+            .is_some_and(|status| status.fillings.contains_key(&record.id));
     let copies = reported_copies(cluster, record.id).filter(|(at, copy)| {
-        let is_doubted = is_unborn
+        let is_doubted = is_being_created
             || (copy.epochs.won > Epoch::UNINITIALIZED
                 && !may_predate_registry(cluster, &at.host)
                 && attendance(&at.host) == Attendance::Waived);
@@ -232,6 +235,7 @@ pub(crate) fn hold<T>(
         high_water_mark: high_water_marks.max().unwrap_or_default(),
         is_move_forgotten: (record.moving.as_ref())
             .is_some_and(|job| !cluster.catalog.moves.contains_key(&job.id)),
+        is_being_created,
         deletion: (cluster.fleet.roll_calls.deletions.get(&record.id))
             .map(|(witness, generation)| (witness, *generation)),
         new_copy_id: &changes::new_copy_id,

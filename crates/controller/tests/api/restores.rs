@@ -21,10 +21,12 @@ on_both_registries! {
     a_promotion_that_was_completed_after_the_backup_does_not_revive_its_successor,
     no_guest_is_told_of_a_loss_while_its_disks_owner_has_yet_to_report,
     a_disk_that_is_uninitialized_in_the_backup_is_not_made_again,
+    a_disk_that_is_uninitialized_in_the_backup_is_not_made_again_though_no_copy_is_left,
     a_removed_host_that_returns_with_the_disk_gets_it_if_nobody_has_served_since,
     a_standby_that_is_newer_than_a_rebuilt_record_is_kept,
     a_newer_standby_is_kept_though_it_reported_before_the_record_was_rebuilt,
     a_sync_standby_is_offered_when_its_owner_is_lost_with_the_registry,
+    a_forgotten_standby_is_recovered_from_after_its_owner_is_waived,
     a_move_that_is_under_way_at_a_cold_start_carries_on,
     a_move_whose_abort_no_host_has_heard_of_is_forgotten,
     a_move_that_was_aborted_after_the_backup_is_forgotten,
@@ -364,6 +366,25 @@ async fn a_disk_that_is_uninitialized_in_the_backup_is_not_made_again(mut cluste
     assert_eq!(cluster.record("db").await.owner, owner);
 }
 
+async fn a_disk_that_is_uninitialized_in_the_backup_is_not_made_again_though_no_copy_is_left(
+    mut cluster: Cluster,
+) {
+    cluster.decline_handoffs(true);
+    let back_up = async {
+        cluster.record("db").await;
+        let backup = cluster.backup().await;
+        cluster.decline_handoffs(false);
+        backup
+    };
+    let (_, backup) = tokio::join!(cluster.create("db", "ash"), back_up);
+    cluster.kill_controllers().await;
+    cluster.agent("ash").revert(Default::default()).await;
+    cluster.restore(Some(&backup)).await;
+    cluster.until_settled().await;
+    let record = cluster.record("db").await;
+    assert!(record.is_written_off(), "{record:?}");
+}
+
 async fn a_removed_host_that_returns_with_the_disk_gets_it_if_nobody_has_served_since(
     mut cluster: Cluster,
 ) {
@@ -443,6 +464,27 @@ async fn a_sync_standby_is_offered_when_its_owner_is_lost_with_the_registry(mut 
     let rebuilt = cluster.disk_until("db", |_| true).await;
     assert_eq!(rebuilt.epoch, Epoch::UNINITIALIZED, "{rebuilt:?}");
     assert_standby_is_kept_and_offered(&cluster, standby, Epoch(1)).await;
+}
+
+async fn a_forgotten_standby_is_recovered_from_after_its_owner_is_waived(mut cluster: Cluster) {
+    cluster.create("db", "ash").await;
+    let backup = cluster.backup().await;
+    cluster.protect("db", Some("birch"), false).await;
+    cluster.agent("ash").stop().await;
+    cluster.restore(Some(&backup)).await;
+    cluster.until_waiting("db", "host waive ash").await;
+    cluster.waive("ash").await;
+    cluster.until_settled().await;
+    (cluster.disk_until("db", |disk| disk.waiting.is_none())).await;
+
+    let request = RecoverDisk {
+        new_name: name("new"),
+        from: None,
+    };
+    let new = cluster.client.recover_disk(&name("db"), &request).await;
+    assert_eq!(new.unwrap().owner.as_str(), "birch");
+    let alert = until(async || cluster.alert(AlertKind::HostDown).await).await;
+    assert!(alert.message.contains("disk recover"), "{alert:?}");
 }
 
 /// Starts a move of `db` to `birch`, and waits until it is ready.

@@ -148,6 +148,8 @@ pub struct RollCall<'a> {
     /// Whether the history of moves lacks the record's move. That is how a restore from a backup says
     /// that the move may have ended since.
     pub is_move_forgotten: bool,
+    /// Whether the owner's host is still at work on the disk's first copy, and has heard of no epoch.
+    pub is_being_created: bool,
     /// A host that can prove that the disk was deleted, and the generation in which it was told so.
     pub deletion: Option<(&'a HostName, u64)>,
     /// Returns an id that no copy has had.

@@ -104,7 +104,10 @@ impl DiskRecord {
         if is_unborn {
             let has_no_data = |answer: &Answer| answer.furthest == Position::default();
             let has_heard_all = !verdict.is_overruled && call.unreadable.is_empty();
-            if has_heard_all && call.answers.iter().all(has_no_data) {
+            // A disk that was used and then lost or deleted has no copy either. So only its host can
+            // show that the creation is unfinished.
+            let is_unfinished = call.is_being_created || call.answer(&self.owner).is_some();
+            if has_heard_all && is_unfinished && call.answers.iter().all(has_no_data) {
                 next.confirm(call);
             } else {
                 next.forget_first_owner(call);

@@ -95,6 +95,7 @@ impl World {
             high_water_mark: Position::default(),
             is_move_forgotten: self.forgotten_move.is_some()
                 && self.forgotten_move == self.move_id(),
+            is_being_created: false,
             deletion: None,
             new_copy_id: &|| {
                 last_id.set(last_id.get() + 1);

@@ -111,8 +111,18 @@ impl World {
         let is_excused = roll != EVERYONE || scenario.has_unreadable_copies;
         let is_served = self.copies().any(|(_, copy)| self.can_answer(copy));
         let is_blameless = self.rollback != Rollback::Done && !self.ledger.was_overruled;
-        self.ledger
-            .note(NO_OPERATOR, is_served || !is_blameless || is_excused);
+        // A cold start gives up a creation of which no host has a trace, because a disk that was used
+        // and lost looks the same.
+        let was_never_made = scenario.begins_unborn
+            && self.copies().next().is_none()
+            && self.record.as_ref().is_some_and(|record| {
+                record.is_written_off() && record.last_known_owner().0 == Epoch::UNINITIALIZED
+            });
+        let needs_no_operator = is_served || was_never_made;
+        self.ledger.note(
+            NO_OPERATOR,
+            needs_no_operator || !is_blameless || is_excused,
+        );
         let mut next = self.clone();
         if !is_served && next.force_start(roll, None, scenario).is_none() {
             let has_candidate = self.record.as_ref().is_some_and(|record| {
