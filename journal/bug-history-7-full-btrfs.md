@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: history 7. Status: fixed.
 ## How it showed
 
 Another program filled the Btrfs under an agent. A write hung, reads stopped, and a move made no progress, while the reserve stayed whole.
+Found by the review of 7da652d4.
 
 ## Cause
 
@@ -26,9 +27,12 @@ The reserve is now also kept on a file system without `fallocate`, where it is w
 `a_full_btrfs_takes_overwrites_and_opens_its_copy_again`, `a_full_btrfs_refuses_the_writes_that_it_would_have_to_copy` and `without_fallocate_a_reserve_is_kept_all_the_same`
 in `crates/volume/tests/full_file_systems.rs` failed without the fix. `full_btrfs_takes_disk_down.py` passes. Nothing was run on ZFS.
 
+The stories of mirror 5 and mirror 9 had made their bad sector by breaking one of Btrfs's checksums, and could no longer be set up. They now use an ext4 on a drive that refuses
+to read one sector until it is written. Their checks are the same, and all three still show their defects on 19d6aebb.
+
 ## What is left
 
-A snapshot of the file system holds the reserve's blocks too, so a full host that has one cannot be evacuated until space is freed. That is review 160, shown by
+A snapshot of the file system holds the reserve's blocks too, so a full host that has one cannot be evacuated until space is freed. That is review 160, which was found by the author of this fix and is shown by
 `full_btrfs_with_a_snapshot.py`. A subvolume of its own for the reserve would keep it out of snapshots, and was not tried. ZFS sets no blocks aside at all, so by reading it is the same there.
 
 ## Cost

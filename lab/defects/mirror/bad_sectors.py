@@ -1,0 +1,11 @@
+"""Gives a host a drive on which one sector cannot be read until it is written again. Import this before common."""
+import os, subprocess as sp, sys
+sys.dont_write_bytecode = True
+sys.path.append(os.path.join(os.path.dirname(os.path.dirname(os.path.abspath(__file__))), 'durability'))
+from drive import Drive
+def make_unreadable(drive, image, offset):
+    "Makes the block of `image` at `offset` a bad sector."
+    sp.run(['sync', '-f', image], check=True); drive['unreadable'] = drive.place(image, offset)
+    for path in image, drive.file: sp.run(['dd', f'if={path}', 'iflag=nocache', 'count=0'], capture_output=True)
+    read = sp.run(['dd', f'if={image}', 'bs=4096', f'skip={offset // 4096}', 'count=1', 'iflag=direct'], capture_output=True)
+    assert read.returncode, 'the block can still be read'
