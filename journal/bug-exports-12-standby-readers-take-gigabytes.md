@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: exports 12. Status: fixed.
 ## How it showed
 
 With 32 connections to the standby of an empty disk of 2 TiB, and 32,768 small trims, that agent grew by 2 GiB.
+Found by the review of 7da652d4.
 
 ## Cause
 

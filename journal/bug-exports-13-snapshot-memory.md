@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: exports 13. Status: fixed.
 ## How it showed
 
 While a busy template was copied, its agent grew by 18 to 27 MiB for each GiB that the guest overwrote in blocks of 4 KiB.
+Found by the review of 7da652d4.
 
 ## Cause
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: exports 14. Status: fixed.
 ## How it showed
 
 A backup held 300 MiB of overwritten data. Another disk's guest got errors until that backup was ended.
+Found by the review of 7da652d4.
 
 ## Cause
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: history 6. Status: fixed.
 ## How it showed
 
 The agent ran as an ordinary user. Once root had filled its own 5% too, a guest's overwrite and flush failed, the copy could not be opened again, and no move completed.
+Found by the review of 7da652d4.
 
 ## Cause
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: mirror 12. Status: fixed.
 ## How it showed
 
 Four connections with 32 writes of 1 MiB each took a sync standby out of sync, although the link carried all of them in under 3 s.
+Found by the review of 7da652d4.
 
 ## Cause
 

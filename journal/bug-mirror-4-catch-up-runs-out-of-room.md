@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: mirror 4. Status: fixed.
 ## How it showed
 
 A guest outran the link for 20 s. The standby of its disk of 128 MiB then had a journal of 550 MiB and no room, and never advanced again. Another disk's standby on that host stopped too.
+Found by the review of 7da652d4.
 
 ## Cause
 

@@ -6,6 +6,7 @@ Date: 2027-01-05. Finding: mirror 6, promises 6. Status: fixed.
 
 With a guest that wrote twice what the link carried, a new standby stayed `seeding`, a sync standby that had paused once never got back in sync, and an
 evacuation of a standby's host never ended. No alert fired for the seeding.
+Found by the review of 7da652d4.
 
 ## Cause
 
@@ -27,7 +28,7 @@ A catch-up is finite unless the mirror queue overflows during it. So that overfl
 - **A replacement** takes over from a standby that is behind as soon as its own point is the newer.
 - If the owner cannot keep the snapshot, that is the standby's error until its next point, and a seeding raises `standby_error`.
 
-A protected VM's standbys each advance in this way, but their instants differ. So their common point stands still, and `standby_lag` fires. That is review 150.
+A protected VM's standbys each advance in this way, but their instants differ. So their common point stands still, and `standby_lag` fires. That is review 150, which was found by the author of this fix.
 
 ## Test
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: promises 12. Status: fixed.
 ## How it showed
 
 A disk whose size was not a multiple of 4 KiB was grown between two backups. Up to 3,584 of the new bytes were not marked.
+Found by the review of 7da652d4.
 
 ## Cause
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: security 12. Status: fixed.
 ## How it showed
 
 With 40 readers, a disk of 16 MiB held 642 MiB, and a neighbour's write failed for lack of space.
+Found by the review of 7da652d4.
 
 ## Cause
 

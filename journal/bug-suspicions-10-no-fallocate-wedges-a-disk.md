@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: suspicions 10. Status: fixed.
 ## How it showed
 
 A sparse image was imported from ext3 and given a standby. About 2 MiB more were acknowledged than fit. Flushes then failed, a move never ended, and the copy could not be opened again.
+Found by the review of 7da652d4.
 
 ## Cause
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: suspicions 11. Status: fixed.
 ## How it showed
 
 A recovery on a host with no room for a second image wrote until no byte was free. Writes of another disk's guest failed before the command did.
+Found by the review of 7da652d4.
 
 ## Cause
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: suspicions 12. Status: fixed.
 ## How it showed
 
 A guest wrote 400 MiB into an empty disk while its standby was away. The catch-up arrived, but was never sealed, although 390 MiB were still free.
+Found by the review of 7da652d4.
 
 ## Cause
 

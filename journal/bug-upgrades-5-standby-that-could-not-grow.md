@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: upgrades 5. Status: fixed.
 ## How it showed
 
 A disk grew past 16 TiB while its standby on ext4 was down. After the owner's death, every recovery failed with "File too large".
+Found by the review of 7da652d4.
 
 ## Cause
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: volume 11, exports 16. Status: fixed.
 ## How it showed
 
 After `backup begin` on a disk with no replica, a guest that did not flush made the logs pass 64 MiB within a minute.
+Found by the review of 7da652d4.
 
 ## Cause
 

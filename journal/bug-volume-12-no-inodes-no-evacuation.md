@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: volume 12. Status: fixed.
 ## How it showed
 
 A move from such a host stayed `copying` with `ENOSPC`, and no alert fired.
+Found by the review of 7da652d4.
 
 ## Cause
 

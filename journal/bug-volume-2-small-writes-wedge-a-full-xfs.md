@@ -6,6 +6,7 @@ Date: 2027-01-05. Finding: volume 2. Status: fixed.
 
 A disk with a standby had been made from a template, or imported from a file of `qemu-img create`. After about 1,700 scattered writes its host was full, the
 reserve was gone, and overwrites, flushes and trims all failed. The imported disk could neither be moved nor opened again.
+Found by the review of 7da652d4.
 
 ## Cause
 

@@ -5,6 +5,7 @@ Date: 2027-01-05. Finding: volume 8. Status: fixed.
 ## How it showed
 
 A guest whose disk shared its blocks with a template zeroed 512 bytes of each. That took the reserve from 21 MiB to 124 KiB, and no disk could then leave the host.
+Found by the review of 7da652d4.
 
 ## Cause
 

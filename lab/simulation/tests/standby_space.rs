@@ -2,13 +2,13 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 
-use tidewater_ownership::{CopyId, DiskId, Epoch, Position, Sequence};
+use tidewater_ownership::{CopyId, Cut, CutId, DiskId, Epoch, Position, Sequence};
 use tidewater_simulation::{Disk, Fault, new_identity, seeds};
-use tidewater_volume::storage::{Directory, File, Limits, Metadata};
-use tidewater_volume::{Checkpoint, ReaderBudget, RecoveryPoint, Volume, WriteOp};
+use tidewater_volume::storage::{Directory, File, Limits, Metadata, Reserve};
+use tidewater_volume::{Checkpoint, ReaderBudget, RecoveryPoint, StandbyGroup, Volume, WriteOp};
 
 const MIB: u64 = 1 << 20;
 const SIZE_MIB: u64 = 12;
@@ -20,16 +20,34 @@ const HEADROOM_BYTES: u64 = 8 * MIB;
 struct Small {
     disk: Disk,
     room_bytes: AtomicU64,
+    /// The directories that share the room, including this one.
+    all: Arc<Mutex<Vec<Disk>>>,
+    reserve: Arc<Reserve>,
 }
 
 impl Small {
     fn new(room_mib: u64) -> Arc<Self> {
+        Self::among(room_mib * MIB, Arc::default(), Arc::default())
+    }
+
+    /// Returns another directory on the same file system.
+    fn neighbour(&self) -> Arc<Self> {
+        let room_bytes = self.room_bytes.load(SeqCst);
+        Self::among(room_bytes, Arc::clone(&self.all), Arc::clone(&self.reserve))
+    }
+
+    fn among(room_bytes: u64, all: Arc<Mutex<Vec<Disk>>>, reserve: Arc<Reserve>) -> Arc<Self> {
         let disk = Disk::new(Limits {
             fold_bytes: 64 << 10,
             ..Limits::default()
         });
-        let room_bytes = (room_mib * MIB).into();
-        Arc::new(Self { disk, room_bytes })
+        all.lock().unwrap().push(disk.clone());
+        Arc::new(Self {
+            disk,
+            room_bytes: room_bytes.into(),
+            all,
+            reserve,
+        })
     }
 }
 
@@ -56,12 +74,18 @@ impl Directory for Small {
 
     fn free_bytes(&self) -> io::Result<u64> {
         let mut used_bytes = 0;
-        for name in ["image", "journal.0", "journal.1", "spill"] {
-            let file = self.disk.open(name.as_ref())?;
-            used_bytes += file.map_or(Ok(0), |file| file.allocated_bytes())?;
+        for disk in self.all.lock().unwrap().iter() {
+            for name in ["image", "journal.0", "journal.1", "spill", "undo.0"] {
+                let file = disk.open(name.as_ref())?;
+                used_bytes += file.map_or(Ok(0), |file| file.allocated_bytes())?;
+            }
         }
         let free_bytes = (HEADROOM_BYTES + self.room_bytes.load(SeqCst)).checked_sub(used_bytes);
         Ok(free_bytes.expect("the files fit"))
+    }
+
+    fn reserve(&self) -> Arc<Reserve> {
+        Arc::clone(&self.reserve)
     }
 
     fn cache_identity(&self, name: &Path) -> Option<u64> {
@@ -162,6 +186,78 @@ fn a_catch_up_into_holes_needs_its_room_only_once_and_survives_a_crash_while_it_
         volume.replica().seal_point(point(1), true).unwrap();
         assert!(is_filled_with(&volume, 1));
     });
+}
+
+/// Returns a standby whose image is full of ones, at point 1.
+fn filled_standby(directory: Arc<dyn Directory>) -> Volume {
+    let volume = Volume::create(directory, &new_identity(CopyId(2)), SIZE_MIB * MIB).unwrap();
+    let data = vec![1; 12 << 20].into();
+    (volume.replica().apply(WriteOp::Data { offset: 0, data })).unwrap();
+    volume.replica().seal_point(point(1), true).unwrap();
+    volume
+}
+
+/// Sends the next MiB of a catch-up that has had `sent` of them, as a stream that goes on from its
+/// checkpoint would. Returns how many it has had afterwards, which is one more than all once it is sealed.
+fn send_next(volume: &Volume, sent: u64) -> u64 {
+    let replica = volume.replica();
+    let step = || {
+        replica.begin_catch_up()?;
+        if sent == SIZE_MIB {
+            replica.seal_point(point(2), true)?;
+            return replica.reset_to_last_point();
+        }
+        let (offset, data) = (sent * MIB, vec![2; 1 << 20].into());
+        replica.apply(WriteOp::Data { offset, data })?;
+        replica.save(Checkpoint {
+            lineage: 1,
+            number: sent + 1,
+            position: point(2).position,
+        })
+    };
+    match step() {
+        Ok(()) => sent + 1,
+        Err(error) => {
+            assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+            replica.begin_stream().unwrap();
+            assert!(is_filled_with(volume, 1));
+            replica.checkpoint().map_or(0, |saved| saved.number)
+        }
+    }
+}
+
+#[test]
+fn catch_ups_that_do_not_fit_together_take_turns() {
+    let first = Small::new(4 * SIZE_MIB + 3);
+    let directories = [first.neighbour(), first.neighbour(), first];
+    let mut standbys = directories.map(|directory| (filled_standby(directory), 0));
+    for _ in 0..6 * SIZE_MIB {
+        for (volume, sent) in standbys.iter_mut().filter(|(_, sent)| *sent <= SIZE_MIB) {
+            *sent = send_next(volume, *sent);
+        }
+    }
+    assert!(standbys.iter().all(|(volume, _)| is_filled_with(volume, 2)));
+}
+
+#[test]
+fn a_catch_up_makes_room_for_its_vms_common_point_while_it_is_applied() {
+    let volume = Arc::new(filled_standby(Small::new(2 * SIZE_MIB + 4)));
+    let cut = Cut {
+        id: CutId(1),
+        disks: vec![volume.identity().disk],
+        taken_at: 0,
+    };
+    volume.replica().mark_cut(cut.clone()).unwrap();
+    volume.replica().seal_point(point(2), true).unwrap();
+    let group = StandbyGroup::from_iter([Arc::clone(&volume)]);
+    assert_eq!(group.advance().unwrap(), Some(cut));
+
+    send(&volume, 2).unwrap();
+    volume.replica().seal_point(point(3), true).unwrap();
+    assert!(is_filled_with(&volume, 2));
+    let common = group.open(|_| true, 0).unwrap().expect("it is kept");
+    let reader = &common.readers[&volume.identity().disk];
+    assert!(reader.read(0..SIZE_MIB * MIB).unwrap() == vec![1; 12 << 20]);
 }
 
 #[test]

@@ -195,10 +195,14 @@ impl Spill {
         Ok(index_bytes)
     }
 
+    /// Returns the space that the staged blocks take.
+    pub(super) fn staged_bytes(&self) -> u64 {
+        self.data.allocated_bytes()
+    }
+
     /// Returns the most space that applying the spill can take in the image.
     pub(super) fn apply_bytes_max(&self, image: &Image) -> u64 {
-        self.data
-            .allocated_bytes()
+        self.staged_bytes()
             .min(image.size_bytes() - image.allocated_bytes())
     }
 

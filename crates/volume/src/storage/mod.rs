@@ -9,6 +9,7 @@
 //! directory has been synced.
 
 mod bad_sectors;
+mod catch_ups;
 mod drive_cache;
 mod limits;
 mod local;
@@ -34,6 +35,7 @@ use crate::error::VolumeError;
 use crate::units::{BLOCK_BYTES, ByteRange};
 
 pub(crate) use bad_sectors::{is_media_error, read_around, read_each_block, set_aside_if_bad};
+pub(crate) use catch_ups::Place;
 pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes};
 pub(crate) use drive_cache::{Flush, FlushWatcher};
 pub use limits::Limits;

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, ReentrantMutex};
 
+use super::catch_ups::CrowdedCatchUps;
 use super::local::{SPARE_BYTES, Spares};
 use super::{Allocation, Directory, File, Limits, Metadata, is_out_of_space};
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory, pieces};
@@ -53,6 +54,8 @@ pub struct Reserve {
     spares: Mutex<Option<Spares>>,
     is_withheld: AtomicBool,
     borrowers: Mutex<Vec<Weak<dyn Borrower>>>,
+    /// This is here because a file system has one reserve, which all of its copies know.
+    pub(crate) crowded_catch_ups: CrowdedCatchUps,
 }
 
 /// Something that may use free space only until the guests need it, as a snapshot does.

@@ -31,7 +31,7 @@ use crate::drive_queue::CopyQueue;
 use crate::error::VolumeError;
 use crate::image::Image;
 use crate::state::{Checkpoint, RecoveryPoint, Staging, State, StateFile};
-use crate::storage::Directory;
+use crate::storage::{Directory, Place};
 use crate::units::{BlockRange, ByteRange, block_count};
 use crate::write_op::WriteOp;
 
@@ -70,6 +70,8 @@ pub struct Replica {
     /// running has had those writes acknowledged, and would never send them again.
     has_dropped_damage: AtomicBool,
     had_change_records: bool,
+    /// No other lock of this copy's is taken while this one is held.
+    place: Mutex<Place>,
     /// Whether there may be a file that lists early writes.
     has_early_file: AtomicBool,
     /// An older image of the disk, from which this copy may read matching blocks. It is never
@@ -163,6 +165,7 @@ impl Replica {
             pinned_cuts,
             group_lock: Mutex::default(),
             has_dropped_damage: false.into(),
+            place: Mutex::default(),
             has_early_file: directory.open(Path::new(EARLY_FILE))?.is_some().into(),
             seed: Mutex::default(),
         };
@@ -281,6 +284,7 @@ impl Replica {
 
     /// Allows for any amount of writes, and for checkpoints, before the next recovery point.
     pub fn begin_catch_up(&self) -> io::Result<()> {
+        self.expect_turn_to_catch_up()?;
         self.run_step(|inner| {
             if self.point().is_some() && !matches!(inner.area, StagingArea::Spill(_)) {
                 let journal = self.journal(inner)?;
@@ -306,7 +310,9 @@ impl Replica {
     /// turn, because a guest may be waiting for them.
     pub fn apply_in_turns(&self, writes: Vec<WriteOp>, turns: &CopyQueue) -> io::Result<()> {
         let bytes = writes.iter().map(WriteOp::cost_bytes).sum();
-        self.or_start_over(bytes, self.stage(writes, turns))
+        self.or_start_over(bytes, self.stage(writes, turns))?;
+        self.note_room_taken();
+        Ok(())
     }
 
     fn stage(&self, writes: Vec<WriteOp>, turns: &CopyQueue) -> io::Result<()> {

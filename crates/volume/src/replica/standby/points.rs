@@ -18,6 +18,7 @@ impl Replica {
         // A stream's first point follows the blocks that the file lists, and so makes it needless.
         let replaces_list = self.has_early_file.load(SeqCst);
         self.or_start_over(0, self.seal(point, durably || replaces_list, None))?;
+        self.place.lock().leave();
         self.remove_early_file()
     }
 

@@ -2,15 +2,19 @@
 //!
 //! The journal is the faster place, but it keeps every version of a block, and is freed only as a whole.
 //! So a catch-up leaves it while there is still room for that, and the spill is freed as it is applied.
+//! Catch-ups that do not fit together take turns.
 
+use std::cell::LazyCell;
 use std::io;
 use std::path::Path;
+use std::time::Instant;
 
 use super::{Folder, Replica, StagingArea, expect_room, headroom_bytes};
 use crate::crash;
 use crate::error::VolumeError;
 use crate::replica::journal::Journal;
-use crate::replica::spill::{PIECE_BYTES, Spill};
+use crate::replica::spill::{PIECE_BYTES, SPILL_FILES, Spill};
+use crate::state::Staging;
 use crate::storage::is_out_of_space;
 use crate::units::{BLOCK_BYTES, BlockRange};
 
@@ -25,27 +29,73 @@ impl Replica {
             && self.has_room(journal.catch_up_distinct_bytes())?)
     }
 
-    /// Passes on the `result` of a step that was to stage `bytes`. If that has found no room, and there would
-    /// be some with the journal's catch-up in the spill, the catch-up is dropped with its checkpoint.
-    /// The recovery point stays, and the next stream compares hashes.
+    /// Passes on the `result` of a step that was to stage `bytes`. If that has found no room, the catch-up
+    /// may be dropped with its checkpoint: if there would be room with it in the spill, or if another
+    /// standby's should go first. The recovery point stays, and the next stream compares hashes.
     pub(super) fn or_start_over<T>(&self, bytes: u64, result: io::Result<T>) -> io::Result<T> {
         let cause = (result.as_ref().err()).and_then(|error| error.get_ref()?.downcast_ref());
-        match cause {
-            Some(VolumeError::NoHeadroom { free_bytes, .. })
-                if self.is_own_journal_in_the_way(bytes, *free_bytes) => {}
-            _ => return result,
+        let Some(&VolumeError::NoHeadroom { free_bytes, .. }) = cause else {
+            return result;
+        };
+        if self.is_own_journal_in_the_way(bytes, free_bytes) {
+            tracing::warn!(
+                "a standby's catch-up has run out of room in the journal, and starts over"
+            );
+        } else if self.must_give_way(free_bytes) {
+            tracing::warn!("a standby's catch-up has run out of room, and gives way to another's");
+        } else {
+            return result;
         }
-        tracing::warn!("a standby's catch-up has run out of room in the journal, and starts over");
+        self.drop_catch_up().and(result)
+    }
+
+    fn drop_catch_up(&self) -> io::Result<()> {
         self.forget_checkpoint()?;
-        self.run_step(|inner| {
-            if let StagingArea::Journal(journal) = &mut inner.area {
+        self.run_step(|inner| match &mut inner.area {
+            StagingArea::Journal(journal) => {
                 journal.forget_catch_up();
                 (self.state).update(|state| state.staging = journal.staging())?;
-                journal.rewind()?;
+                journal.rewind()
             }
-            Ok(())
-        })?;
-        result
+            StagingArea::Spill(_) => {
+                (self.state).update(|state| state.staging = Staging::Nothing)?;
+                inner.area = StagingArea::Empty;
+                self.remove_files(SPILL_FILES)
+            }
+            StagingArea::Empty | StagingArea::Unknown => Ok(()),
+        })
+    }
+
+    fn catch_up_bytes(&self) -> u64 {
+        match &self.inner.lock().area {
+            StagingArea::Journal(journal) if journal.is_catching_up() => journal.unsealed_bytes(),
+            StagingArea::Spill(spill) => spill.staged_bytes(),
+            _ => 0,
+        }
+    }
+
+    /// Tells the standbys that wait for this one's catch-up how far it has come.
+    pub(super) fn note_room_taken(&self) {
+        if self.place.lock().is_crowded() {
+            let staged_bytes = self.catch_up_bytes();
+            self.place.lock().note_staged(staged_bytes, Instant::now());
+        }
+    }
+
+    fn must_give_way(&self, free_bytes: u64) -> bool {
+        let staged_bytes = self.catch_up_bytes();
+        // A few writes are not worth a comparison of the whole disk.
+        if staged_bytes < self.spill_step_bytes() {
+            return false;
+        }
+        let all = &self.directory.reserve().crowded_catch_ups;
+        (self.place.lock()).must_give_way(all, staged_bytes, free_bytes, Instant::now())
+    }
+
+    /// Fails while the room that this standby has given up is meant for another's catch-up.
+    pub(super) fn expect_turn_to_catch_up(&self) -> io::Result<()> {
+        let awaited_bytes = self.place.lock().awaited_bytes(Instant::now());
+        awaited_bytes.map_or(Ok(()), |bytes| expect_room(&*self.directory, bytes))
     }
 
     fn is_own_journal_in_the_way(&self, bytes: u64, free_bytes: u64) -> bool {
@@ -73,9 +123,10 @@ impl Replica {
         if suffices { Ok(()) } else { whole }
     }
 
-    /// Applies a sealed spill to the image. If both do not fit, the spill is freed on the way.
+    /// Applies a sealed spill to the image. If room is short, the spill is freed on the way. The image's
+    /// holes need that room, and so do the old blocks that are saved for pins and for readers.
     pub(super) fn apply_spill(&self, folder: &mut Folder, mut spill: Spill) -> io::Result<()> {
-        let must_release = !self.has_room(spill.apply_bytes_max(&self.image))?;
+        let can_release = LazyCell::new(|| self.can_free_parts_of_files().unwrap_or(true));
         let (mut applied, mut applied_bytes) = (BlockRange::default(), 0);
         loop {
             let writes = spill.read_from(&mut applied.end, self.directory.limits().fold_bytes)?;
@@ -86,9 +137,9 @@ impl Replica {
             crash::point("spill-while-folding");
             applied_bytes += (writes.iter().map(|it| it.payload().len() as u64)).sum::<u64>();
             // Each release costs three syncs, so it waits until about half of the room is used.
-            if must_release
-                && applied_bytes > 0
+            if applied_bytes > 0
                 && !self.has_room(applied_bytes + self.spill_step_bytes())?
+                && *can_release
             {
                 self.image.sync()?;
                 spill.release(applied, |staging| {
