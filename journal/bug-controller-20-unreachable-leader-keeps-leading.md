@@ -1,6 +1,6 @@
 # A leader that nobody could reach went on leading
 
-Date: 2027-01-05. Finding: controller 20. Status: fixed.
+Date: 2027-01-05. Finding: controller 20. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ A term ended only with its lease.
 ## Fix
 
 A follower that cannot reach the leader says so through etcd, every 2 s. A leader that has no host up and hears no follower resigns when it sees a new complaint, and stays out of the election for 3 s.
-Silence alone is not enough, because a lone controller whose hosts are all down would then keep losing its timers.
+Silence alone is not enough, because a lone controller whose hosts are all down would then keep losing its timers. [Review 231](bug-review-231-leader-beside-an-agent-never-resigns.md) has since made it enough that most hosts are down.
 
 ## Test
 

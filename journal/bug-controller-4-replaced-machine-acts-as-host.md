@@ -1,6 +1,6 @@
 # A machine whose name was given to another went on acting as that host
 
-Date: 2027-01-05. Finding: controller 4. Status: fixed.
+Date: 2027-01-05. Finding: controller 4. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A host whose evacuation was only being prepared got 1 byte a second of its rack's cap
 
-Date: 2027-01-05. Finding: handoff 2. Status: fixed.
+Date: 2027-01-05. Finding: handoff 2. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

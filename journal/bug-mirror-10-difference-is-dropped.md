@@ -1,6 +1,6 @@
 # A difference was dropped if its verification did not finish, or if the registry was restored
 
-Date: 2027-01-05. Finding: mirror 10. Status: fixed.
+Date: 2027-01-05. Finding: mirror 10. Status: fixed. Found by the review of 7da652d4. Review 21 was found in an attempt to break the first fix.
 
 ## How it showed
 

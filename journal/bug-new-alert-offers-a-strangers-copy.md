@@ -1,6 +1,6 @@
 # An alert offered a stranger's copy
 
-Date: 2027-01-05. Finding: review 60. Status: fixed.
+Date: 2027-01-05. Finding: review 60. Status: fixed. Found in an attempt to break the fixes of security 3 and 4.
 
 ## How it showed
 

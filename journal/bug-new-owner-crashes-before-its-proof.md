@@ -1,6 +1,6 @@
 # A disk needed an operator after its new owner had crashed before storing its proof
 
-Date: 2027-01-05. Finding: review 61. Status: fixed.
+Date: 2027-01-05. Finding: review 61. Status: fixed. Found in an attempt to break the fix of security 4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Eleven of two million walks through an exchange of standbys break a promise
 
-Date: 2027-01-05. Finding: new, in the model of roll calls. Status: fixed. The last four walks, review 11, were [dealt with later](bug-ownership-19-aborted-move-completes.md). None has been shown on the real binary.
+Date: 2027-01-05. Finding: new, in the model of roll calls. Status: fixed. The last four walks, review 11, were [dealt with later](bug-ownership-19-aborted-move-completes.md). None has been shown on the real binary. Found by the model of roll calls.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A standby that had missed the roll call kept a fence that everyone else had lost
 
-Date: 2027-01-05. Finding: review 50. Status: fixed.
+Date: 2027-01-05. Finding: review 50. Status: fixed. Found in an attempt to break the fix of ownership 5.
 
 ## How it showed
 
@@ -18,6 +18,9 @@ That includes a standby which has got back in sync meanwhile, because it must no
 ## Test
 
 `a_standby_that_returns_with_a_fence_which_everyone_else_has_lost_is_seeded_anew` in `crates/ownership/tests/roll_call.rs`. It failed with the fix switched off.
+
+In `lab/acceptance`, `a_restored_registry_learns_a_fence_that_only_the_next_owner_has_stored` promoted such a standby, which now races with its replacement. It has become two tests. In the first the owner is lost, so the standby takes the disk with its
+fence, and the assertions are the same. In the second the standby is replaced before it is promoted, and the running guest keeps the disk.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # One host whose replies came late kept every rebooted disk down
 
-Date: 2027-01-05. Finding: ownership 14. Status: fixed.
+Date: 2027-01-05. Finding: ownership 14. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The wall clock decided which of two disks kept a name
 
-Date: 2027-01-05. Finding: ownership 15. Status: fixed, but for review 122.
+Date: 2027-01-05. Finding: ownership 15. Status: fixed, but for review 122. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A move that was shown as aborted completed after a restore
 
-Date: 2027-01-05. Finding: ownership 19 and review 11. Status: fixed for `registry restore` and for a waived source, and open as review 120 for a rollback that nothing announces.
+Date: 2027-01-05. Finding: ownership 19 and review 11. Status: fixed for `registry restore` and for a waived source, and open as review 120 for a rollback that nothing announces. Found by the review of 7da652d4. Review 11 was found by the model of roll calls.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A deleted disk served again after a rollback
 
-Date: 2027-01-05. Finding: ownership 20. Status: fixed if another host had a copy, and open as review 121 otherwise.
+Date: 2027-01-05. Finding: ownership 20. Status: fixed if another host had a copy, and open as review 121 otherwise. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After a restore, a promotion fenced the running guest and let plain exports write
 
-Date: 2027-01-05. Findings: ownership 5 and suspicions 6. Status: fixed. A standby that misses the roll call was [dealt with later](bug-new-unheard-standby-keeps-a-lost-fence.md).
+Date: 2027-01-05. Findings: ownership 5 and suspicions 6. Status: fixed. A standby that misses the roll call was [dealt with later](bug-new-unheard-standby-keeps-a-lost-fence.md). Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A revived waiver, or a host that the registry had forgotten, gave two writers
 
-Date: 2027-01-05. Finding: ownership 8. Status: partly fixed.
+Date: 2027-01-05. Finding: ownership 8. Status: partly fixed. Found by the review of 7da652d4. Reviews 62 and 124 were found in an attempt to break its fix.
 
 ## How it showed
 

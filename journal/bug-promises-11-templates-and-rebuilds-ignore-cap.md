@@ -1,6 +1,6 @@
 # Copies of templates, and rebuilds, ignored the rack's cap
 
-Date: 2027-01-05. Finding: promises 11. Status: fixed.
+Date: 2027-01-05. Finding: promises 11. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

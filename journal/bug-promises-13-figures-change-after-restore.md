@@ -1,6 +1,6 @@
 # A finished move's figures changed after a restore
 
-Date: 2027-01-05. Finding: promises 13. Status: fixed.
+Date: 2027-01-05. Finding: promises 13. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A machine that was replaced took its name back once the registry had forgotten it
 
-Date: 2027-01-05. Finding: review 30. Status: fixed.
+Date: 2027-01-05. Finding: review 30. Status: fixed. Found in an attempt to break the fix of controller 4.
 
 ## How it showed
 

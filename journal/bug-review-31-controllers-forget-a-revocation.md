@@ -1,6 +1,6 @@
 # The controllers accepted a revoked certificate after the registry had gone back
 
-Date: 2027-01-05. Finding: review 31. Status: fixed.
+Date: 2027-01-05. Finding: review 31. Status: fixed. Found in an attempt to break the fix of security 11.
 
 ## How it showed
 

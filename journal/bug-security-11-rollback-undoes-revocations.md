@@ -1,6 +1,6 @@
 # A registry that went back undid revocations on every agent
 
-Date: 2027-01-05. Finding: security 11. Status: fixed.
+Date: 2027-01-05. Finding: security 11. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A join could not be repeated after the authority had failed in the middle of it
 
-Date: 2027-01-05. Finding: security 15. Status: fixed.
+Date: 2027-01-05. Finding: security 15. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Any host could take a disk that was being created, with no proof
 
-Date: 2027-01-05. Finding: security 4. Status: fixed.
+Date: 2027-01-05. Finding: security 4. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A rebuild did not start after a cold start
 
-Date: 2027-01-05. Finding: suspicions 23. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 23. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An etcd that was set up by hand filled up with history
 
-Date: 2027-01-05. Finding: upgrades 1. Status: fixed.
+Date: 2027-01-05. Finding: upgrades 1. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A full etcd raised no alert
 
-Date: 2027-01-05. Finding: upgrades 2. Status: fixed.
+Date: 2027-01-05. Finding: upgrades 2. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

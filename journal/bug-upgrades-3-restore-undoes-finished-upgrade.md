@@ -1,6 +1,6 @@
 # A restore undid `upgrade finish`
 
-Date: 2027-01-05. Finding: upgrades 3. Status: fixed.
+Date: 2027-01-05. Finding: upgrades 3. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An agent that the cluster refused had already converted its files
 
-Date: 2027-01-05. Finding: upgrades 4. Status: fixed.
+Date: 2027-01-05. Finding: upgrades 4. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 word is not heard: its host is waived, or a forced start has set its copy aside. The standby's request for the disk is still open, so the promotion
 completes after all. These are walks of the model of roll calls, which runs the shipped rules. They have not been shown on the real binary."""
 import subprocess, sys
-command = 'cargo test --workspace --test roll_call_model -- --ignored --exact rare_walks_through_an_exchange'
+command = 'cargo test --workspace --test roll_call_model -- --exact rare_walks_through_an_exchange'
 result = subprocess.run(command.split(), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 broken = [line for line in result.stdout.splitlines() if line.startswith('Broken: ')]
 print(result.stdout)

@@ -10,16 +10,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_nbd::{Client, ClientError};
 use tidewater_ownership::{CopyLocation, DiskRecord};
 use tidewater_transport::Connection;
-use tidewater_volume::{ByteRange, pieces, unblock};
+use tidewater_volume::{ByteRange, Volume, pieces, unblock};
 use tokio::time::{sleep, timeout};
 
 use super::handle::LocalCopy;
 use super::rebuild::{
-    PIECE_BYTES, PIECES_IN_FLIGHT, REPLY_TIMEOUT, ReadError, on_blocking_thread, read_bytes,
+    EXTENTS_SPAN_BYTES, Layout, PIECE_BYTES, PIECES_IN_FLIGHT, REPLY_TIMEOUT, ReadError, layout,
+    on_blocking_thread, read_bytes,
 };
 use crate::export::snapshot::SnapshotDevice;
 use crate::peer::forwarding::{PacedReads, Pacer};
@@ -27,6 +29,8 @@ use crate::peer::handshake::{PeerRequest, PeerResponse, dial, send_response};
 use crate::peer::socket_route::overhead;
 use crate::threads;
 
+/// How many spans the standby is asked about at once. It is a judgement.
+const SPANS_AT_ONCE: usize = 64;
 /// The pause before an owner that cannot read from its standby asks for another roll call. It is a judgement.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long an owner tries to reach its standby, once an operator has said that it is not to wait.
@@ -50,7 +54,12 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
             && let Err(error) = read_back(copy, standby, is_overruled).await
         {
             if !is_overruled {
-                copy.set_error(WORK, error);
+                let advice = format!(
+                    "{error}. If that cannot be repaired, `tidewater standby remove {}` ends the wait. \
+                     That loses a flushed write only if this host's storage has been rolled back",
+                    record.name
+                );
+                copy.set_error(WORK, advice);
                 sleep(RETRY_INTERVAL).await;
                 copy.doubts_renewed.fetch_add(1, Ordering::Relaxed);
                 copy.context.report_due.notify_one();
@@ -79,34 +88,67 @@ async fn read_back(
     match response {
         PeerResponse::NoPoint => {}
         PeerResponse::Fetch { point, size_bytes } => {
-            let client = &Client::over(connection);
+            let client = Client::over(connection);
             let blocks = volume.interrupted_blocks_in(point.position);
             let size_bytes = size_bytes.min(volume.size_bytes());
             let runs = blocks.iter().map(|run| run.to_bytes(size_bytes));
-            let wanted = Vec::from_iter(runs.flat_map(|bytes| pieces(bytes, PIECE_BYTES)));
-            let read = |piece: ByteRange| async move {
-                match read_bytes(client, piece.clone()).await {
-                    // What the standby cannot read, it does not have.
-                    Err(ReadError::Nbd(ClientError::Device(error))) => {
-                        tracing::warn!(%error, ?piece, "the standby cannot read a recent write");
-                        Ok(None)
-                    }
-                    read => read.map(|data| Some((piece.start, data))),
-                }
-            };
-            let mut reads = stream::iter(wanted)
-                .map(read)
-                .buffer_unordered(PIECES_IN_FLIGHT);
-            while let Some(piece) = timeout(REPLY_TIMEOUT, reads.try_next()).await?? {
-                if let Some((offset, data)) = piece {
-                    on_blocking_thread(volume, move |volume| volume.put_back(offset, &data))
-                        .await?;
-                }
+            let mut left = Vec::from_iter(runs.flat_map(|bytes| pieces(bytes, EXTENTS_SPAN_BYTES)));
+            while !left.is_empty() {
+                let spans = left.split_off(left.len().saturating_sub(SPANS_AT_ONCE));
+                left.extend(fetch_spans(volume, &client, spans).await?);
             }
         }
         _ => return Err(ReadError::UnexpectedResponse),
     }
     Ok(on_blocking_thread(volume, |volume| volume.end_interrupted_writes()).await?)
+}
+
+/// Puts the standby's version of `spans` into the image, and returns the parts of them that are left to do.
+///
+/// Holes are not read, because one trim can cover the whole disk.
+async fn fetch_spans(
+    volume: &Arc<Volume>,
+    client: &Client,
+    spans: Vec<ByteRange>,
+) -> Result<Vec<ByteRange>, ReadError> {
+    let survey = |span: ByteRange| async move {
+        match layout(client, span.clone()).await {
+            Err(ReadError::Nbd(ClientError::Device(_))) => Ok(Layout {
+                data: vec![span],
+                ..Layout::default()
+            }),
+            found => found,
+        }
+    };
+    let (mut wanted, mut holes, mut left) = (Vec::new(), Vec::new(), Vec::new());
+    for found in try_join_all(spans.into_iter().map(survey)).await? {
+        wanted.extend((found.data.into_iter()).flat_map(|bytes| pieces(bytes, PIECE_BYTES)));
+        holes.extend(found.holes);
+        left.extend(Some(found.rest).filter(|rest| !rest.is_empty()));
+    }
+    on_blocking_thread(volume, |volume| {
+        (holes.into_iter()).try_for_each(|hole| volume.put_back_hole(hole))
+    })
+    .await?;
+    let read = |piece: ByteRange| async move {
+        match read_bytes(client, piece.clone()).await {
+            // What the standby cannot read, it does not have.
+            Err(ReadError::Nbd(ClientError::Device(error))) => {
+                tracing::warn!(%error, ?piece, "the standby cannot read a recent write");
+                Ok(None)
+            }
+            read => read.map(|data| Some((piece.start, data))),
+        }
+    };
+    let mut reads = stream::iter(wanted)
+        .map(read)
+        .buffer_unordered(PIECES_IN_FLIGHT);
+    while let Some(piece) = timeout(REPLY_TIMEOUT, reads.try_next()).await?? {
+        if let Some((offset, data)) = piece {
+            on_blocking_thread(volume, move |volume| volume.put_back(offset, &data)).await?;
+        }
+    }
+    Ok(left)
 }
 
 /// On a standby: serves the newest recovery point to the disk's owner, as NBD. Nothing is saved for the

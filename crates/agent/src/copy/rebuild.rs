@@ -36,7 +36,7 @@ use crate::threads;
 /// tuned.
 pub(super) const PIECE_BYTES: u64 = 1 << 20;
 /// How much of the disk one request for extents covers.
-const EXTENTS_SPAN_BYTES: u64 = 1 << 30;
+pub(super) const EXTENTS_SPAN_BYTES: u64 = 1 << 30;
 /// How many reads are outstanding at once, which bounds a rebuild's memory at 16 MiB.
 pub(super) const PIECES_IN_FLIGHT: usize = 16;
 /// How long the standby may give no reply before the attempt starts over. It delays each read by up to 4 s
@@ -198,25 +198,9 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
     on_blocking_thread(volume, move |volume| volume.replica().apply(erase)).await?;
     let mut offset = 0;
     while offset < size_bytes {
-        let request = Request::Extents {
-            offset,
-            length: (size_bytes - offset).min(EXTENTS_SPAN_BYTES),
-        };
-        let Reply::Extents(extents) = execute(&client, request).await? else {
-            return Err(ReadError::UnexpectedResponse);
-        };
-        let start = offset;
-        let mut data = Vec::new();
-        for extent in extents {
-            let end = offset.saturating_add(extent.length).min(size_bytes);
-            if !extent.hole {
-                data.push(offset..end);
-            }
-            offset = end;
-        }
-        if offset == start {
-            return Err(ReadError::UnexpectedResponse);
-        }
+        let span = offset..size_bytes.min(offset + EXTENTS_SPAN_BYTES);
+        let Layout { data, rest, .. } = layout(&client, span).await?;
+        offset = rest.start;
         let pieces = data
             .into_iter()
             .flat_map(|bytes| pieces(bytes, PIECE_BYTES));
@@ -239,6 +223,37 @@ async fn fetch(copy: &LocalCopy, standby: &CopyLocation, epoch: Epoch) -> Result
     })
     .await?;
     Ok(())
+}
+
+/// What one reply of the standby says about a span of the disk.
+#[derive(Debug, Default)]
+pub(super) struct Layout {
+    pub data: Vec<ByteRange>,
+    pub holes: Vec<ByteRange>,
+    /// The end of the span, of which the reply says nothing. It is never the whole span.
+    pub rest: ByteRange,
+}
+
+/// Asks where the holes are in a `span` of at most [`EXTENTS_SPAN_BYTES`].
+pub(super) async fn layout(client: &Client, span: ByteRange) -> Result<Layout, ReadError> {
+    let request = Request::Extents {
+        offset: span.start,
+        length: span.end - span.start,
+    };
+    let Reply::Extents(extents) = execute(client, request).await? else {
+        return Err(ReadError::UnexpectedResponse);
+    };
+    let (mut data, mut holes, mut rest) = (Vec::new(), Vec::new(), span.clone());
+    for extent in extents {
+        let end = rest.start.saturating_add(extent.length).min(rest.end);
+        let list = if extent.hole { &mut holes } else { &mut data };
+        list.push(rest.start..end);
+        rest.start = end;
+    }
+    match rest == span {
+        true => Err(ReadError::UnexpectedResponse),
+        false => Ok(Layout { data, holes, rest }),
+    }
 }
 
 async fn read(client: &Client, bytes: ByteRange) -> Result<Vec<WriteOp>, ReadError> {

@@ -74,6 +74,8 @@ pub(crate) struct Fleet {
     last_awake: Seconds,
     /// When this leader learnt of the registry's generation.
     pub generation_since: Seconds,
+    /// When a host last proved an upgrade or a revocation that the registry lacked.
+    pub reminded_at: Seconds,
     pub hosts: HashMap<HostName, HostStatus>,
     pub roll_calls: RollCalls,
     pub failovers: Failovers,
@@ -203,6 +205,7 @@ impl Fleet {
             listened: VecDeque::new(),
             last_awake: 0.0,
             generation_since: 0.0,
+            reminded_at: 0.0,
             hosts: HashMap::new(),
             roll_calls: RollCalls::default(),
             failovers: Failovers::default(),

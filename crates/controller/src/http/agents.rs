@@ -175,15 +175,17 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         return Err(ApiError::invalid("a host's list of drives is far too long"));
     }
     let directory = cluster.catalog.directory_to_store(report);
+    // Whoever joins after a removal outranks the machine that was removed, but not one that a restore has forgotten.
+    let earned = proven.max(cluster.catalog.removed_tenure(host).map(|it| it + 1));
     let tenure = match known {
-        _ if is_successor && !was_just_removed(cluster, host) => proven,
+        _ if is_successor && !was_just_removed(cluster, host) => earned,
         Some(known)
             if known.directory == directory
                 || (known.directory.is_none() && is_same_place(&known.registration, new)) =>
         {
             known.tenure
         }
-        _ => Some(next_tenure(cluster, host, registered.max(proven))),
+        _ => Some(next_tenure(cluster, host, registered.max(earned))),
     };
     let entry = HostEntry {
         tenure: directory.and(tenure),

@@ -14,12 +14,12 @@ use tidewater_version::Version;
 use utoipa_axum::routes;
 
 use super::access;
-use super::reply::{Reply, Routes, Shared};
+use super::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
 use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::followers::FOLLOWER_HEADER;
-use crate::{decide, render};
+use crate::{decide, render, roll_call};
 
 /// How long a new leader listens before it lists the followers. Each calls four times a second.
 const FOLLOWERS_HEARD_AFTER: Duration = Duration::from_secs(2);
@@ -98,6 +98,8 @@ async fn finish_upgrade(
         Ok((decide::finish_upgrade(cluster, &upgrade, request)?, ()))
     };
     controller.decide(&caller, decision).await?;
+    // Until the hosts have heard of it, a restore would undo the upgrade.
+    (controller.wait_at_most(REPORT_TIMEOUT, roll_call::is_version_remembered)).await;
     Ok(Json(
         controller.read(|it| render::upgrade(it, &controllers)),
     ))

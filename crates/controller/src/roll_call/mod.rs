@@ -15,7 +15,8 @@ use std::collections::BTreeSet;
 
 pub(crate) use arrivals::{arrivals_for, forgotten_arrivals, store_arrivals};
 pub(crate) use reminders::{
-    may_lack_revocations, proven_revocations, proven_standing, recall, standing_for,
+    is_version_remembered, may_lack_revocations, proven_revocations, proven_standing, recall,
+    standing_for,
 };
 use tidewater_api::agent::{CopyReport, CopyState, Report};
 use tidewater_ownership::{

@@ -11,7 +11,9 @@ use tidewater_version::Version;
 
 use crate::cluster::Cluster;
 use crate::fleet::UP_SECONDS;
-use crate::store::{Catalog, Entry, Generation, RegistryUpdate, revocation_id};
+use crate::store::{
+    Catalog, Entry, Generation, HostEntry, RegistryUpdate, Versioned, revocation_id,
+};
 
 /// Returns the standing in `report`, if this registry has issued it to that very agent.
 pub(crate) fn proven_standing(
@@ -36,6 +38,15 @@ pub(crate) fn standing_for(
     let generation = catalog.generation.as_ref()?;
     Some(generation.standing(host, directory, tenure, generation.cluster_version))
         .filter(|standing| report.standing != Some(*standing))
+}
+
+/// Whether every host that is up could remind a registry of the cluster's present version.
+pub(crate) fn is_version_remembered(cluster: &Cluster) -> bool {
+    let version = Some(cluster.catalog.cluster_version());
+    let statuses = cluster.fleet.hosts.values();
+    statuses
+        .filter(|status| status.is_up(cluster.now) && status.agent.is_some())
+        .all(|status| status.remembered_version >= version)
 }
 
 /// Returns the update that takes in an upgrade or a revocation which `report` proves and the registry lacks.
@@ -96,18 +107,27 @@ pub(crate) fn proven_revocations(catalog: &Catalog) -> Vec<Revocation> {
 }
 
 /// Whether the registry has just restarted, and a host may yet give it back a revocation.
+///
+/// A report has room for one, so the time counts anew from each. A host cannot prolong that at will, because
+/// each revocation is taken back only once.
 pub(crate) fn may_lack_revocations(cluster: &Cluster) -> bool {
     let Some(generation) = &cluster.catalog.generation else {
         return false;
     };
-    let has_none_to_give = |host| {
+    // The registry may remember a host with an older version than it has, until that host is heard.
+    let has_none_to_give = |(host, entry): (&HostName, &Versioned<HostEntry>)| {
         cluster.host_status(host).is_some_and(|status| {
-            status.orders_generation == Some(generation.number) && status.lost_revocation.is_none()
+            match entry.protocol_version >= Version::LOST_REVOCATIONS {
+                true => {
+                    status.orders_generation == Some(generation.number)
+                        && status.lost_revocation.is_none()
+                }
+                false => status.received >= cluster.fleet.generation_since,
+            }
         })
     };
-    let hosts = cluster.catalog.hosts.iter();
-    let mut hosts = hosts.filter(|(_, entry)| entry.protocol_version >= Version::LOST_REVOCATIONS);
+    let since = (cluster.fleet.generation_since).max(cluster.fleet.reminded_at);
     generation.is_restart
-        && cluster.now - cluster.fleet.generation_since < UP_SECONDS
-        && !hosts.all(|(host, _)| has_none_to_give(host))
+        && cluster.now - since < UP_SECONDS
+        && !cluster.catalog.hosts.iter().all(has_none_to_give)
 }

@@ -443,7 +443,15 @@ impl Catalog {
 
     /// Whether an operator has removed `host`, and it has not reported since.
     pub(crate) fn is_removed(&self, host: &HostName) -> bool {
-        self.waivers.get(host).map(|waiver| waiver.value) == Some(Waiver::Removed)
+        (self.waivers.get(host)).is_some_and(|waiver| waiver.value != Waiver::UntilHeard)
+    }
+
+    /// The tenure that ended when `host` was removed, if it has not reported since.
+    pub(crate) fn removed_tenure(&self, host: &HostName) -> Option<u64> {
+        match self.waivers.get(host)?.value {
+            Waiver::RemovedWithTenure(tenure) => Some(tenure),
+            Waiver::UntilHeard | Waiver::Removed => None,
+        }
     }
 }
 

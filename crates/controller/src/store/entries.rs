@@ -459,4 +459,7 @@ pub(crate) enum Waiver {
     UntilHeard,
     /// An operator has removed the host.
     Removed,
+    /// Likewise, and the host's directory had this [`HostEntry::tenure`].
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    RemovedWithTenure(u64),
 }

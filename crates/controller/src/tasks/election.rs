@@ -15,7 +15,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// value is a judgement, and was not measured.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// How long a leader must have had nobody up before it looks for complaints, and how long a follower
+/// How long a leader must have been isolated before it looks for complaints, and how long a follower
 /// must have failed to reach it before each complaint. The value is a judgement.
 const ISOLATION: Duration = Duration::from_secs(2);
 /// How long a leader that has resigned lets the others stand alone. They poll four times a second.
@@ -105,7 +105,9 @@ async fn stand_for_election<Term: Future<Output = ()>>(
         };
         set_leading(controller, false);
         if is_out_of_reach {
-            tracing::warn!("no host or controller can reach this one, so it has resigned");
+            tracing::warn!(
+                "neither the other controllers nor most hosts can reach this one, so it has resigned"
+            );
             drop(campaign);
             timeout(ABSTENTION, track_leader(controller)).await.ok();
             campaign = controller.store.registry.campaign(&controller.address);
@@ -113,14 +115,16 @@ async fn stand_for_election<Term: Future<Output = ()>>(
     }
 }
 
-/// Returns once this leader hears from nobody, while another controller says through the registry that
-/// it has been trying. Silence alone would not do, because there may be nobody to hear from.
+/// Returns once this leader hears from no follower and from less than half of the hosts, while another
+/// controller says through the registry that it has been trying. Silence alone would not do, because there
+/// may be nobody to hear from. Nor is one host enough to stay, because it may be the leader's own machine.
 async fn until_out_of_reach(controller: &Controller) {
     let is_alone = || {
         controller.followers.versions().is_empty()
             && controller.read_briefly(|cluster| {
-                let mut hosts = cluster.catalog.hosts.keys();
-                cluster.fleet.has_long_listened() && !hosts.any(|host| cluster.is_up(host))
+                let hosts = &cluster.catalog.hosts;
+                let up = hosts.keys().filter(|host| cluster.is_up(host)).count();
+                cluster.fleet.has_long_listened() && 2 * up < hosts.len().max(1)
             })
     };
     let mut earlier = None;

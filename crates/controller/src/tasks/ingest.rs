@@ -46,8 +46,12 @@ fn receive(
     host: &HostName,
     report: Report,
 ) -> IngestResult {
-    let is_entry_outdated = roll_call::comes_to_need_proofs(&state.current(), host, &report)
-        || roll_call::recall(&state.current(), host, &report).is_some()
+    let is_reminder = roll_call::recall(&state.current(), host, &report).is_some();
+    if is_reminder {
+        state.fleet.reminded_at = state.fleet.now();
+    }
+    let is_entry_outdated = is_reminder
+        || roll_call::comes_to_need_proofs(&state.current(), host, &report)
         || roll_call::forgotten_arrivals(&state.catalog, &report)
             .next()
             .is_some();

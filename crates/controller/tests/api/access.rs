@@ -2,13 +2,15 @@
 //! a follower forwards the request.
 
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use reqwest::{Method, StatusCode};
 use tidewater_api::*;
 use tidewater_transport::{Role, Security, authority};
 
 use crate::agent::{Agent, claim};
-use crate::cluster::{Cluster, Kind, assert_refused, name, patiently, until};
+use crate::cluster::{Cluster, Kind, assert_refused, name, patiently, proof, until};
+use crate::upgrades::edit_entry;
 
 fn issue(directory: &Path, role: Role, holder: &str) -> Security {
     let out = directory.join(format!("{role}-{holder}-{}", fastrand::u32(..)));
@@ -119,4 +121,63 @@ async fn a_revoked_host_is_shut_out_until_it_has_a_new_certificate() {
         until(async || renewed.orders(&name("birch"), None).await.ok()).await;
     })
     .await;
+}
+
+/// Returns a revocation of the operator `name`, with the proof that the registry in `backup` would give.
+fn proven_revocation(backup: &serde_json::Value, name: String) -> Revocation {
+    let at_unix_seconds = u64::from(u32::MAX);
+    let facts = serde_json::json!([Role::Operator, name, at_unix_seconds, []]);
+    Revocation {
+        role: Role::Operator,
+        name,
+        at_unix_seconds,
+        serials: Default::default(),
+        proof: Some(proof(backup, &format!("revocation {facts}"))),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_waits_for_as_long_as_a_host_is_giving_revocations_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut cluster = patiently(start(directory.path())).await;
+    let thief = cluster.new_client(&issue(directory.path(), Role::Operator, "mallory"));
+    let backup = cluster.backup().await;
+    cluster.kill_controllers().await;
+
+    // The host gives one back each second, and comes to the thief's only after the usual wait.
+    let started = Instant::now();
+    cluster.agents["ash"].script(move |report| {
+        let name = match started.elapsed().as_secs() {
+            seconds @ ..8 => format!("operator-{seconds}"),
+            _ => "mallory".to_owned(),
+        };
+        report.lost_revocation = Some(proven_revocation(&backup, name));
+    });
+    cluster.start_cold().await;
+    assert!(thief.delete_disk(&name("db")).await.is_err());
+    assert!(!cluster.record("db").await.deleted);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_waits_for_a_host_that_the_registry_remembers_with_an_older_version() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut cluster = patiently(start(directory.path())).await;
+    let thief = cluster.new_client(&issue(directory.path(), Role::Operator, "mallory"));
+    let lost = proven_revocation(&cluster.backup().await, "mallory".into());
+    cluster.kill_controllers().await;
+    for host in ["ash", "birch"] {
+        cluster.agent(host).stop().await;
+        let key = format!("host/{host}");
+        edit_entry(&cluster, &key, |it| it["protocol_version"] = 8.into()).await;
+    }
+    let mut ash = cluster.agents.remove("ash").unwrap();
+    ash.script(move |report| report.lost_revocation = Some(lost.clone()));
+
+    let late_start = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        ash.start();
+    };
+    let theft = thief.backup_registry();
+    let ((), (), stolen) = tokio::join!(cluster.start_cold(), late_start, theft);
+    assert!(stolen.is_err());
 }

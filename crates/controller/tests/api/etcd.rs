@@ -23,7 +23,20 @@ async fn a_full_etcd_raises_an_alert_and_fails_the_health_check() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leader_that_nobody_can_reach_makes_way_for_another() {
-    let mut cluster = Cluster::without_hosts(Kind::Etcd, Security::insecure()).await;
+    ensure_each_leads(Cluster::without_hosts(Kind::Etcd, Security::insecure()).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_only_one_of_many_hosts_can_reach_makes_way_for_another() {
+    let mut cluster = patiently(Cluster::start(Kind::Etcd)).await;
+    for host in ["aspen", "birch", "beech"] {
+        cluster.agent(host).stop().await;
+    }
+    ensure_each_leads(cluster).await;
+}
+
+/// Starts a leader that the other controller cannot reach, and then that other controller.
+async fn ensure_each_leads(mut cluster: Cluster) {
     cluster.kill_controllers().await;
     let nowhere = format!("--advertise={}:1", cluster.addresses[0].ip());
     let mut controllers = JoinSet::new();

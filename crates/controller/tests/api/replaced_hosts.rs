@@ -14,6 +14,7 @@ on_both_registries!(
     a_directory_gets_the_name_back_on_the_registered_machine,
     a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_removal_does_not_give_the_name_back_to_a_machine_that_was_replaced,
+    a_machine_that_was_removed_does_not_oust_one_that_has_joined_again,
     the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard,
 );
 
@@ -178,6 +179,23 @@ async fn a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced(
     })
     .await;
     until(async || new.orders(&name("elm"), None).await.ok()).await;
+}
+
+async fn a_machine_that_was_removed_does_not_oust_one_that_has_joined_again(mut cluster: Cluster) {
+    let mut first = former_machine(&cluster).await;
+    let mut second = start(&cluster, 2, "elm:7001");
+    until(async || second.state.lock().standing).await;
+    second.stop().await;
+    second.state.lock().orders = Default::default();
+    until(async || (!cluster.host("elm").await.up).then_some(())).await;
+    cluster.client.remove_host(&name("elm")).await.unwrap();
+    cluster.start_cold().await;
+    first.start();
+    until(async || first.client.orders(&name("elm"), None).await.ok()).await;
+
+    second.state.lock().refusal = None;
+    second.start();
+    expect_superseded(&second).await;
 }
 
 async fn a_removal_does_not_give_the_name_back_to_a_machine_that_was_replaced(

@@ -21,6 +21,7 @@ on_both_registries!(
     an_upgrade_cannot_finish_while_a_controller_is_older_than_a_host,
     a_restart_and_a_restore_keep_the_clusters_version,
     only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_again,
+    an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_it,
     a_backup_from_before_the_upgrade_gives_no_name_back_to_a_deleted_disk,
     a_standby_that_version_8_has_replaced_is_kept_if_it_has_the_dead_owners_last_writes,
     a_running_controller_stops_when_the_version_rises_past_it,
@@ -224,6 +225,27 @@ async fn only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_a
     until(async || cluster.host("ash").await.up.then_some(())).await;
     let upgrade = cluster.client.upgrade().await.unwrap();
     assert_eq!(upgrade.cluster_version, Version::CURRENT);
+}
+
+async fn an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_it(
+    cluster: Cluster,
+) {
+    set_cluster_version(&cluster, PREVIOUS).await;
+    let version = async || Some(cluster.client.upgrade().await.ok()?.cluster_version);
+    until(async || version().await.filter(|it| *it == PREVIOUS)).await;
+    let agent = AgentId {
+        directory: 1,
+        boot: 1,
+    };
+    cluster.agents["ash"].script(move |report| {
+        (report.agent, report.free_bytes) = (Some(agent), 1);
+    });
+    until(async || (cluster.host("ash").await.free_bytes == 1).then_some(())).await;
+
+    let finish = FinishUpgrade::default();
+    cluster.client.finish_upgrade(&finish).await.unwrap();
+    let standing = cluster.agents["ash"].state.lock().standing;
+    assert_eq!(standing.unwrap().cluster_version, Version::CURRENT);
 }
 
 async fn a_standby_that_version_8_has_replaced_is_kept_if_it_has_the_dead_owners_last_writes(

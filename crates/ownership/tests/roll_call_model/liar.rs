@@ -110,7 +110,7 @@ pub(crate) fn check_lies(scenario: &Scenario, random: &mut Random) {
         if next.owner.host == name(liar) && record.owner.host != name(liar) {
             // A source vouches for the one copy that it can have handed the disk to.
             let has_asked = |(_, copy): (_, &LocalCopy)| {
-                copy.id == next.owner.copy && copy.machine.epochs().asked > Epoch::UNINITIALIZED
+                copy.id == next.owner.copy && copy.machine.epochs().asked > record.epoch
             };
             let is_heir = world
                 .copies()

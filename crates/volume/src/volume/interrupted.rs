@@ -9,7 +9,7 @@ use std::io;
 use tidewater_ownership::Position;
 
 use super::Volume;
-use crate::units::BlockSet;
+use crate::units::{BlockSet, ByteRange};
 use crate::write_op::WriteOp;
 
 impl Volume {
@@ -49,6 +49,13 @@ impl Volume {
         }
         let writes = Vec::from_iter(WriteOp::sparse(offset, data));
         self.image.apply_all_from_reserve(&writes)
+    }
+
+    /// Like [`Volume::put_back`] for `bytes` that are to read as zeroes. It costs nothing where the image has a hole.
+    pub fn put_back_hole(&self, bytes: ByteRange) -> io::Result<()> {
+        self.image
+            .data_in(bytes)
+            .try_for_each(|data| self.image.apply_all_from_reserve(&[WriteOp::zero(data?)]))
     }
 
     /// Makes durable what has been put back, and forgets the interrupted writes.

@@ -262,37 +262,75 @@ fn a_restored_registry_does_not_take_a_fence_back() -> Result<()> {
     })
 }
 
+/// Leaves `db` served and attached to cedar, while its standby's host is down with a fence that nobody else knows of.
+fn lose_a_fence_everywhere_but_on_the_standby(cluster: &Cluster) -> Result<()> {
+    first_guest(cluster, "cedar")?;
+    cluster.operate("standby add db --to birch")?;
+    let cli = cluster.cli();
+    cli.wait_for_standby("db", StandbyState::Current)?;
+    let restore = back_up(cluster)?;
+    cluster.node("ash").kill();
+    let unconfirmed = cli.run(&words("disk attach db --host birch --force"));
+    assert_eq!(unconfirmed.err().and_then(|error| error.code), Some(3));
+
+    // The roll call ends without the standby, which alone knows of the fence.
+    cluster.node("birch").kill();
+    cluster.node("cedar").kill();
+    restore()?;
+    cluster.node("ash").start()?;
+    cluster.node("controller-0").start()?;
+    wait_for("the disk to be served", TIMEOUT, || {
+        ensure_holds(cluster, &OLD)
+    })?;
+    cluster.node("cedar").start()
+}
+
 #[test]
 fn a_restored_registry_learns_a_fence_that_only_the_next_owner_has_stored() -> Result<()> {
     with_cluster(|cluster| {
-        first_guest(cluster, "cedar")?;
-        cluster.operate("standby add db --to birch")?;
-        let cli = cluster.cli();
-        cli.wait_for_standby("db", StandbyState::Current)?;
-        let restore = back_up(cluster)?;
-        cluster.node("ash").kill();
-        let unconfirmed = cli.run(&words("disk attach db --host birch --force"));
-        assert_eq!(unconfirmed.err().and_then(|error| error.code), Some(3));
-
-        // The roll call ends without the standby, which alone knows of the fence.
-        cluster.node("birch").kill();
-        cluster.node("cedar").kill();
-        restore()?;
-        cluster.node("ash").start()?;
-        cluster.node("controller-0").start()?;
-        wait_for("the disk to be served", TIMEOUT, || {
-            ensure_holds(cluster, &OLD)
-        })?;
+        lose_a_fence_everywhere_but_on_the_standby(cluster)?;
+        // An owner that served would have that standby replaced before it could take the disk.
+        let (ash, image) = (cluster.node("ash"), cluster.image("db", "ash")?);
+        ash.kill();
+        std::fs::remove_dir_all(image.parent().expect("an image has a directory"))?;
+        ash.start()?;
+        crate::rollbacks::alert(cluster, "copy_missing")?;
         cluster.node("birch").start()?;
-        cluster.node("cedar").start()?;
-        cli.wait_for_standby("db", StandbyState::Current)?;
-        cli.standby_promote("db")?;
+        wait_for("the standby to be a candidate", TIMEOUT, || {
+            cluster.operate("disk force-start db --use birch")
+        })?;
         wait_for("the record to list the attachment", TIMEOUT, || {
             let attached = &cluster.operate("disk show db")?["attached"];
             ensure!(*attached == json!(["birch"]), "{attached}");
             Ok(())
         })?;
         Connection::open(&attach(cluster, "--host birch")?)?.write(0, &NEW)
+    })
+}
+
+#[test]
+fn a_standby_that_returns_with_a_lost_fence_is_replaced_and_fences_nobody() -> Result<()> {
+    with_cluster(|cluster| {
+        lose_a_fence_everywhere_but_on_the_standby(cluster)?;
+        let first_standby = cluster.image("db", "birch")?;
+        let guest = wait_for("cedar to be back", TIMEOUT, || {
+            Connection::open(&attach(cluster, "--host cedar")?)
+        })?;
+        cluster.node("birch").start()?;
+        wait_for("the standby to be replaced", TIMEOUT, || {
+            ensure!(!first_standby.exists() || cluster.image("db", "birch")? != first_standby);
+            Ok(())
+        })?;
+        let cli = cluster.cli();
+        cli.wait_for_standby("db", StandbyState::Current)?;
+        cli.standby_promote("db")?;
+        guest.write(0, &NEW)?;
+        let disk = cluster.operate("disk show db")?;
+        ensure!(
+            disk["owner"] == "birch" && disk["attached"] == json!(["cedar"]),
+            "{disk}"
+        );
+        Ok(())
     })
 }
 

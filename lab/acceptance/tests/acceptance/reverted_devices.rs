@@ -128,13 +128,51 @@ fn an_owner_takes_a_flush_that_nobody_has_heard_of_back_from_its_async_standby()
         ash.start()?;
         // The tracker syncs the image every few seconds. If it has just done so, there is nothing to wait for.
         wait_until("the owner to serve or to say why not", TIMEOUT, || {
-            Ok(cluster.alert_kinds()?.contains(&"copy_error".into())
-                || cluster.cli().disk("db")?.epoch > 1)
+            let mut alerts = cluster.cli().alerts()?.into_iter();
+            let command = "`tidewater standby remove db`";
+            Ok(
+                alerts.any(|it| it.kind == "copy_error" && it.message.contains(command))
+                    || cluster.cli().disk("db")?.epoch > 1,
+            )
         })?;
         ash.kill();
         ash.start()?;
         cluster.heal()?;
         ensure_served(cluster, "ash", OLD)?;
+        assert_eq!(written("ash")?, NEW);
+        Ok(())
+    })
+}
+
+/// The standby could not send the trimmed bytes within the test's limit.
+#[test]
+fn an_owner_takes_a_large_trim_back_from_its_async_standby_without_reading_it() -> Result<()> {
+    const SIZE_BYTES: u64 = 16 << 30;
+    with_faulty_devices(|cluster| {
+        let ash = cluster.node("ash");
+        cluster.operate("rack set south --uplink 10MB")?;
+        cluster.cli().disk_create("db", SIZE_BYTES, "ash")?;
+        write_and_flush(cluster, "ash", OLD)?;
+        cluster.operate("standby add db --to cedar")?;
+        cluster
+            .cli()
+            .wait_for_standby("db", StandbyState::Current)?;
+        let guest = connect(cluster, "ash", "db")?;
+        for offset in (0..SIZE_BYTES).step_by(1 << 30) {
+            guest.execute(Request::Zero {
+                offset,
+                length: 1 << 30,
+                fua: false,
+            })?;
+        }
+        guest.write(8 * MIB, &[NEW; 4096])?;
+        let written = |host| anyhow::Ok(connect(cluster, host, "db")?.read(8 * MIB, 512)?[0]);
+        wait_until("the standby to have it", TIMEOUT, || {
+            Ok(written("cedar")? == NEW)
+        })?;
+        ash.cut_power(PowerLoss::Total)?;
+        ash.start()?;
+        ensure_served(cluster, "ash", 0)?;
         assert_eq!(written("ash")?, NEW);
         Ok(())
     })

@@ -146,7 +146,11 @@ mod tests {
 
     #[test]
     fn the_only_machine_that_exists_is_kept() {
-        for case in every_case().filter(|it| !it.is_arrival_outdated()) {
+        let may_be_outdated = |it: &Evidence| {
+            let has_run_on = it.may_have_resumed || (it.source == ShutOff && it.has_failed);
+            has_run_on && it.is_arrival_outdated()
+        };
+        for case in every_case().filter(|it| !may_be_outdated(it)) {
             let (kept, dropped) = match case.verdict() {
                 Some(Verdict::Arrived) => (case.destination, case.source),
                 Some(Verdict::Stayed) => (case.source, case.destination),

@@ -59,10 +59,11 @@ async fn remove_host(
                 "copies keep being placed on {host}"
             )));
         }
+        let waiver = (entry.tenure).map_or(Waiver::Removed, Waiver::RemovedWithTenure);
         let edit = cluster
             .new_update()
             .expect(&host, Some(entry))
-            .put(&host, &Waiver::Removed)
+            .put(&host, &waiver)
             .delete::<HostEntry>(&host)
             .delete::<HighWaterMarksEntry>(&host);
         Ok((
