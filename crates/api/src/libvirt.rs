@@ -20,6 +20,11 @@ pub const AT_THE_SWITCH: &str = "at the switch";
 /// The output of [`Task::AwaitIdle`] for a domain that libvirt has ended because its migration succeeded.
 pub const MIGRATED: &str = "migrated";
 
+/// The output of [`Task::Migrate`] for a domain that was marked for autostart when its migration began.
+pub const MARKED: &str = "marked for autostart";
+/// The output of [`Task::Migrate`] for a domain that was not.
+pub const UNMARKED: &str = "not marked for autostart";
+
 /// The output of [`Task::AwaitIdle`] for any other domain, whose guest may have run since a migration's
 /// switch. The service of an earlier version tells none of the three apart, and its output is empty.
 pub const PAST_THE_SWITCH: &str = "past the switch";

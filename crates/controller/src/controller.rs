@@ -149,6 +149,20 @@ impl Caller {
             ..self.clone()
         }
     }
+
+    /// Whether this try may still change anything, because no other try has stored a result, or may have.
+    /// Every step that comes before the request's [`Controller::decide`] must check this.
+    pub(crate) fn may_act(&self, cluster: &Cluster) -> bool {
+        let is_stored = |id| cluster.catalog.requests.contains_key(&id);
+        !self.request.is_some_and(is_stored) && !self.may_have_lost_result(cluster)
+    }
+
+    /// Whether the registry may have forgotten an earlier try, which must not be repeated.
+    fn may_have_lost_result(&self, cluster: &Cluster) -> bool {
+        self.is_retry
+            && !self.is_idempotent
+            && cluster.catalog.may_have_lost_results(self.first_mark)
+    }
 }
 
 impl Controller {
@@ -300,10 +314,7 @@ impl Controller {
                             ApiError::invalid("this request id was used for another request")
                         });
                 }
-                if caller.is_retry
-                    && !caller.is_idempotent
-                    && cluster.catalog.may_have_lost_results(caller.first_mark)
-                {
+                if caller.may_have_lost_result(&cluster) {
                     return Err(ApiError::unavailable(
                         "the registry has restarted, and has no record of whether an earlier try \
                          took effect, so the request is not carried out again",
@@ -344,6 +355,24 @@ impl Controller {
         Err(ApiError::unavailable(
             "too many other changes came in between",
         ))
+    }
+
+    /// Does `work`, which makes its changes in steps of its own, and stores its result under the request's
+    /// id. A try that arrives afterwards gets that result, and does nothing.
+    pub(crate) async fn once<T: Clone + Serialize + DeserializeOwned>(
+        &self,
+        caller: &Caller,
+        work: impl Future<Output = ApiResult<T>>,
+    ) -> ApiResult<T> {
+        let may_act = self.read_current(|cluster| Ok(caller.may_act(cluster)));
+        let outcome = match may_act.await? {
+            true => Ok(work.await?),
+            false => Err(ApiError::unavailable("another try has come first")),
+        };
+        self.decide(caller, |cluster| {
+            Ok((cluster.new_update(), outcome.clone()?))
+        })
+        .await
     }
 
     /// Commits the updates in any order, and waits until the catalog contains them. An update that

@@ -48,6 +48,19 @@ pub struct Backup {
     pub pinned_bytes_max: u64,
     /// How far the backup has got.
     pub state: BackupState,
+    /// Set if the backup is of a whole VM.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub of_vm: Option<VmBackup>,
+}
+
+/// The VM of a backup, as it was when the backup began. The backup has the same id on all of its disks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VmBackup {
+    /// The VM's name.
+    pub vm: String,
+    /// How many disks it had.
+    pub disks: u64,
 }
 
 /// How far a backup has got.
@@ -88,6 +101,9 @@ pub enum BackupChange {
     /// Closes an open backup's export, and records that the backup has failed.
     #[cfg_attr(feature = "previous-version", serde(skip))]
     GiveUp(BackupId),
+    /// Records that a backup is of a whole VM.
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    SetVm(BackupId, VmBackup),
 }
 
 impl BackupId {
@@ -166,12 +182,17 @@ impl DiskRecord {
                     epoch: self.epoch,
                     pinned_bytes_max: *pinned_bytes_max,
                     state: BackupState::Beginning,
+                    of_vm: None,
                 })
             }
             BackupChange::Export(id, exporter) => {
                 let backup = self.backup_mut(*id)?;
                 require(backup.state == BackupState::Beginning, Refusal::NoBackup)?;
                 backup.state = BackupState::Open(exporter.clone());
+                Ok(())
+            }
+            BackupChange::SetVm(id, vm) => {
+                self.backup_mut(*id)?.of_vm = Some(vm.clone());
                 Ok(())
             }
             BackupChange::End(id) => self.close_backup(*id, BackupState::Ended),

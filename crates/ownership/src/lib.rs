@@ -47,7 +47,7 @@ pub use attachments::{
     ATTACHED_MAX, AttachMode, Attachment, AttachmentNumber, Attachments, NewcomerStage,
     NewcomerStep,
 };
-pub use backups::{BACKUPS_MAX, Backup, BackupChange, BackupState};
+pub use backups::{BACKUPS_MAX, Backup, BackupChange, BackupState, VmBackup};
 pub use change::Change;
 pub use common_point::{Cut, PINS_MAX, PinTable, UNIT_DISKS_MAX};
 pub use connection_order::{ConnectionNumber, ConnectionOrder};

@@ -4,12 +4,12 @@ use std::process::ExitCode;
 
 use tidewater_api::{ClientError, ProblemKind};
 
-use crate::output::{Output, remark};
+use crate::output::{Output, Unprinted, remark};
 
 /// The command was refused, or it failed and will not succeed by itself later.
 const REFUSED: u8 = 1;
 const BAD_USAGE: u8 = 2;
-/// No controller confirmed the result, so the command may or may not have taken effect.
+/// No controller confirmed the result, or it could not be printed, so the command may or may not have taken effect.
 const OUTCOME_UNKNOWN: u8 = 3;
 
 /// A mistake on the command line that clap cannot detect. It gives exit code 2.
@@ -35,7 +35,7 @@ pub(crate) fn conclude(outcome: anyhow::Result<()>, output: &Output) -> ExitCode
     output.print_error_as_json(&format!("{error:#}"));
     ExitCode::from(match error.downcast_ref() {
         Some(ClientError::Unknown(_)) => OUTCOME_UNKNOWN,
-        _ if error.is::<tidewater_join::Unanswered>() => OUTCOME_UNKNOWN,
+        _ if error.is::<tidewater_join::Unanswered>() || error.is::<Unprinted>() => OUTCOME_UNKNOWN,
         _ if error.is::<BadUsage>() || is_superseded(&error) => BAD_USAGE,
         _ => REFUSED,
     })

@@ -12,6 +12,11 @@ pub(crate) trait ForPeople {
     fn for_people(&self) -> String;
 }
 
+/// A command's result could not be written. That gives exit code 3, because the command may have taken effect.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write the result to stdout")]
+pub(crate) struct Unprinted(#[source] io::Error);
+
 /// Prints a command's result in the format that the operator chose.
 #[derive(Debug)]
 pub(crate) struct Output {
@@ -44,7 +49,7 @@ impl Output {
         match writeln!(io::stdout(), "{line}") {
             // A reader such as `head` has all that it wants, and the command itself succeeded.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-            written => Ok(written?),
+            written => Ok(written.map_err(Unprinted)?),
         }
     }
 
@@ -69,7 +74,7 @@ impl Output {
         if self.json && !self.answered.get() {
             let value = serde_json::json!({ "error": message });
             if let Err(error) = self.answer(&value, "") {
-                remark(format_args!("cannot write to stdout: {error}"));
+                remark(format_args!("{error:#}"));
             }
         }
     }

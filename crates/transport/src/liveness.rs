@@ -7,6 +7,7 @@
 //! A protocol may run out of bytes that it can send early. The answer to a TCP keepalive then serves, which is slower.
 
 use std::io;
+use std::mem::replace;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{AddressFamily, sockopt};
 
-use crate::tcp::{acknowledged_bytes, empty_segments, written_bytes};
+use crate::tcp::{acknowledged_bytes, empty_segments, transferred_bytes, written_bytes};
 
 /// No event announces an acknowledgement, so it is polled for. This is the timer's resolution.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -27,6 +28,7 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(1);
 pub struct LivenessProbe {
     wants_bytes: AtomicBool,
     is_stuck: AtomicBool,
+    is_put_off: AtomicBool,
 }
 
 impl LivenessProbe {
@@ -41,6 +43,8 @@ impl LivenessProbe {
         self.wants_bytes.store(true, Ordering::Relaxed);
         let began = Instant::now();
         let mut keepalives = None::<Keepalives<'_>>;
+        let mut transferred = transferred_bytes(socket)?;
+        self.is_put_off.store(false, Ordering::Relaxed);
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             check_open(socket)?;
@@ -52,6 +56,10 @@ impl LivenessProbe {
             let segments = empty_segments(socket)?;
             let is_stuck = has_nothing_to_send && may_hide_close(socket)?;
             self.is_stuck.store(is_stuck, Ordering::Relaxed);
+            let transferred_before = replace(&mut transferred, transferred_bytes(socket)?);
+            if has_nothing_to_send && transferred > transferred_before {
+                self.is_put_off.store(true, Ordering::Relaxed);
+            }
             match &keepalives {
                 _ if acknowledged > written_before => return Ok(()),
                 _ if !has_nothing_to_send || is_stuck => keepalives = None,
@@ -65,6 +73,12 @@ impl LivenessProbe {
     /// Whether the probe that is under way has no bytes to send, and cannot rely on a keepalive either.
     pub fn is_stuck(&self) -> bool {
         self.is_stuck.load(Ordering::Relaxed)
+    }
+
+    /// Whether the peer has sent data since the last call, while the probe had only keepalives left. The kernel
+    /// sends none of those until the peer pauses, so such a peer has not ignored anything.
+    pub fn was_put_off(&self) -> bool {
+        self.is_put_off.swap(false, Ordering::Relaxed)
     }
 
     /// Calls `send` if a probe has begun. It must see to it that the peer is sent more bytes.

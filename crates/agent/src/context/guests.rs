@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewater_ownership::{AttachmentNumber, DiskName};
+use tidewater_ownership::{AttachmentNumber, DiskId, DiskName};
 
 /// A guest that has no connection may be on its way back for this long. QEMU's NBD client tries at
 /// least every 16 s.
@@ -28,21 +28,39 @@ pub(crate) enum GuestActivity {
 /// One connection's entry in [`Guests`], which lasts for as long as the connection holds it.
 pub(crate) type GuestEntry = Arc<Mutex<GuestActivity>>;
 
+/// One connection. It may outlast its disk, whose name may then be given to another.
+#[derive(Debug)]
+struct Connected {
+    disk: DiskId,
+    name: DiskName,
+    activity: Weak<Mutex<GuestActivity>>,
+}
+
+impl Connected {
+    fn activity(&self) -> Option<GuestActivity> {
+        self.activity.upgrade().map(|entry| *entry.lock())
+    }
+}
+
 /// The guests of this host's vhost-user sockets and NBD exports.
 #[derive(Debug, Default)]
 pub(crate) struct Guests {
-    connected: Mutex<Vec<(DiskName, Weak<Mutex<GuestActivity>>)>>,
+    connected: Mutex<Vec<Connected>>,
     /// For each disk, when a client last asked for an export that will never work again.
     refused_at: Mutex<HashMap<DiskName, Instant>>,
 }
 
 impl Guests {
     /// Adds a connection to `disk`.
-    pub(crate) fn add(&self, disk: &DiskName) -> GuestEntry {
+    pub(crate) fn add(&self, disk: DiskId, name: &DiskName) -> GuestEntry {
         let entry = Arc::new(Mutex::new(GuestActivity::Unknown));
         let mut connected = self.connected.lock();
-        connected.retain(|(_, other)| other.strong_count() > 0);
-        connected.push((disk.clone(), Arc::downgrade(&entry)));
+        connected.retain(|other| other.activity.strong_count() > 0);
+        connected.push(Connected {
+            disk,
+            name: name.clone(),
+            activity: Arc::downgrade(&entry),
+        });
         entry
     }
 
@@ -52,9 +70,10 @@ impl Guests {
     }
 
     /// Whether the guest of this attachment is known to be running.
-    pub(crate) fn is_running(&self, disk: &DiskName, attachment: AttachmentNumber) -> bool {
+    pub(crate) fn is_running(&self, disk: DiskId, attachment: AttachmentNumber) -> bool {
         let is_its_guest = |activity| matches!(activity, GuestActivity::Running(number) if number.is_none_or(|number| number == attachment));
-        self.disks_where(is_its_guest).contains(disk)
+        (self.connected.lock().iter())
+            .any(|it| it.disk == disk && it.activity().is_some_and(is_its_guest))
     }
 
     /// The disks that have a guest here which gets only errors.
@@ -75,8 +94,24 @@ impl Guests {
         let connected = self.connected.lock();
         connected
             .iter()
-            .filter(|(_, entry)| entry.upgrade().is_some_and(|entry| matches(*entry.lock())))
-            .map(|(disk, _)| disk.clone())
+            .filter(|it| it.activity().is_some_and(&matches))
+            .map(|it| it.name.clone())
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_guest_of_a_deleted_disk_is_not_that_of_its_namesake() {
+        let (guests, first) = (Guests::default(), AttachmentNumber(1));
+        let (deleted, namesake) = (DiskId::from_u128(1), DiskId::from_u128(2));
+        let name = "db".parse().unwrap();
+        let (idle, _stopped) = (guests.add(deleted, &name), guests.add(namesake, &name));
+        *idle.lock() = GuestActivity::Running(Some(first));
+        assert!(guests.is_running(deleted, first));
+        assert!(!guests.is_running(namesake, first));
     }
 }

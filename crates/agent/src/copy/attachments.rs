@@ -167,9 +167,7 @@ async fn is_running(copy: &LocalCopy, attachment: &Attachment) -> bool {
     let context = &copy.context;
     let identity = copy.volume.identity();
     if attachment.host == *context.name() {
-        return context
-            .guests
-            .is_running(&copy.disk_name(), attachment.number);
+        return context.guests.is_running(identity.disk, attachment.number);
     }
     let hello = PeerHello {
         disk: identity.disk,

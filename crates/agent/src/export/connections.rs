@@ -327,6 +327,7 @@ impl Client {
         loop {
             match timeout(PROBE_TIMEOUT, &mut confirmed).await {
                 Ok(proved) => return proved.map(|()| *alive_after = newest),
+                Err(_) if self.probe.was_put_off() => {}
                 Err(_) if !self.group.order.lock().is_awaited(newest_writer) => {}
                 Err(elapsed) => return Err(elapsed.into()),
             }
@@ -457,6 +458,41 @@ mod tests {
         let connection = connections.add(DiskId::nil(), Requester::Plain, Sink);
         connection.set_socket(Arc::new(ours.into()));
         (connection, theirs)
+    }
+
+    #[tokio::test]
+    async fn a_client_that_keeps_sending_is_not_taken_for_dead() {
+        use std::io::{Read, Write};
+        use std::net::{TcpListener, TcpStream};
+
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut theirs = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut ours, _) = listener.accept().unwrap();
+        let connections = Connections::default();
+        let guest = connections.add(DiskId::nil(), Requester::Plain, Sink);
+        guest.set_socket(Arc::new(ours.try_clone().unwrap().into()));
+        let write = || Request::Write {
+            offset: 0,
+            data: Bytes::from_static(&[1; 512]),
+            fua: false,
+        };
+        guest.execute(write()).await.unwrap();
+        let connect = || connect(&connections);
+        let ((second, _alive), (third, _also_alive)) = (connect(), connect());
+        second.execute(write()).await.unwrap();
+
+        // Nothing is ever sent to the guest, as if NBD had no bytes left, and its requests put keepalives off.
+        let requests = async {
+            let began = std::time::Instant::now();
+            while began.elapsed() < PROBE_TIMEOUT + Duration::from_secs(1) {
+                theirs.write_all(&[0]).unwrap();
+                ours.read_exact(&mut [0]).unwrap();
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let (probed, waiting, ()) =
+            tokio::join!(biased; guest.execute(write()), third.execute(write()), requests);
+        assert_eq!((probed, waiting), (Ok(Reply::Done), Ok(Reply::Done)));
     }
 
     #[test]

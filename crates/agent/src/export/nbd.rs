@@ -116,8 +116,8 @@ impl tidewater_nbd::Exports for Exports {
         let export = Export {
             kind,
             thread_group,
-            guest: self.0.context.guests.add(&name),
-            _counted: self.0.count_guest(&name),
+            guest: self.0.context.guests.add(disk, &name),
+            _counted: self.0.count_guest(disk, &name),
         };
         let ordered = self.0.connections.add(disk, requester, export);
         if let Kind::Follow(proxy) = &ordered.inner().kind {

@@ -41,12 +41,12 @@ impl OneDisk {
         let (_, record) = self.exports.find(&self.disk)?;
         record.has_session_ended(name.write_session?).then(|| {
             let host = &self.exports.0;
-            let guest = host.context.guests.add(&self.disk);
+            let guest = host.context.guests.add(record.id, &self.disk);
             *guest.lock() = GuestActivity::Failing;
             Device::Failing {
                 size_bytes: record.size_bytes,
                 _guest: guest,
-                _counted: host.count_guest(&self.disk),
+                _counted: host.count_guest(record.id, &self.disk),
             }
         })
     }

@@ -117,7 +117,9 @@ pub(crate) async fn keep_sockets(host: Arc<Host>) {
 /// Starts listening on `path`. It blocks.
 fn open(disk: Arc<AttachedDisk>, path: &Path) -> io::Result<Socket> {
     let name = disk.record().name.clone();
-    let mut returning = path.exists().then(|| disk.host.count_guest(&name));
+    let mut returning = path
+        .exists()
+        .then(|| disk.host.count_guest(disk.record().id, &name));
     // A full XFS cannot make even a socket, and a guest must be able to reconnect after a restart.
     let (listener, nbd_listener) = disk.host.context.reserve.spend(0, || {
         fs::DirBuilder::new()
@@ -176,12 +178,12 @@ fn serve_hypervisor(
 ) -> impl Future<Output = io::Result<()>> {
     let name = disk.record().name.clone();
     let _span = tracing::info_span!("vhost", disk = %name).entered();
-    let attachment = disk.host.count_guest(&name);
+    let attachment = disk.host.count_guest(disk.record().id, &name);
     let group = threads::group_of_guest(&disk.host, &disk.record());
     let served = threads::VHOST.run(group, async move || {
         let _attachment = attachment;
         let hypervisor = Hypervisor {
-            guest: disk.host.context.guests.add(&name),
+            guest: disk.host.context.guests.add(disk.record().id, &name),
             disk,
             socket: Arc::new(socket.try_clone()?.into()),
             stated_size_bytes: watch::Sender::new(0),

@@ -434,7 +434,8 @@ impl Disk {
         id: CopyId,
         seed: &Arc<LocalCopy>,
     ) -> Result<Option<Stored>, StoreError> {
-        let is_asked = record.imported_path(id) == Some(&seed.volume.identity().image);
+        // A disk has only one imported file. The record names it as it was typed, and the seed by its real path.
+        let is_asked = record.imported_path(id).is_some();
         if !is_asked || !self.close(seed.id()).await {
             return Ok(None);
         }

@@ -44,7 +44,7 @@ pub(crate) struct Host {
     pub has_orders: watch::Sender<bool>,
     /// The disks whose records the last orders have left out, because they are not settled.
     pub unsettled: Mutex<BTreeSet<DiskName>>,
-    guests: Mutex<BTreeMap<DiskName, u32>>,
+    guests: Mutex<BTreeMap<(DiskName, DiskId), u32>>,
     /// Orders each new guest's writes after those of the dead guests before it.
     pub connections: Connections,
     pub sessions: Sessions,
@@ -63,7 +63,7 @@ pub(crate) struct Host {
 #[derive(Debug)]
 pub(crate) struct GuestConnection {
     pub host: Arc<Host>,
-    pub disk: DiskName,
+    disk: (DiskName, DiskId),
 }
 
 impl Host {
@@ -168,13 +168,14 @@ impl Host {
         waited.expect("the host keeps the sender alive");
     }
 
-    /// Counts a guest's connection to `disk` in the reports, until the result is dropped.
-    pub(crate) fn count_guest(self: &Arc<Self>, disk: &DiskName) -> GuestConnection {
+    /// Counts a guest's connection to a disk in the reports, until the result is dropped.
+    pub(crate) fn count_guest(self: &Arc<Self>, id: DiskId, name: &DiskName) -> GuestConnection {
+        let disk = (name.clone(), id);
         *self.guests.lock().entry(disk.clone()).or_default() += 1;
         self.context.report_due.notify_one();
         GuestConnection {
             host: Arc::clone(self),
-            disk: disk.clone(),
+            disk,
         }
     }
 
@@ -186,7 +187,7 @@ impl Host {
             own.clone().nth(1)?;
             let is_used = |number: &AttachmentNumber| {
                 self.connections.is_used(record.id, *number)
-                    || self.context.guests.is_running(&record.name, *number)
+                    || self.context.guests.is_running(record.id, *number)
             };
             let used = own.map(|attachment| attachment.number).filter(is_used);
             Some((record.name.clone(), used.collect()))
@@ -216,8 +217,27 @@ impl Host {
             .collect()
     }
 
+    /// Counts the guests' connections by their disk's name. Those to a deleted disk are left out once this
+    /// host knows another disk by that name.
     pub(crate) fn guests(&self) -> BTreeMap<DiskName, u32> {
-        self.guests.lock().clone()
+        let mut records = Vec::from_iter(self.records().map(|(_, record)| record));
+        records.extend(
+            self.attached
+                .lock()
+                .values()
+                .filter_map(RecordCache::record),
+        );
+        records.retain(|record| !record.deleted);
+        let ids: BTreeSet<_> = records.iter().map(|record| record.id).collect();
+        let names: BTreeSet<_> = records.iter().map(|record| &record.name).collect();
+        let mut counts = BTreeMap::new();
+        for ((name, id), count) in self.guests.lock().iter() {
+            // The export of a snapshot or a backup has no id.
+            if id.is_nil() || ids.contains(id) || !names.contains(name) {
+                *counts.entry(name.clone()).or_default() += count;
+            }
+        }
+        counts
     }
 }
 

@@ -339,7 +339,7 @@ impl PeerAuthorizer {
         let record = self.record(&disk, may_ask).await?;
         let guests = &self.host.context.guests;
         may_ask(&record)
-            .then(|| PeerResponse::IsGuestRunning(guests.is_running(&record.name, attachment)))
+            .then(|| PeerResponse::IsGuestRunning(guests.is_running(record.id, attachment)))
             .ok_or(PeerResponse::Forbidden(
                 "only the disk's owner may ask that".into(),
             ))

@@ -18,6 +18,10 @@ pub struct Evacuation {
     /// Whether the evacuation only copies ahead, and has yet to be started. It may be paused as well.
     #[serde(default)]
     pub is_preparing: bool,
+    /// Whether its moves stay `ready` until they are completed. A controller of an earlier version does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub hold: Option<bool>,
     /// For a return, the id of the evacuation whose disks and standbys it brings back.
     #[serde(default)]
     pub returns: Option<String>,

@@ -143,11 +143,24 @@ fn covering(cluster: &Cluster, entry: &EvacuationEntry) -> ApiResult<Option<Stri
     };
     let id = &other.id;
     if entry.hosts.iter().all(|host| other.hosts.contains(host)) {
-        return Ok(Some(id.clone()));
+        return join(other, entry.hold).map(Some);
     }
     Err(ApiError::conflict(format!(
         "{host} is already part of evacuation {id}. Leave it out"
     )))
+}
+
+/// The id of `existing`, as the answer to a request for the same work. A request to `hold` the moves is
+/// refused if they would be handed over all the same.
+fn join(existing: &EvacuationEntry, hold: bool) -> ApiResult<String> {
+    let id = &existing.id;
+    if hold && !existing.hold && !existing.state.is_final() {
+        return Err(ApiError::conflict(format!(
+            "evacuation {id} already does that, and does not hold its moves. Stop it with \
+             `tidewater evacuation cancel {id}`, and try again"
+        )));
+    }
+    Ok(id.clone())
 }
 
 /// Plans at once, so that the response already shows the effect of the request.
@@ -226,7 +239,7 @@ async fn return_evacuation(
     // The hosts are opened first, so that a request which is cut short is completed by its retry.
     let uncordons = controller.read_current(|cluster| {
         // Any refusal is left to the decision, which knows what to do about a repeated request.
-        let entry = cluster.evacuation_entry(&id).ok();
+        let entry = (cluster.evacuation_entry(&id).ok()).filter(|_| caller.may_act(cluster));
         let due = entry.filter(|it| matches!(decide::existing_return(cluster, it), Ok(None)));
         let mut updates = due.map_or_else(Vec::new, |entry| decide::uncordons(cluster, entry));
         updates.extend(due.and_then(|entry| decide::reserve_return(cluster, entry)));
@@ -238,6 +251,7 @@ async fn return_evacuation(
     let decision = controller.decide(&caller, |cluster| {
         let entry = cluster.evacuation_entry(&id)?;
         if let Some(existing) = decide::existing_return(cluster, entry)? {
+            let existing = join(cluster.evacuation_entry(&existing)?, request.hold)?;
             return Ok((cluster.new_update(), existing));
         }
         if !decide::uncordons(cluster, entry).is_empty() {

@@ -63,6 +63,7 @@ pub(crate) fn evacuation(cluster: &Cluster, entry: &EvacuationEntry) -> Evacuati
         id: entry.id.clone(),
         state,
         is_preparing: entry.is_preparing && is_active,
+        hold: Some(entry.hold),
         returns: entry.returns.clone(),
         vm: entry.vm.as_ref().map(|(vm, _)| vm.clone()),
         vms_left: machines

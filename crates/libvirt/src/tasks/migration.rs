@@ -8,7 +8,9 @@ use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
-use tidewater_api::libvirt::{AT_THE_SWITCH, DomainState, MIGRATED, PAST_THE_SWITCH, Task};
+use tidewater_api::libvirt::{
+    AT_THE_SWITCH, DomainState, MARKED, MIGRATED, PAST_THE_SWITCH, Task, UNMARKED,
+};
 use tidewater_ownership::HostName;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,7 +40,7 @@ const ABORTS_MAX: u32 = 5;
 /// Where libvirt keeps definitions and marks for autostart. It syncs neither directory.
 const STORED_DIRECTORIES: [&str; 2] = ["/etc/libvirt/qemu", "/etc/libvirt/qemu/autostart"];
 
-/// Migrates `vm` to the host `to`, whose address is `address`.
+/// Migrates `vm` to the host `to`, whose address is `address`. Says whether it was marked for autostart.
 pub(super) async fn migrate(
     run: &Run,
     vm: &str,
@@ -82,7 +84,10 @@ pub(super) async fn migrate(
     }
     let seconds_per_pass = xml.memory_bytes / bytes_per_second.unwrap_or(ASSUMED_RATE).max(1);
     let limit = DURATION_MIN + Duration::from_secs(seconds_per_pass.saturating_mul(PASSES_MAX));
-    supervise(run, vm, &args, limit).await
+    // The mark may have been changed since the last survey, and goes away with the domain.
+    let is_marked = virsh.names("--autostart").await?.contains(vm);
+    supervise(run, vm, &args, limit).await?;
+    Ok(if is_marked { MARKED } else { UNMARKED }.to_owned())
 }
 
 /// Fails if the libvirt at the URI `peer` hangs. A migration cannot be aborted while it is connecting, and

@@ -189,6 +189,12 @@ pub(super) async fn follow(
     if !waiting.wait && exec.is_none() {
         return output.show(&evacuation);
     }
+    ensure!(
+        exec.is_none() || evacuation.state.is_final() || evacuation.hold != Some(false),
+        "evacuation {0} hands its disks over without waiting for a command. Stop it with \
+         `tidewater evacuation cancel {0}`, and order it again with --hold or --exec",
+        evacuation.id
+    );
     let mut hook = exec.map(|command| Hook::new(client.clone(), command));
     let waited = wait::until_ended(
         client,

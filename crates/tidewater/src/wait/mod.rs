@@ -45,6 +45,10 @@ pub(crate) trait Job: Clone {
     }
     /// Whether the wait is over. For a preparation, it is once everything has been copied.
     fn has_ended(&self) -> bool;
+    /// Whether a registry that was restored has undone the order that `earlier` showed.
+    fn has_lost_order(&self, _earlier: &Self) -> bool {
+        false
+    }
     /// Whether `event` is a reason to poll this job at once.
     fn is_affected_by(&self, event: &Event) -> bool;
     /// Returns the lines of the progress display.
@@ -63,6 +67,7 @@ pub(crate) async fn until_ended<J: Job>(
 ) -> anyhow::Result<()> {
     let changed = Notify::new();
     let subject = job.clone();
+    let mut command = subject.wait_command();
     let poll = async {
         let mut progress = ProgressDisplay::new(format!("Waiting for {} {}.", J::NOUN, job.id()));
         let mut answered_at = Instant::now();
@@ -71,6 +76,12 @@ pub(crate) async fn until_ended<J: Job>(
             progress.show(job.lines());
             let (_, ()) = tokio::join!(timeout(REFRESH, changed.notified()), sleep(POLL_GAP_MIN));
             match job.latest(client).await {
+                Ok(latest) if latest.has_lost_order(job) => {
+                    *job = latest;
+                    command = format!("{} start {} --wait", J::NOUN, job.id());
+                    let why = "a registry that was restored has forgotten that it was started";
+                    return Err(ClientError::Unknown(why.to_owned()));
+                }
                 Ok(latest) => {
                     *job = latest;
                     answered_at = Instant::now();
@@ -91,7 +102,6 @@ pub(crate) async fn until_ended<J: Job>(
         outcome = poll => outcome,
         never = listen(client, &subject, &changed) => match never {},
     };
-    let command = subject.wait_command();
     outcome.with_context(|| format!("stopped waiting; `tidewater {command}` resumes"))
 }
 
@@ -150,6 +160,10 @@ impl Job for Evacuation {
 
     fn has_ended(&self) -> bool {
         self.state.is_final() || self.state == EvacuationState::Prepared
+    }
+
+    fn has_lost_order(&self, earlier: &Self) -> bool {
+        self.is_preparing && !earlier.is_preparing
     }
 
     fn is_affected_by(&self, event: &Event) -> bool {

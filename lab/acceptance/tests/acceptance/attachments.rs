@@ -508,3 +508,16 @@ fn forcing_keeps_the_attachment_that_the_hosts_guest_is_connected_through() -> R
         returned.write(0, &NEW)
     })
 }
+
+#[test]
+fn the_guest_of_a_deleted_disk_does_not_keep_its_namesake_attached() -> Result<()> {
+    with_cluster(|cluster| {
+        let _idle = first_guest(cluster, "ash")?;
+        cluster.operate("disk delete db --force")?;
+        drop(first_guest(cluster, "ash")?);
+        wait_for("the detachment", TIMEOUT, || {
+            cluster.operate("disk detach db --host ash")
+        })?;
+        cluster.operate("disk delete db").map(drop)
+    })
+}

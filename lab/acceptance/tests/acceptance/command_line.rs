@@ -234,3 +234,13 @@ fn packagers_get_completions_and_man_pages() -> Result<()> {
     assert!(directory.path().join("tidewater-move-start.1").exists());
     Ok(())
 }
+
+#[test]
+fn a_result_that_cannot_be_printed_is_exit_3() -> Result<()> {
+    with_cluster(|cluster| {
+        let mut command = cluster.cli().command(&words("host cordon ash"));
+        let status = command.stdout(File::create("/dev/full")?).status()?;
+        assert_eq!(status.code(), Some(3));
+        Ok(())
+    })
+}

@@ -48,6 +48,7 @@ mod hosts;
 mod hung_drives;
 mod imports;
 mod kept_copies;
+mod late_tries;
 mod machines;
 mod mending;
 mod missing_drives;

@@ -418,3 +418,42 @@ fn both_waits_name_what_keeps_a_host_on() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn a_start_that_a_restored_registry_has_forgotten_is_exit_3() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.operate("disk create db --size 1M --host ash")?;
+        let id = prepare(cluster, "--host ash --hold")?.id;
+        let restore = crate::registries::back_up(cluster)?;
+        let line = format!("evacuation start {id} --wait --json");
+        let mut command = cluster.cli().command(&words(&line));
+        let mut starting = (command.stdout(Stdio::piped()).stderr(Stdio::piped())).spawn()?;
+        let mut progress = BufReader::new(starting.stderr.take().context("no stderr")?);
+        progress.read_line(&mut String::new())?;
+        restore()?;
+        cluster.node("controller-0").start()?;
+        assert_eq!(finish(starting)?.0, Some(3));
+        Ok(())
+    })
+}
+
+#[test]
+fn a_hold_or_a_command_is_refused_for_an_evacuation_that_holds_nothing() -> Result<()> {
+    with_cluster(|cluster| {
+        let ensure_refused = |line: &str| {
+            let message = cluster.refusal(line)?;
+            ensure!(message.contains("evacuation cancel"), message);
+            Ok(())
+        };
+        cluster.operate("disk create db --size 1M --host ash")?;
+        let id = prepare(cluster, "--host ash")?.id;
+        ensure_refused("evacuate --host ash --prepare --hold")?;
+        ensure_refused(&format!("evacuation show {id} --exec false"))?;
+        start(cluster, &id)?;
+
+        // A return waits for a host that is down.
+        cluster.node("ash").kill();
+        cluster.operate(&format!("evacuation return {id}"))?;
+        ensure_refused(&format!("evacuation return {id} --hold"))
+    })
+}

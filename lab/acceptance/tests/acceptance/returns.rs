@@ -577,3 +577,21 @@ fn a_return_that_waits_for_its_host_holds_up_no_evacuation_of_the_disks_owner() 
         ensure_returned(cluster, &guest)
     })
 }
+
+#[test]
+fn a_disk_that_was_imported_through_a_symbolic_link_returns_into_its_file() -> Result<()> {
+    with_cluster(|cluster| {
+        let path = cluster.node("ash").import_dir().join("db.raw");
+        let link = path.with_file_name("link");
+        File::create(&path)?.set_len(SIZE_BYTES)?;
+        std::os::unix::fs::symlink(&path, &link)?;
+        let disk = cluster.cli().disk_import("db", &link, "ash")?;
+        let guest = Guest::install(layout(), &disk.attach_uri)?;
+        let id = evacuate(cluster, &guest)?;
+        cluster.node("ash").restart()?;
+        return_and_wait(cluster, &id)?;
+        ensure_returned(cluster, &guest)?;
+        assert_eq!(cluster.image("db", "ash")?, link);
+        Ok(())
+    })
+}

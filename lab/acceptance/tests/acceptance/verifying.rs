@@ -440,3 +440,22 @@ fn a_guest_stops_waiting_for_a_sync_standby_that_answers_but_cannot_catch_up() -
         })
     })
 }
+
+#[test]
+fn a_late_try_of_a_repair_leaves_a_later_difference_alone() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.small_disk("db", "ash")?;
+        add_sync_standby(cluster)?;
+        let repair =
+            || crate::late_tries::send(cluster, "POST /v1/disks/db/verify?repair=true", "");
+        let first = repair()?;
+        cluster.node("controller-0").restart()?;
+        cluster.wait_until_up()?;
+        let image = damage(cluster, "birch")?;
+        assert_eq!(repair()?, first);
+        let mut byte = [0];
+        image.read_exact_at(&mut byte, 1 << 20)?;
+        assert_eq!(byte, [1]);
+        Ok(())
+    })
+}

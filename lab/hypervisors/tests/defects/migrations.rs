@@ -175,6 +175,27 @@ fn a_boot_at_the_destination_is_not_taken_for_the_migration() -> Result<()> {
     })
 }
 
+/// The mark is taken from a survey, which may be a second old.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_change_to_autostart_just_before_a_move_is_kept() -> Result<()> {
+    Site::run(|site| {
+        site.start_vm("web", "ash", &["web"])?;
+        await_definition(site, "web")?;
+        for (from, to, flag) in [("ash", "birch", "--disable"), ("birch", "ash", "")] {
+            pause(3);
+            (site.host(from)).shell(&format!("virsh autostart web {flag}"))?;
+            operate(site, &format!("vm move web --to {to} --wait"))?;
+            let marked = (site.host(to)).shell("virsh list --autostart --name | grep -x web");
+            ensure!(
+                marked.is_ok() == flag.is_empty(),
+                "DEFECT: the move has undone `virsh autostart web {flag}`"
+            );
+        }
+        Ok(())
+    })
+}
+
 /// The task that marks the domain for autostart is skipped if the destination's service is silent.
 #[test]
 #[ignore = "scripts/defects runs it"]

@@ -4,7 +4,7 @@
 //! falls silent. The stage is in the registry, so any leader can take the next step.
 
 use jiff::{SignedDuration, Timestamp};
-use tidewater_api::libvirt::{MIGRATED, PAST_THE_SWITCH};
+use tidewater_api::libvirt::{MARKED, MIGRATED, PAST_THE_SWITCH, UNMARKED};
 use tidewater_ownership::{HostName, NewcomerStage};
 
 use super::verdict::{Evidence, Fence, Seen, Verdict};
@@ -102,9 +102,21 @@ pub(super) fn advance(
     }
     let advanced = VmEntry {
         migration: Some(next),
+        autostart: has_autostart(cluster, entry, migration),
         ..entry.clone()
     };
     Some(store(cluster, vm, &advanced))
+}
+
+/// Whether the machine is to be marked for autostart. What its source found as it sent the domain is newer
+/// than the entry, except that an earlier migration may still owe that host the mark.
+fn has_autostart(cluster: &Cluster, entry: &VmEntry, migration: &Migration) -> bool {
+    let source = cluster.libvirt(&entry.host);
+    match source.and_then(|it| it.outcome(migration.task(Stage::Sending))) {
+        Some(Ok(said)) if said == MARKED => true,
+        Some(Ok(said)) if said == UNMARKED => entry.settling.is_some_and(|it| it.autostart),
+        _ => entry.autostart,
+    }
 }
 
 fn is_called_off(cluster: &Cluster, migration: &Migration) -> bool {

@@ -26,7 +26,14 @@ pub(super) async fn verify_disk(
     let shared = (caller.request).map(|id| (id, disk.clone(), repair));
     let result = shared.map(|request| controller.verifications.result_of(request));
     let result = result.unwrap_or_default();
-    let work = || verify_and_repair(&controller, caller, disk, repair);
+    let work = || async {
+        let work = verify_and_repair(&controller, caller.clone(), disk, repair);
+        // A late try may reach another leader, and must not repair what has come to differ since.
+        match repair {
+            true => controller.once(&caller, work).await,
+            false => work.await,
+        }
+    };
     Ok(Json(result.get_or_try_init(work).await?.clone()))
 }
 

@@ -44,9 +44,11 @@ async fn remove_host(
     }
     for _ in 0..CONFLICTS_MAX {
         // Any refusal is left to the decision, which knows what to do about a repeated request.
-        let edits = controller
-            .read_current(|cluster| Ok(remaining_steps(cluster, &host).unwrap_or_default()))
-            .await?;
+        let edits = controller.read_current(|cluster| match caller.may_act(cluster) {
+            true => Ok(remaining_steps(cluster, &host).unwrap_or_default()),
+            false => Ok(Vec::new()),
+        });
+        let edits = edits.await?;
         if edits.is_empty() {
             break;
         }

@@ -43,9 +43,12 @@ async fn waive_hosts(
         let hosts: BTreeSet<_> = silent.chain(&request.hosts).cloned().collect();
         Ok(Vec::from_iter(hosts))
     });
-    let hosts = hosts.await?;
-    waive(&controller, &hosts, &caller).await?;
-    Ok(Json(hosts))
+    let work = async {
+        let hosts = hosts.await?;
+        waive(&controller, &hosts, &caller).await?;
+        Ok(hosts)
+    };
+    controller.once(&caller, work).await.map(Json)
 }
 
 /// Stores a waiver for each of `hosts` that has none.

@@ -141,3 +141,31 @@ fn two_backups_of_one_common_point_end_independently() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn a_vms_backup_ends_on_the_disks_that_it_began_with() -> Result<()> {
+    with_cluster(|cluster| {
+        for disk in DISKS {
+            cluster.operate(&format!(
+                "disk create {disk} --size 1M --host ash --vm shop"
+            ))?;
+        }
+        let state = |disk| {
+            let listed = cluster.operate(&format!("backup list {disk}"))?;
+            anyhow::Ok(listed[0]["state"].clone())
+        };
+        cluster.operate("backup begin --vm shop --name now")?;
+        cluster.operate("disk set log --vm other")?;
+        cluster.refusal("backup end --vm other --name now")?;
+        cluster.operate("backup end --vm shop --name now")?;
+        assert_eq!(state("log")?, "ended");
+
+        cluster.operate("backup begin --vm shop --name now")?;
+        cluster.operate("disk delete data --force")?;
+        for _ in 0..2 {
+            cluster.refusal("backup end --vm shop --name now")?;
+        }
+        assert_eq!(state("root")?, "given_up");
+        Ok(())
+    })
+}

@@ -290,3 +290,16 @@ fn a_migration_over_vhost_user_is_called_off_if_the_destinations_agent_restarts(
         outcome.map(drop)
     })
 }
+
+#[test]
+fn a_mark_for_autostart_that_is_changed_just_before_a_migration_is_kept() -> Result<()> {
+    with_libvirt(|cluster, libvirt| {
+        libvirt.boot("web", "ash", &["web"], "ash")?;
+        for (from, to, flag) in [("ash", "birch", ""), ("birch", "cedar", " --disable")] {
+            libvirt.virsh(from, &format!("autostart --domain web{flag}"))?;
+            cluster.operate(&format!("vm move web --to {to} --wait"))?;
+            assert_eq!(libvirt.has("web", to, "autostart"), flag.is_empty());
+        }
+        Ok(())
+    })
+}

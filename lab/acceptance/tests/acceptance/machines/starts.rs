@@ -160,6 +160,15 @@ fn a_vm_restarts_elsewhere_and_its_old_host_may_not_boot_it_until_it_migrates_ba
             .cli()
             .wait_for_standby("web", StandbyState::Current)?;
         libvirt.start_service("ash", "--memory 4G")?;
+        // A report does not count if its survey began before the service had its first orders.
+        wait_until("the registry to have the mark", TIMEOUT, || {
+            let file = cluster
+                .sandbox()
+                .path(&format!("backup-{}", fastrand::u64(..)));
+            cluster.operate(&format!("registry backup {}", file.display()))?;
+            let stored = fs::read_to_string(file)?;
+            Ok(stored.contains(r#""autostart":true"#))
+        })?;
         ensure!(
             cluster
                 .refusal("vm restart web --host cedar")?

@@ -9,8 +9,8 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::{Extension, Json};
 use tidewater_api::agent::{BackupExport, HostTask};
-use tidewater_api::{BackupDisk, BeginBackup, BegunBackup, backup_export};
-use tidewater_ownership::{BackupChange, BackupId, DiskRecord};
+use tidewater_api::{BackupDisk, BackupSubject, BeginBackup, BegunBackup, backup_export};
+use tidewater_ownership::{BackupChange, BackupId, Change, DiskRecord, VmBackup};
 use tidewater_version::Version;
 
 use super::{records_of, revise_each};
@@ -51,8 +51,7 @@ pub(super) async fn begin_backup(
         ));
     }
     controller.await_hosts().await;
-    // If an earlier try of this request has succeeded, this fails because its backup is open. The
-    // decision below then returns that try's result.
+    // If another try of this request has ended, this fails, and the decision below returns that try's result.
     let taken = take(&controller, &caller, &request).await;
     let decision = controller.decide(&caller, |cluster| {
         let Taken { id, disks } = taken.as_ref().map_err(ApiError::clone)?;
@@ -79,7 +78,7 @@ pub(super) async fn begin_backup(
 /// Makes attempts until one has taken the instant. One that fails is removed from the records.
 async fn take(controller: &Controller, caller: &Caller, request: &BeginBackup) -> ApiResult<Taken> {
     // These steps are made anew by each try of the request.
-    let caller = Caller {
+    let step = Caller {
         is_retry: false,
         ..caller.without_request()
     };
@@ -91,7 +90,10 @@ async fn take(controller: &Controller, caller: &Caller, request: &BeginBackup) -
             records_of(cluster, &request.of).map_or(true, |records| has_one_owner(&records))
         };
         controller.wait_at_most(SPLIT_TIMEOUT, is_together).await;
-        let listed = controller.decide(&caller, |cluster| {
+        let listed = controller.decide(&step, |cluster| {
+            if !caller.may_act(cluster) {
+                return Err(ApiError::unavailable("another try has come first"));
+            }
             let records = check(cluster, request)?;
             let begin = BackupChange::Begin {
                 id,
@@ -99,8 +101,20 @@ async fn take(controller: &Controller, caller: &Caller, request: &BeginBackup) -
                 since: request.since.clone(),
                 pinned_bytes_max: request.pinned_bytes_max.unwrap_or(PINNED_BYTES_MAX),
             };
-            let changes = records.iter().map(|record| (record.id, begin.clone()));
-            Ok((revise_each(cluster, changes)?, records))
+            let mut changes = vec![Change::Backup(begin)];
+            if let BackupSubject::Vm(vm) = &request.of {
+                let (vm, disks) = (vm.clone(), records.len() as u64);
+                changes.push(Change::Backup(BackupChange::SetVm(
+                    id,
+                    VmBackup { vm, disks },
+                )));
+            }
+            let mut update = cluster.new_update();
+            for record in &records {
+                let stored = &cluster.catalog.disks[&record.id];
+                update = decide::revise_within(cluster, update, stored, &changes, None)?;
+            }
+            Ok((update, records))
         });
         let records = listed.await?;
         let failure = match ask_owner(controller, &records, id).await {
@@ -114,7 +128,7 @@ async fn take(controller: &Controller, caller: &Caller, request: &BeginBackup) -
             let changes = (records.iter()).map(|record| (record.id, BackupChange::Forget(id)));
             Ok((revise_each(cluster, changes)?, ()))
         };
-        controller.decide(&caller, forget).await?;
+        controller.decide(&step, forget).await?;
         if attempts == ATTEMPTS_MAX {
             return Err(failure);
         }

@@ -1,13 +1,16 @@
 //! Ends a backup, and finds out whether its exports had lasted until then.
 
+use std::collections::HashSet;
+
 use axum::extract::State;
 use axum::{Extension, Json};
 use futures_util::future::{join_all, try_join_all};
 use tidewater_api::agent::HostTask;
-use tidewater_api::{EndBackup, EndedBackup, GivenUpExport};
+use tidewater_api::{BackupSubject, EndBackup, EndedBackup, GivenUpExport};
 use tidewater_ownership::{Backup, BackupChange, BackupState, DiskRecord, HostName};
 
 use super::{records_of, revise_each};
+use crate::cluster::Cluster;
 use crate::controller::{Caller, Controller};
 use crate::failure::{ApiError, ApiResult};
 use crate::host_tasks::{HostTaskHandle, HostTaskState};
@@ -23,16 +26,19 @@ pub(super) async fn end_backup(
     Json(request): Json<EndBackup>,
 ) -> Reply<EndedBackup> {
     controller.await_hosts().await;
-    let records = controller.read_current(|cluster| records_of(cluster, &request.of));
+    let records = controller.read_current(|cluster| records_with(cluster, &request));
     let records = records.await?;
     let backups = Vec::from_iter(
         (records.iter()).filter_map(|record| Some((record, record.backup_named(&request.name)?))),
     );
     let checks = (backups.iter()).map(|(record, backup)| check(&controller, record, backup));
-    let given_up = match request.abandon {
+    let mut given_up = match request.abandon {
         true => Vec::new(),
         false => try_join_all(checks).await?,
     };
+    if !request.abandon && matches!(request.of, BackupSubject::Vm(_)) {
+        given_up.push(find_missing_disk(&backups));
+    }
 
     let decision = controller.decide(&caller, |cluster| {
         if backups.is_empty() {
@@ -83,6 +89,45 @@ pub(super) async fn end_backup(
         .await
         .ok();
     Ok(Json(ended))
+}
+
+/// Returns the records that may list the backup to end. For a VM, those are of the disks that it had when the
+/// backup began, whichever VM they belong to now.
+fn records_with(cluster: &Cluster, request: &EndBackup) -> ApiResult<Vec<DiskRecord>> {
+    let BackupSubject::Vm(vm) = &request.of else {
+        return records_of(cluster, &request.of);
+    };
+    let listed = Vec::from_iter(
+        (cluster.catalog.disks.values())
+            .filter_map(|record| Some((&record.value, record.backup_named(&request.name)?))),
+    );
+    let is_meant = |(record, backup): &&(&DiskRecord, &Backup)| {
+        let is_in_vm = record.vm.as_ref() == Some(vm);
+        // A disk that has left may still list an earlier backup with this name.
+        (backup.of_vm.as_ref()).map_or(is_in_vm, |of| {
+            of.vm == *vm && (is_in_vm || backup.exporter().is_some())
+        })
+    };
+    let ids: HashSet<_> = (listed.iter().filter(is_meant))
+        .map(|(_, backup)| backup.id)
+        .collect();
+    let parts = listed.iter().filter(|(_, backup)| ids.contains(&backup.id));
+    let mut records = Vec::from_iter(parts.map(|(record, _)| (*record).clone()));
+    records.sort_by(|one, other| one.name.cmp(&other.name));
+    Ok(records)
+}
+
+/// Returns a failure if a VM's backup is open, and one of the disks that it began with no longer lists it.
+fn find_missing_disk(backups: &[(&DiskRecord, &Backup)]) -> Option<GivenUpExport> {
+    let is_incomplete = |backup: &Backup| {
+        let left = backups.iter().filter(|(_, it)| it.id == backup.id).count() as u64;
+        backup.exporter().is_some() && backup.of_vm.as_ref().is_some_and(|of| left < of.disks)
+    };
+    let (record, _) = backups.iter().find(|(_, backup)| is_incomplete(backup))?;
+    Some(GivenUpExport {
+        disk: record.name.clone(),
+        reason: "another disk of this backup has been deleted, or its part was abandoned".into(),
+    })
 }
 
 /// Returns why the export of `backup` has been given up, if it is open and has been.
