@@ -18,7 +18,7 @@ The timeout starts anew if the client has sent data while only keepalives were l
 
 ## Test
 
-`a_client_that_keeps_sending_is_not_taken_for_dead` in `agent/src/export/connections.rs`.
+`a_client_that_keeps_sending_is_not_taken_for_dead` in `agent/src/export/connections.rs`. It failed without the fix.
 
 ## Cost
 
