@@ -294,7 +294,21 @@ impl Volume {
     /// Makes one write of at most 1 MiB of data, without passing the gate. It does so on this thread
     /// if possible, and otherwise on a blocking one.
     pub async fn write(self: &Arc<Self>, write: WriteOp) -> io::Result<()> {
+        if write.data().is_none() {
+            self.preserve_ahead_of_trim(write.bytes()).await?;
+        }
         self.write_with(Staging::OnThisThread, write).await
+    }
+
+    /// Saves in steps what a promoted copy's pins need of `bytes`. Once the trim is staged, every later write
+    /// and flush would wait for all of that.
+    async fn preserve_ahead_of_trim(self: &Arc<Self>, mut bytes: ByteRange) -> io::Result<()> {
+        let step_bytes = self.limits().saved_bytes();
+        while self.image().has_preserver() && bytes.end - bytes.start > step_bytes {
+            let step = move |volume: &Self| volume.image().preserve_part(bytes, step_bytes);
+            bytes = self.run_blocking(step).await?;
+        }
+        Ok(())
     }
 
     async fn write_with(self: &Arc<Self>, staging: Staging, write: WriteOp) -> io::Result<()> {

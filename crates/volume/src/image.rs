@@ -136,6 +136,17 @@ impl Image {
         self.preserver.lock().is_some()
     }
 
+    /// Shows the [`Preserver`] the first `step_bytes` of a coming trim of `bytes` that begin with data, and
+    /// returns the rest of the trim. The image does not change. It blocks.
+    pub(crate) fn preserve_part(&self, bytes: ByteRange, step_bytes: u64) -> io::Result<ByteRange> {
+        let Some(data) = self.data_in(bytes.clone()).next().transpose()? else {
+            return Ok(bytes.end..bytes.end);
+        };
+        let end = bytes.end.min(data.start + step_bytes);
+        self.preserve(&[WriteOp::zero(data.start..end)])?;
+        Ok(end..bytes.end)
+    }
+
     fn preserve(&self, writes: &[WriteOp]) -> io::Result<()> {
         let Some(preserver) = self.preserver.lock().clone() else {
             return Ok(());

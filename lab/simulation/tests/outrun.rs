@@ -8,7 +8,7 @@ use tidewater_mirror::{Inbound, Outbound, SendAllowance};
 use tidewater_ownership::CopyId;
 use tidewater_simulation::{Disk, Fault, Peer, World, new_identity, seeds};
 use tidewater_volume::storage::Limits;
-use tidewater_volume::{BLOCK_BYTES, Volume, WriteOp};
+use tidewater_volume::{BLOCK_BYTES, SnapshotReader, Volume, WriteOp};
 
 const SECTORS: u64 = 1024;
 const MIB: u64 = 1 << 20;
@@ -65,6 +65,43 @@ fn a_crash_while_an_instant_is_sent_loses_no_owed_block() {
         world.crash(host, Fault::PowerCut);
         world.converge(Peer::Standby);
     });
+}
+
+#[test]
+fn a_large_trim_gives_the_instant_up_instead_of_waiting_for_its_blocks_to_be_saved() {
+    seeds(0..10, || {
+        let limits = Limits {
+            mirror_queue_bytes: 4 * BLOCK_BYTES,
+            batch_bytes: 8 * BLOCK_BYTES,
+            ..Limits::default()
+        };
+        let mut world = World::new(SECTORS, 0..0, limits);
+        world.write(0..SECTORS);
+        let snapshot = (0..300).find_map(|_| {
+            for _ in 0..4 {
+                let start = fastrand::u64(..SECTORS - 64);
+                world.write(start..start + 64);
+            }
+            world.volume(None).apply_staged().unwrap();
+            let before = snapshot_of(&world);
+            world.connect(Peer::Standby);
+            world.exchange(Peer::Standby);
+            snapshot_of(&world).filter(|_| before.is_none())
+        });
+        let snapshot = snapshot.expect("the standby is outrun");
+        world.submit_write(&WriteOp::zero(0..SECTORS * 512));
+        world.flush();
+        world.volume(None).apply_staged().unwrap();
+        assert!(snapshot.was_trimmed());
+        (0..50).for_each(|_| outrun_once(&mut world));
+        world.converge(Peer::Standby);
+    });
+}
+
+fn snapshot_of(world: &World) -> Option<Arc<SnapshotReader>> {
+    let standby = world.volume(Some(Peer::Standby)).identity().copy;
+    let peer_tracker = world.volume(None).tracker()?.peer_tracker(standby)?;
+    peer_tracker.backlog().snapshot().cloned()
 }
 
 /// Returns the limit that the stream to a standby of an empty disk sets, once its first pass is over.

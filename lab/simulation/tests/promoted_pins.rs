@@ -23,7 +23,11 @@ fn group(volume: &Arc<Volume>) -> StandbyGroup {
 
 /// Returns a standby that has pinned a cut, has received a later write, and has then won the disk.
 fn winner() -> (Disk, Arc<Volume>) {
-    let disk = Disk::new(Limits::default());
+    winner_with(Limits::default())
+}
+
+fn winner_with(limits: Limits) -> (Disk, Arc<Volume>) {
+    let disk = Disk::new(limits);
     let identity = new_identity(CopyId(2));
     let volume = Arc::new(Volume::create(Arc::new(disk.clone()), &identity, SIZE_BYTES).unwrap());
     let replica = volume.replica();
@@ -132,4 +136,22 @@ fn a_reader_of_an_owners_cut_stays_at_it_and_released_pins_stay_released() {
         let volume = Arc::new(Volume::open(Arc::new(disk)).unwrap().unwrap());
         assert!(!check_cut(&volume));
     });
+}
+
+#[test]
+fn a_large_trim_leaves_little_to_be_saved_while_later_requests_wait() {
+    let (disk, volume) = winner_with(Limits {
+        batch_bytes: BLOCK_BYTES,
+        ..Limits::default()
+    });
+    volume.become_owner_with(true).unwrap();
+    volume.track(|_| Ok(())).unwrap();
+    let saved_bytes = || disk.used_bytes(std::path::Path::new("undo.0")).len() as u64;
+    let trim = WriteOp::zero(0..SIZE_BYTES);
+    volume.write_blocking(&trim).unwrap();
+    let before = saved_bytes();
+    volume.flush().unwrap();
+    volume.apply_staged().unwrap();
+    assert!(saved_bytes() - before <= 2 * BLOCK_BYTES);
+    assert!(check_cut(&volume));
 }

@@ -34,6 +34,8 @@ const HEADROOM_BYTES_MIN: u64 = 8 << 20;
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A reader lists at most about this many pieces, which take 1 MiB of memory.
 const PIECES_MAX: usize = 1 << 14;
+/// Why a stream's reader is disconnected by a large trim.
+const TRIMMED: &str = "the guest has trimmed much of it";
 
 /// A read-only view of a standby or an owner at one instant, for example for a backup.
 ///
@@ -204,6 +206,37 @@ impl SnapshotReader {
         (self.kept.get()).is_some_and(|kept| blocks().any(|run| kept.next_run(run).is_some()))
     }
 
+    /// Like [`Self::prepare_for`], for a stream's reader, which must not hold up the guest. It is disconnected
+    /// if the trims among `writes` would have it save more than data writes ever can at a time.
+    pub(crate) fn prepare_stream_for(&self, writes: &[WriteOp]) {
+        let bytes_max = self.directory.limits().saved_bytes();
+        match self.trims_more_than(bytes_max, writes) {
+            Ok(false) => self.prepare_for(writes),
+            Ok(true) => self.disconnect(TRIMMED),
+            Err(error) => self.disconnect(&error.to_string()),
+        }
+    }
+
+    /// Whether a large trim has disconnected a stream's reader. That is no fault of either host.
+    pub fn was_trimmed(&self) -> bool {
+        self.disconnected.get().is_some_and(|why| why == TRIMMED)
+    }
+
+    /// Whether the trims among `writes` remove more than `bytes_max` of the data that is yet to be saved.
+    fn trims_more_than(&self, bytes_max: u64, writes: &[WriteOp]) -> io::Result<bool> {
+        let trims = writes.iter().filter(|write| write.data().is_none());
+        let mut bytes = 0;
+        for run in self.unsaved(trims).iter() {
+            for data in self.image.data_in(run.to_bytes(self.size_bytes)) {
+                bytes += data.map(|data| data.end - data.start)?;
+                if bytes > bytes_max {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Tells a stream's reader that `blocks` will not be read again.
     pub(crate) fn release(&self, blocks: BlockRange) {
         self.kept.get().inspect(|kept| kept.clear(blocks));
@@ -345,21 +378,27 @@ impl SnapshotReader {
         }
     }
 
-    /// Saves the blocks that `writes` touch, unless they have been saved already.
-    fn save(&self, writes: &[WriteOp]) -> io::Result<()> {
-        let _saving = self.saving.lock();
-        if self.disconnected.get().is_some() {
-            return Ok(());
-        }
+    /// Returns the blocks that `writes` touch, and that this reader needs but has not saved.
+    fn unsaved<'a>(&self, writes: impl Iterator<Item = &'a WriteOp>) -> BlockSet {
         let mut unsaved = BlockSet::default();
         let in_disk = |write: &WriteOp| write.blocks().overlap(self.saved.whole_disk());
-        for blocks in writes.iter().filter_map(in_disk) {
+        for blocks in writes.filter_map(in_disk) {
             match self.kept.get() {
                 Some(kept) => kept.runs(blocks).for_each(|run| unsaved.insert(run)),
                 None => unsaved.insert(blocks),
             }
             self.saved.runs(blocks).for_each(|run| unsaved.remove(run));
         }
+        unsaved
+    }
+
+    /// Saves the blocks that `writes` touch, unless they have been saved already.
+    fn save(&self, writes: &[WriteOp]) -> io::Result<()> {
+        let _saving = self.saving.lock();
+        if self.disconnected.get().is_some() {
+            return Ok(());
+        }
+        let unsaved = self.unsaved(writes.iter());
         let mut unread = Vec::new();
         let mut unread_bytes = 0;
         for run in unsaved.iter() {

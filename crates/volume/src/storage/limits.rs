@@ -37,6 +37,14 @@ pub struct Limits {
     pub catch_up_slack_bytes: u64,
 }
 
+impl Limits {
+    /// A guest's other requests wait for about this much old data to be saved for one of its trims. It is what
+    /// its writes can overwrite at a time.
+    pub(crate) fn saved_bytes(&self) -> u64 {
+        (2 * self.batch_bytes).next_multiple_of(crate::units::BLOCK_BYTES)
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {

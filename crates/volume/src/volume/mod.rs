@@ -151,6 +151,10 @@ impl Volume {
         Self::open(directory)?.ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 
+    pub(crate) fn limits(&self) -> crate::storage::Limits {
+        self.directory.limits()
+    }
+
     /// Makes sure that `directory` holds no copy, even after a power cut. Call this before removing
     /// any other file, because a copy that lacks one is taken for damaged, and may be waited for.
     pub fn erase_identity(directory: &dyn Directory) -> io::Result<()> {

@@ -46,6 +46,13 @@ struct Sending {
     found_bytes: u64,
 }
 
+impl Sending {
+    /// Returns why the snapshot was given up, unless the guest's own trim did that.
+    fn fault(&self) -> Option<&str> {
+        (self.snapshot.failure()).filter(|_| !self.snapshot.was_trimmed())
+    }
+}
+
 impl Outbound {
     /// Returns whether the peer is a standby whose guest's writes are copied instead of being mirrored.
     pub fn is_outrun(&self) -> bool {
@@ -55,7 +62,7 @@ impl Outbound {
     /// Returns why an instant could not be sent, if that has happened since the last call.
     pub fn take_snapshot_failure(&mut self) -> Option<String> {
         let pace = &mut self.standby.as_mut()?.pace;
-        let present = (pace.sending.as_ref()).and_then(|sending| sending.snapshot.failure());
+        let present = pace.sending.as_ref().and_then(Sending::fault);
         pace.failure.take().or(present.map(str::to_owned))
     }
 
@@ -86,9 +93,9 @@ impl Outbound {
         }
         let has_overflowed = pace.was_mirroring && !backlog.is_mirroring();
         pace.is_outrun |= has_overflowed && standby.is_catching_up;
-        let failure = (pace.sending.as_ref()).and_then(|sending| sending.snapshot.failure());
-        let has_failed = failure.is_some();
-        pace.failure = failure.map(str::to_owned).or(pace.failure.take());
+        let has_failed = (pace.sending.as_ref()).is_some_and(|it| it.snapshot.failure().is_some());
+        let fault = pace.sending.as_ref().and_then(Sending::fault);
+        pace.failure = fault.map(str::to_owned).or(pace.failure.take());
         if must_mirror || has_failed || !backlog.has_blocks_to_copy() {
             (pace.is_outrun, pace.sending) = (false, None);
             backlog.end_instant();

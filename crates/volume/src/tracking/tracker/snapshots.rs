@@ -70,7 +70,7 @@ impl Tracker {
             let snapshot = peer_tracker.snapshot.lock().upgrade();
             if let Some(snapshot) = snapshot.filter(|it| it.keeps_any_of(writes)) {
                 let writes = writes.to_vec();
-                unblock(move || snapshot.prepare_for(&writes)).await;
+                unblock(move || snapshot.prepare_stream_for(&writes)).await;
             }
         }
     }
