@@ -1,6 +1,6 @@
 # A move of a protected VM to its standbys' host destroys its only common point
 
-Date: 2027-01-05. Finding: history 4. Status: fixed, after a first fix was taken back. A remainder is open as review 112.
+Date: 2027-01-05. Finding: history 4. Status: fixed, after a first fix was taken back. A remainder was fixed as [review 112](bug-history-112-promoted-disk-moves-again.md).
 Found by the review of 7da652d4.
 
 ## How it showed
@@ -54,6 +54,4 @@ the VM stays apart. Each of up to three undo files can then grow to the disk's s
 
 ## What is left
 
-The pins stay in the promoted copy's directory. If that copy is promoted away again, or is deleted or used as a seed after a move, before the VM has a new common point, the old one is lost.
-The story `one back` shows that. The pins would have to pass to the successor with the image, and a stale copy with pins would have to be kept.
 The standbys are still shown as `seeding` while the disks are apart, so the check from outside keeps its excuse for that.

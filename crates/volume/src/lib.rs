@@ -51,7 +51,7 @@ pub use new_image::NewImage;
 pub use notes::{MoveBaseline, Notes, NotesFile};
 pub use replica::{
     CommonPoint, EarlyWrites, READERS_BYTES_MAX, ReaderBudget, Replica, SnapshotReader,
-    StandbyChanges, StandbyGroup, is_unreadable,
+    StandbyChanges, StandbyGroup, is_unreadable, pin_files,
 };
 pub use state::{COUNT_MAX, Checkpoint, Identity, RecoveryPoint};
 pub use storage::{block_on, unblock};

@@ -170,6 +170,12 @@ impl CopyStore {
             if !image.try_exists()? && old_image.try_exists()? {
                 fs::rename(old_image, &image)?;
             }
+            // A successor without a recovery point discards these, because it cannot trust the image.
+            for name in tidewater_volume::pin_files() {
+                if old.0.join(name).try_exists()? {
+                    fs::rename(old.0.join(name), directory.0.join(name))?;
+                }
+            }
         }
         if !image.try_exists()? {
             // An empty image must never be taken for the one that the succession describes.

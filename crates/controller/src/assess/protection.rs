@@ -3,7 +3,7 @@
 //! A *unit* is the disks that list each other in [`DiskRecord::protected_with`].
 
 use tidewater_api::agent::CopyState;
-use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName};
+use tidewater_ownership::{CopyId, CopyLocation, DiskRecord, HostName, Retired};
 
 use super::standbys::{is_caught_up, is_out_of_service, is_seeding, standby_error, standby_report};
 use crate::cluster::Cluster;
@@ -57,6 +57,24 @@ pub(crate) fn lacks_common_point(
     record.needs_common_point()
         && (reports_common_point(cluster, standby) == Some(false)
             || standbys_on(cluster, record, &standby.host).is_none())
+}
+
+/// Whether the former owner `retired` may have pins that its VM still needs, because the disk's standby has no
+/// part in a common point. Such a copy neither expires nor seeds another.
+pub(crate) fn may_hold_last_common_point(
+    cluster: &Cluster,
+    record: &DiskRecord,
+    retired: &Retired,
+) -> bool {
+    let has_newer_point = |standby: &CopyLocation| {
+        !lacks_common_point(cluster, record, standby)
+            && reports_common_point(cluster, standby) == Some(true)
+    };
+    record.needs_common_point()
+        && retired.owned.is_some()
+        && !cluster.is_missing(&retired.location)
+        && reports_common_point(cluster, &retired.location) != Some(false)
+        && (record.standby.as_ref()).is_some_and(|it| !has_newer_point(&it.location))
 }
 
 /// Whether the standby's host says that it has a common point, or `None` if that host cannot tell yet.

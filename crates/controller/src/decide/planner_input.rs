@@ -186,6 +186,7 @@ pub(crate) fn planner_disk(cluster: &Cluster, record: &DiskRecord) -> Disk {
             .retired
             .iter()
             .filter(|retired| retired.is_expendable())
+            .filter(|retired| !assess::may_hold_last_common_point(cluster, record, retired))
     };
     let seeds = reusable()
         .filter(|retired| !retired.is_abandoned())

@@ -7,10 +7,10 @@ use super::checks::expect_settled;
 use super::kept::{keep_dropped_replicas, may_lack_owner, spare_unused_seeds};
 use super::machines::fence_outdated_guest;
 use super::preparation::discard_prepared_copies;
-use crate::changes;
 use crate::cluster::Cluster;
 use crate::failure::{ApiError, ApiResult};
 use crate::store::{RegistryUpdate, Versioned};
+use crate::{assess, changes};
 
 /// A new registry update that applies `changes` to `record`. See [`revise_within`].
 pub(crate) fn revise(
@@ -85,6 +85,7 @@ pub(crate) fn revise_within(
             retired.location.host == new.host
                 && retired.is_expendable()
                 && !may_lack_owner(cluster, record)
+                && !assess::may_hold_last_common_point(cluster, record, retired)
         });
         changes.extend(seeds.map(|seed| Change::Discard {
             copy: seed.location.copy,

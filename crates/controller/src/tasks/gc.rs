@@ -127,7 +127,8 @@ fn expired_copies(cluster: &Cluster, config: &Config) -> Vec<RegistryUpdate> {
         .filter_map(|record| {
             // A move that is queued for that host will take the copy over.
             let destination = record.moving.as_ref().map(|job| &job.to.host);
-            let mut expired = record.retired.iter().filter(is_expired);
+            let mut expired = (record.retired.iter().filter(is_expired))
+                .filter(|retired| !assess::may_hold_last_common_point(cluster, record, retired));
             let unwanted = expired.find(|retired| Some(&retired.location.host) != destination)?;
             let copy = unwanted.location.copy;
             cluster

@@ -6,7 +6,8 @@
 //!
 //! 1. It closes the predecessor, which then describes its image in a [`Succession`].
 //! 2. It stores that in the successor's empty directory. After a crash it goes on from here.
-//! 3. It erases the predecessor's identity, and moves the image unless that is an imported file.
+//! 3. It erases the predecessor's identity, and moves the image unless that is an imported file. Any
+//!    pins go with the image, since they may be part of a VM's last common point.
 //! 4. It creates the successor, whose state has the recovery point before its identity exists.
 
 use std::io;

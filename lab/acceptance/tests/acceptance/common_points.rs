@@ -405,6 +405,41 @@ fn a_vm_is_recovered_after_one_disk_was_handed_to_its_standby_and_the_old_host_d
     })
 }
 
+/// Hands `root` to its standby and lets the guest overwrite it. After `moves` and the death of `ash`, the
+/// last common point must still be there.
+fn expect_last_point_after(moves: &[(&str, &str)]) -> Result<()> {
+    with_cluster(|cluster| {
+        protected_vm(cluster, "--to cedar")?;
+        Counter::beside(cluster, "birch", |counter| {
+            let least = counter.await_progress(cluster, "cedar")?;
+            cluster.move_to("root", "cedar")?;
+            let handed_over = counter.written.load(SeqCst);
+            for (disk, host) in moves {
+                cluster.move_to(disk, host)?;
+                let moved = counter.written.load(SeqCst);
+                wait_until("the guest to overwrite both disks", TIMEOUT, || {
+                    Ok(counter.written.load(SeqCst) > moved + 5)
+                })?;
+            }
+            cluster.node("ash").kill();
+            let recovered = recover(cluster, "old")?;
+            ensure!((least..=handed_over + 1).contains(&recovered));
+            cluster.node("ash").start()?;
+            cluster.wait_until_up()
+        })
+    })
+}
+
+#[test]
+fn the_last_common_point_survives_when_a_promoted_disk_is_handed_back() -> Result<()> {
+    expect_last_point_after(&[("data", "birch"), ("root", "ash")])
+}
+
+#[test]
+fn the_last_common_point_survives_when_a_promoted_disk_leaves_and_returns() -> Result<()> {
+    expect_last_point_after(&[("root", "birch"), ("root", "cedar")])
+}
+
 #[test]
 fn promoted_standbys_get_a_common_point_on_the_former_owner() -> Result<()> {
     with_cluster(|cluster| {

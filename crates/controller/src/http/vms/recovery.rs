@@ -47,14 +47,13 @@ pub(super) async fn recover_vm(
     controller.wait_at_most(REPORT_TIMEOUT, is_reported).await;
     let source = controller.read_current(|cluster| {
         let (record, standby) = choose_standby(cluster, &vm)?;
-        let holder = |it: &Versioned<DiskRecord>| Some(holder(cluster, it, &standby.host)?.copy);
-        let holders: Option<Vec<_>> = assess::unit(cluster, record).map(holder).collect();
+        let holders = holders(cluster, record, &standby.host);
         let standbys = assess::standbys_on(cluster, record, &standby.host);
         // No owner measures the age of a point that is kept by a promoted copy.
-        let is_measured = standbys.is_some() || holders.is_none();
+        let is_measured = holders.is_none() || holders == standbys;
         let age_seconds = assess::measured_lag(cluster, record, standby).filter(|_| is_measured);
         let taken_at = assess::point_taken_at(cluster, standby);
-        let copies = standbys.or(holders).or_else(|| {
+        let copies = holders.or(standbys).or_else(|| {
             // A disk that has joined the VM may have no standby there yet.
             let there = assess::unit(cluster, record).flat_map(|it| it.standby_locations());
             let there = there.filter(|at| at.host == standby.host);
@@ -128,8 +127,14 @@ fn holder<'a>(
     let owners = [&record.owner]
         .into_iter()
         .chain(retired.map(|it| &it.location));
-    let mut copies = standby.into_iter().chain(owners.filter(has_pins));
-    copies.find(|at| at.host == *host && !cluster.is_missing(at))
+    let with_pins = standby.into_iter().chain(owners).filter(has_pins);
+    (with_pins.chain(standby)).find(|at| at.host == *host && !cluster.is_missing(at))
+}
+
+/// The [`holder`] on `host` of each disk of the record's unit, if they all have one.
+fn holders(cluster: &Cluster, record: &DiskRecord, host: &HostName) -> Option<Vec<CopyId>> {
+    let holder = |it: &Versioned<DiskRecord>| Some(holder(cluster, it, host)?.copy);
+    assess::unit(cluster, record).map(holder).collect()
 }
 
 /// Chooses one of the unit's standbys, whose host and lag stand for those of all.
@@ -147,7 +152,9 @@ fn choose_standby<'a>(
     let best = standbys.min_by_key(|(record, at)| {
         let has_point =
             (cluster.copy_report(at)).is_some_and(|it| it.common_point_taken_at.is_some());
-        (assess::lacks_common_point(cluster, record, at), !has_point)
+        let lacks_point = assess::lacks_common_point(cluster, record, at);
+        let is_incomplete = holders(cluster, record, &at.host).is_none();
+        (lacks_point, lacks_point && is_incomplete, !has_point)
     });
     let (record, standby) =
         best.ok_or_else(|| refusal(vm, "it has no standbys from `tidewater vm protect`"))?;

@@ -38,6 +38,12 @@ const PINS_FILE: &str = "pins";
 /// The cuts that are durably pinned, oldest first. Reading them never waits for I/O.
 pub(super) type PinnedCuts = Arc<Mutex<Vec<Cut>>>;
 
+/// Returns the names of the files that hold a copy's pins. They stay true for as long as they are kept with its
+/// image, so they may pass to another copy together with that.
+pub fn pin_files() -> impl Iterator<Item = &'static str> {
+    UNDO_FILES.into_iter().flatten().chain([PINS_FILE])
+}
+
 /// Durably removes the pins of a copy that is not open, because its image may have changed without them.
 pub(crate) fn remove_pins(directory: &dyn Directory) -> io::Result<()> {
     if directory.open(Path::new(PINS_FILE))?.is_none() {
