@@ -28,7 +28,7 @@ A catch-up is finite unless the mirror queue overflows during it. So that overfl
 - **A replacement** takes over from a standby that is behind as soon as its own point is the newer.
 - If the owner cannot keep the snapshot, that is the standby's error until its next point, and a seeding raises `standby_error`.
 
-A protected VM's standbys each advance in this way, but their instants differ. So their common point stands still, and `standby_lag` fires. That is review 150, which was found by the author of this fix.
+A protected VM's standbys each advanced in this way, but their instants differed, so their common point stood still. That was fixed as [review 150](bug-mirror-150-outrun-vm-gets-no-common-point.md).
 
 ## Test
 

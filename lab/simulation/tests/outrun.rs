@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_mirror::{Inbound, Outbound, SendAllowance};
-use tidewater_ownership::CopyId;
+use tidewater_ownership::{CopyId, Cut, CutId};
 use tidewater_simulation::{Disk, Fault, Peer, World, new_identity, seeds};
-use tidewater_volume::storage::Limits;
-use tidewater_volume::{BLOCK_BYTES, SnapshotReader, Volume, WriteOp};
+use tidewater_volume::storage::{Limits, block_on};
+use tidewater_volume::{BLOCK_BYTES, SnapshotReader, StandbyGroup, Volume, WriteOp, take_cut};
 
 const SECTORS: u64 = 1024;
 const MIB: u64 = 1 << 20;
@@ -94,6 +94,49 @@ fn a_large_trim_gives_the_instant_up_instead_of_waiting_for_its_blocks_to_be_sav
         world.volume(None).apply_staged().unwrap();
         assert!(snapshot.was_trimmed());
         (0..50).for_each(|_| outrun_once(&mut world));
+        world.converge(Peer::Standby);
+    });
+}
+
+#[test]
+fn an_outrun_standby_passes_through_cuts_that_lie_among_staged_writes() {
+    seeds(0..10, || {
+        let mut world = world_with_data();
+        let owner = Arc::clone(world.volume(None));
+        let group = StandbyGroup::from_iter([Arc::clone(world.volume(Some(Peer::Standby)))]);
+        let (mut contents, mut seen) = (Vec::new(), BTreeSet::new());
+        let standby = world.volume(Some(Peer::Standby)).identity().copy;
+        outrun_once(&mut world);
+        let peer_tracker = owner.tracker().unwrap().peer_tracker(standby).unwrap();
+        peer_tracker.backlog().expect_cuts(true);
+        for _ in 0..400 {
+            if peer_tracker.backlog().is_waiting_to_freeze() {
+                for _ in 0..fastrand::u8(..3) {
+                    let start = fastrand::u64(..SECTORS - 32);
+                    world.write(start..start + 32);
+                }
+                let cut = Arc::new(Cut {
+                    id: CutId(contents.len() as u64),
+                    disks: vec![owner.identity().disk],
+                    taken_at: 0,
+                });
+                assert!(take_cut(&cut, &[(&owner, standby)]));
+                contents.push(block_on(owner.read(0..SECTORS * 512)).unwrap().to_vec());
+            }
+            outrun_once(&mut world);
+            if group
+                .advance()
+                .unwrap()
+                .is_some_and(|cut| seen.insert(cut.id))
+            {
+                let point = group.open(|_| true, u64::MAX).unwrap().unwrap();
+                let reader = point.readers.values().next().unwrap();
+                let expected = &contents[usize::try_from(point.cut.id.0).unwrap()];
+                assert!(reader.read(0..SECTORS * 512).unwrap() == *expected);
+            }
+        }
+        assert!(seen.len() >= 3, "it has had only {seen:?}");
+        peer_tracker.backlog().expect_cuts(false);
         world.converge(Peer::Standby);
     });
 }

@@ -1,6 +1,9 @@
 //! Decides when to take a cut of a protected VM, and works out the age of its standbys' common point.
 //!
 //! No promise rests on these decisions. A cut that is late or lost only makes the common point older.
+//!
+//! A stream whose guest outruns its link can pass through a cut only when it begins an instant. So it waits for
+//! one, but only while every other stream of the VM is caught up or is sending instants too, which are finite.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -9,7 +12,7 @@ use std::time::{Duration, Instant};
 use tidewater_ownership::{Cut, CutId};
 use tidewater_volume::take_cut;
 
-use super::handle::{Mirror, unix_millis};
+use super::handle::{Mirror, MirrorStats, unix_millis};
 
 /// The time between the cuts of a VM that is writing. Each costs every standby a few syncs. The value
 /// is a judgement, close to the time between a lone standby's durable recovery points.
@@ -28,6 +31,8 @@ pub struct Cutter {
     history: VecDeque<Taken>,
     /// The last cut, for as long as some stream has yet to deliver it.
     in_flight: Weak<Cut>,
+    /// Present while the streams should wait for cuts. Each mirror has a weak reference to it.
+    promise: Option<Arc<()>>,
 }
 
 #[derive(Debug)]
@@ -46,6 +51,7 @@ impl Cutter {
             mirrors,
             history: VecDeque::new(),
             in_flight: Weak::new(),
+            promise: None,
         }
     }
 
@@ -59,8 +65,14 @@ impl Cutter {
         let written = self.written();
         let is_idle = (self.common_point())
             .is_some_and(|common| common.written == written && now < common.at + IDLE_CUT_INTERVAL);
-        let is_ready = |mirror: &Arc<Mirror>| mirror.status.borrow().is_caught_up;
-        if is_idle || self.in_flight.strong_count() > 0 || !self.mirrors.iter().all(is_ready) {
+        self.promise = self
+            .all_caught_up_or(|it| it.is_sending_instants)
+            .then(|| self.promise.clone().unwrap_or_default());
+        for mirror in &self.mirrors {
+            *mirror.cutter.lock() = self.promise.as_ref().map_or_else(Weak::new, Arc::downgrade);
+        }
+        let is_ready = self.all_caught_up_or(|it| it.is_ready_for_cut);
+        if is_idle || self.in_flight.strong_count() > 0 || !is_ready {
             return;
         }
         let Ok(id) = getrandom::u64().map(CutId) else {
@@ -112,6 +124,15 @@ impl Cutter {
             .map(|mirror| mirror.stats.lock().common_point);
         let named: Vec<_> = named.collect::<Option<_>>()?;
         self.history.iter().rfind(|taken| named.contains(&taken.id))
+    }
+
+    /// Whether each stream is caught up, or is running and has statistics that are `good`.
+    fn all_caught_up_or(&self, good: impl Fn(&MirrorStats) -> bool) -> bool {
+        self.mirrors.iter().all(|mirror| {
+            let status = *mirror.status.borrow();
+            status.is_caught_up
+                || (status.is_connected && !status.is_lost && good(&mirror.stats.lock()))
+        })
     }
 
     fn written(&self) -> u64 {

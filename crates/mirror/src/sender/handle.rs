@@ -1,9 +1,9 @@
 //! The agent's handle on the replication to one peer.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
@@ -98,6 +98,10 @@ pub struct MirrorStats {
     pub as_of: Option<Instant>,
     /// Whether the guest writes faster than the stream carries, so that instants are sent instead.
     pub is_outrun: bool,
+    /// Whether that is so, the first pass is over, and the standby answers.
+    pub is_sending_instants: bool,
+    /// Whether the next of those instants is about to begin, and would pass through a cut that was taken now.
+    pub is_ready_for_cut: bool,
     /// Why such an instant could not be sent, until the standby has had another recovery point.
     pub obstacle: Option<String>,
     /// The common point of the VM's standbys, as the latest stream was last told it.
@@ -146,6 +150,8 @@ pub struct Mirror {
     pub(crate) stats: Mutex<MirrorStats>,
     /// Whether the peer has ended a stream with an error, and has saved no checkpoint since.
     pub(crate) has_failed: AtomicBool,
+    /// Alive for as long as a [`crate::Cutter`] will take a cut whenever this stream is ready for one.
+    pub(crate) cutter: Mutex<Weak<()>>,
     /// Zero unless the peer is known to differ. It rises whenever a verification finds more.
     pub(crate) findings: AtomicU64,
     /// The running stream's latest idle state, from which an idle standby's lag is computed.
@@ -163,6 +169,11 @@ pub(crate) fn unix_millis() -> u64 {
 }
 
 impl Mirror {
+    /// Whether an instant should wait for the next cut of the disk's VM.
+    pub(crate) fn is_cut_regularly(&self) -> bool {
+        self.cutter.lock().strong_count() > 0
+    }
+
     /// Creates the handle for `peer`. Nothing is sent before [`Mirror::send`] is called.
     pub fn new(
         volume: &Arc<Volume>,
@@ -188,6 +199,8 @@ impl Mirror {
             has_point: None,
             as_of: None,
             is_outrun: false,
+            is_sending_instants: false,
+            is_ready_for_cut: false,
             obstacle: None,
             common_point: None,
         };
@@ -203,6 +216,7 @@ impl Mirror {
             }),
             stats: stats.into(),
             has_failed: false.into(),
+            cutter: Mutex::default(),
             findings: 0.into(),
             idle_state: None.into(),
             commands: None.into(),

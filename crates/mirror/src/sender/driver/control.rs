@@ -222,6 +222,7 @@ impl<'a> ControlLoop<'a> {
                     respond(done, ());
                 }
             }
+            outbound.expect_cuts(self.stream.mirror.is_cut_regularly());
             outbound.plan_frames(now, unix_millis, &allowance)?;
         }
         if let Some(progressed_at) = outbound.last_progress_at_full_depth() {
@@ -354,6 +355,8 @@ impl<'a> ControlLoop<'a> {
         let is_mirroring = outbound.is_mirroring_whole_disk();
         let bytes_remaining = outbound.bytes_remaining();
         let is_copied = outbound.is_copied();
+        let is_sending_instants = outbound.is_sending_instants();
+        let is_ready_for_cut = is_sending_instants && outbound.is_ready_for_cut();
         let reading_since = self.stream.reading_since.get();
         let is_yielding = reading_since.is_some()
             && mirror.drive.queue.is_limited_by_guests(now)
@@ -366,6 +369,8 @@ impl<'a> ControlLoop<'a> {
             stats.is_copied = is_copied;
             stats.is_yielding = is_yielding;
             stats.is_outrun = outbound.is_outrun();
+            stats.is_sending_instants = is_sending_instants;
+            stats.is_ready_for_cut = is_ready_for_cut;
             // A standby may take long to fold a catch-up, and its lag already says how it is doing.
             stats.is_sync_overdue =
                 mirror.purpose == Purpose::Move && outbound.saving_time(now) > SILENCE_TIMEOUT;

@@ -13,10 +13,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tidewater_ownership::{Epoch, Position};
-use tidewater_volume::{Backlog, SnapshotReader};
+use tidewater_volume::{Backlog, SnapshotReader, WriteOp};
 
+use super::in_flight::AckAction;
 use super::sync_wait::CONFIRMATION_TIMEOUT;
 use super::{Outbound, Preparation, SendAllowance, WINDOW_BYTES_MAX};
+use crate::protocol::message::Blocks;
 
 /// How a stream to a standby deals with a fast guest.
 #[derive(Debug, Default)]
@@ -57,6 +59,21 @@ impl Outbound {
     /// Returns whether the peer is a standby whose guest's writes are copied instead of being mirrored.
     pub fn is_outrun(&self) -> bool {
         (self.standby.as_ref()).is_some_and(|standby| standby.pace.is_outrun)
+    }
+
+    /// Returns whether the stream is sending one instant after another, and its standby is taking them.
+    pub fn is_sending_instants(&self) -> bool {
+        self.is_outrun() && !self.is_stalled && self.peer_tracker.backlog().unscanned().is_empty()
+    }
+
+    /// Returns whether an instant is about to begin, and would pass through a cut that was taken now.
+    pub fn is_ready_for_cut(&self) -> bool {
+        self.peer_tracker.backlog().is_waiting_to_freeze()
+    }
+
+    /// Says whether each instant waits for a cut of the disk's VM. See [`crate::Cutter`].
+    pub fn expect_cuts(&self, expects_cuts: bool) {
+        self.peer_tracker.backlog().expect_cuts(expects_cuts);
     }
 
     /// Returns why an instant could not be sent, if that has happened since the last call.
@@ -191,7 +208,13 @@ impl Outbound {
     /// Plans the recovery point of the instant, if all its blocks have been planned.
     ///
     /// If the snapshot fails to read one of them, the stream ends before the point is sent.
-    pub(super) fn end_instant(&mut self, backlog: &mut Backlog, now: Instant, unix_millis: u64) {
+    pub(super) fn end_instant(
+        &mut self,
+        backlog: &mut Backlog,
+        now: Instant,
+        unix_millis: u64,
+        frame_bytes: u64,
+    ) {
         if backlog.frozen_front().is_none() || backlog.next_owed().is_some() {
             return;
         }
@@ -203,10 +226,33 @@ impl Outbound {
             as_of, found_bytes, ..
         } = sending.expect("the instant was requested");
         self.plan_point(backlog, None, now, unix_millis, as_of, true);
+        if let Some((before, cut, after)) = backlog.take_tail() {
+            self.plan_tail(before, frame_bytes);
+            self.plan_cut(Some((0, cut)));
+            self.plan_tail(after, frame_bytes);
+            self.plan_point(backlog, None, now, unix_millis, as_of, true);
+        }
         backlog.end_instant();
         let standby = self.standby.as_mut().expect("the peer is a standby");
         standby.pace.sending = None;
         let left_bytes_max = (found_bytes / 2).max(standby.point_bytes());
         standby.pace.is_outrun = backlog.dirty_bytes() > left_bytes_max;
+    }
+
+    /// Plans writes that follow an instant. Their blocks stay dirty, so no backlog waits for their arrival.
+    fn plan_tail(&mut self, writes: Vec<WriteOp>, frame_bytes: u64) {
+        if let Some(verification) = &mut self.verification {
+            writes.iter().for_each(|it| verification.note_mirrored(it));
+        }
+        let parts = writes.into_iter().flat_map(|it| it.split(frame_bytes));
+        let mut parts = parts.peekable();
+        while parts.peek().is_some() {
+            let (mut blocks, mut bytes) = (Blocks::default(), 0);
+            while let Some(part) = parts.next_if(|_| bytes < frame_bytes) {
+                bytes += part.cost_bytes();
+                blocks.push(part);
+            }
+            self.plan(blocks.into(), AckAction::Nothing);
+        }
     }
 }

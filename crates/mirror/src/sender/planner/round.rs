@@ -266,7 +266,7 @@ impl Outbound {
             );
         }
         self.plan_checkpoint(backlog, now, is_forced && !self.is_prepared());
-        self.end_instant(backlog, now, unix_millis);
+        self.end_instant(backlog, now, unix_millis, allowance.frame_bytes);
         then(self, backlog);
         Ok(())
     }
@@ -352,7 +352,7 @@ impl Outbound {
         total
     }
 
-    fn plan_cut(&mut self, cut: Option<(usize, Arc<Cut>)>) {
+    pub(super) fn plan_cut(&mut self, cut: Option<(usize, Arc<Cut>)>) {
         let Some((_, cut)) = cut else { return };
         self.plan(Message::Cut(Cut::clone(&cut)).into(), AckAction::Nothing);
         if let Some(standby) = &mut self.standby {

@@ -18,6 +18,7 @@ impl Backlog {
     /// Returns whether the mirror queue holds the mark of a cut.
     pub fn has_queued_cut(&mut self) -> bool {
         self.receive_cut();
+        self.freeze_if_due();
         self.reach(self.front().cost_bytes, self.has_copied_unrecorded_writes());
         (self.mirror_queue.as_ref()).is_some_and(|queue| queue.has_cut())
     }
@@ -34,6 +35,7 @@ impl Backlog {
     pub(crate) fn drop_cuts(&mut self) {
         self.receive_cut();
         self.next_cut = None;
+        self.drop_tail();
         if let Some(queue) = &mut self.mirror_queue {
             queue.take_cut();
         }

@@ -8,18 +8,41 @@
 //! The snapshot saves only owed blocks that have yet to be read, so it never takes more space than the
 //! standby lacked. The intent log treats an owed block like a dirty one. A large trim of owed blocks gives
 //! the instant up, because the guest would have to wait until all of them had been saved.
+//!
+//! A protected VM's standby must also pass through a cut, which may lie among the writes that are still staged
+//! when the backlog is frozen. So those writes are kept as the instant's *tail*, up to the end of the batch
+//! that reaches the cut, and are sent after it. They make their blocks dirty all the same.
 
 use std::sync::Arc;
 
+use tidewater_ownership::Cut;
+
 use super::{Backlog, Front};
 use crate::replica::SnapshotReader;
+use crate::tracking::cut::PendingCut;
 use crate::units::{BlockBitmap, BlockRange};
+use crate::write_op::WriteOp;
 
 /// The instant that a stream is sending, or is waiting to send.
 #[derive(Debug)]
 pub(super) struct Instant {
     snapshot: Arc<SnapshotReader>,
     frozen: Option<Frozen>,
+}
+
+/// The writes that follow a frozen instant, until they have reached `cut`.
+#[derive(Debug)]
+struct Tail {
+    cut: PendingCut,
+    writes: Vec<WriteOp>,
+    /// How far `writes` reach.
+    front: Front,
+}
+
+impl Tail {
+    fn is_complete(&self) -> bool {
+        self.front.cost_bytes >= self.cut.cost_bytes
+    }
 }
 
 #[derive(Debug)]
@@ -29,6 +52,7 @@ struct Frozen {
     owed: Arc<BlockBitmap>,
     /// What is left of the run of owed blocks that is being taken. It is empty once all have been.
     run: BlockRange,
+    tail: Option<Tail>,
 }
 
 impl Frozen {
@@ -63,18 +87,73 @@ impl Backlog {
     pub(super) fn freeze_if_due(&mut self) {
         let is_between_batches =
             self.begun == self.applied.sequence && !self.has_copied_unrecorded_writes();
-        let front = self.front();
-        let Some(instant @ Instant { frozen: None, .. }) = &mut self.instant else {
+        if !is_between_batches || !self.is_waiting_to_freeze() {
             return;
-        };
-        if is_between_batches {
+        }
+        self.receive_cut();
+        let front = self.front();
+        let cut = (self.next_cut).take_if(|cut| cut.cost_bytes >= front.cost_bytes);
+        if let Some(instant) = &mut self.instant
+            && (cut.is_some() || !self.expects_cuts)
+        {
+            let writes = Vec::new();
+            let tail = cut.map(|cut| Tail { cut, writes, front });
             let none = BlockBitmap::new(self.blocks);
             let owed = Arc::new(std::mem::replace(&mut self.dirty, none));
             instant.snapshot.begin_to_keep(Arc::clone(&owed));
             let run = BlockRange::default();
-            let mut frozen = Frozen { front, owed, run };
+            let mut frozen = Frozen {
+                front,
+                owed,
+                run,
+                tail,
+            };
             frozen.advance_to(0);
             instant.frozen = Some(frozen);
+        }
+    }
+
+    /// Whether an instant has been requested, and the backlog has not been frozen for it yet.
+    pub fn is_waiting_to_freeze(&self) -> bool {
+        (self.instant.as_ref()).is_some_and(|instant| instant.frozen.is_none())
+    }
+
+    /// Says whether an instant must wait for a cut of the disk's VM, because one is sure to be taken.
+    pub fn expect_cuts(&mut self, expects_cuts: bool) {
+        self.expects_cuts = expects_cuts;
+        self.freeze_if_due();
+    }
+
+    /// Adds the `writes` of the batch that has just been recorded to a tail that has yet to reach its cut.
+    pub(super) fn extend_tail(&mut self, writes: &[WriteOp]) {
+        let front = self.front();
+        let tail = self.frozen_mut().and_then(|frozen| frozen.tail.as_mut());
+        if let Some(tail) = tail.filter(|tail| !tail.is_complete()) {
+            tail.writes.extend_from_slice(writes);
+            tail.front = front;
+        }
+    }
+
+    /// Takes the instant's tail, if that has reached its cut, and moves [`Backlog::frozen_front`] to its end.
+    /// Returns the writes before the cut, the cut, and the writes after it.
+    pub fn take_tail(&mut self) -> Option<(Vec<WriteOp>, Arc<Cut>, Vec<WriteOp>)> {
+        let frozen = self.frozen_mut()?;
+        let mut tail = frozen.tail.take().filter(Tail::is_complete)?;
+        let mut cost_bytes = frozen.front.cost_bytes;
+        let precedes_cut = |write: &&WriteOp| {
+            cost_bytes += write.cost_bytes();
+            cost_bytes <= tail.cut.cost_bytes
+        };
+        let count = tail.writes.iter().take_while(precedes_cut).count();
+        let after = tail.writes.split_off(count);
+        frozen.front = tail.front;
+        Some((tail.writes, tail.cut.cut, after))
+    }
+
+    /// Gives up the cut that the frozen instant was to lead to.
+    pub(super) fn drop_tail(&mut self) {
+        if let Some(frozen) = self.frozen_mut() {
+            frozen.tail = None;
         }
     }
 
@@ -95,8 +174,7 @@ impl Backlog {
 
     /// Takes `blocks`, which must be a first part of [`Backlog::next_owed`].
     pub(in crate::tracking) fn take_owed(&mut self, blocks: BlockRange) {
-        let instant = self.instant.as_mut().and_then(|it| it.frozen.as_mut());
-        instant.expect("blocks are owed").advance_to(blocks.end);
+        (self.frozen_mut().expect("blocks are owed")).advance_to(blocks.end);
         self.sent.insert(blocks);
     }
 
@@ -115,6 +193,10 @@ impl Backlog {
     /// Returns the owed blocks that have yet to be read.
     pub(super) fn owed(&self) -> Option<&BlockBitmap> {
         Some(&self.frozen()?.owed)
+    }
+
+    fn frozen_mut(&mut self) -> Option<&mut Frozen> {
+        self.instant.as_mut()?.frozen.as_mut()
     }
 
     fn frozen(&self) -> Option<&Frozen> {

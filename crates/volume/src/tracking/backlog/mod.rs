@@ -157,6 +157,8 @@ pub struct Backlog {
     early: Option<Front>,
     /// Present while blocks are sent from a snapshot. Nothing is mirrored meanwhile.
     instant: Option<Instant>,
+    /// See [`Backlog::expect_cuts`].
+    expects_cuts: bool,
     cut_inbox: CutInbox,
     /// A cut that lies beyond the writes which have been queued or marked.
     next_cut: Option<PendingCut>,
@@ -197,6 +199,7 @@ impl Backlog {
             read: Sequence::ZERO,
             early: None,
             instant: None,
+            expects_cuts: false,
             cut_inbox: CutInbox::default(),
             next_cut: None,
             rewrites: Rewrites::default(),
@@ -475,6 +478,7 @@ impl Backlog {
 
     /// Records that batch `sequence` is about to be applied to the image.
     pub(crate) fn begin_batch(&mut self, sequence: Sequence) {
+        self.freeze_if_due();
         self.begun = sequence;
     }
 
@@ -487,6 +491,7 @@ impl Backlog {
         self.applied = applied;
         self.early.take_if(|early| early.newest <= applied.sequence);
         self.has_new_position |= writes.is_empty();
+        self.extend_tail(writes);
         for write in writes {
             if early_bytes > 0 {
                 early_bytes -= write.cost_bytes();
