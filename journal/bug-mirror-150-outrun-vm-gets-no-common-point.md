@@ -27,3 +27,4 @@ so the protocol is the same. The stream holds the cut until then, so no later cu
 ## Cost
 
 Each instant begins up to a quarter of a second later, and the outrun disks of one VM advance at the pace of the slowest. A tail holds about as much memory as the staging log, and its blocks are sent again with the next instant.
+With two outrun disks, the lag of the first common point was shown as unknown for one step, because a standby names the common point only after a cut of its own.
