@@ -70,6 +70,8 @@ pub(crate) struct Stream {
     pub unhashed: Option<StepReader>,
     /// The bytes that have been sent as data or as hashes.
     pub copied: Vec<ByteRange>,
+    /// The part of those that has been sent as data.
+    pub data: Vec<ByteRange>,
     /// The durable position in the last reply that the sender has received.
     pub reported_position: Position,
 }
@@ -101,6 +103,7 @@ impl Stream {
             may_differ: false,
             unhashed: None,
             copied: Vec::new(),
+            data: Vec::new(),
             reported_position: hello.durable,
         })
     }
@@ -139,6 +142,8 @@ impl Stream {
             .pop_front_if(|item| matches!(item, Some(Item::Ready(_))))
         {
             if let Message::Blocks(spans) = &frame.message {
+                let data = spans.iter().filter(|span| span.content == Content::Data);
+                self.data.extend(data.map(|span| span.bytes.clone()));
                 let copies = |content| matches!(content, Content::Data | Content::Hashes);
                 let spans = spans.iter().filter(|span| copies(span.content));
                 self.copied.extend(spans.map(|span| span.bytes.clone()));

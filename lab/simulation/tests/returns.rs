@@ -1,8 +1,8 @@
 //! Disks and standbys that return to an image which they left, and which may have changed on its drive.
 
 use tidewater_simulation::{Fault, Peer, World, seeds};
-use tidewater_volume::WriteOp;
 use tidewater_volume::storage::Limits;
+use tidewater_volume::{BlockRange, ByteRange, WriteOp};
 
 const SECTORS: u64 = 160;
 
@@ -15,14 +15,31 @@ fn full_world() -> World {
 }
 
 /// Changes a block of the old image on `peer` that the guest has not written since, and checks that the
-/// peer equals the disk once it has caught up.
-fn damage_and_converge(world: &mut World, peer: Peer) {
+/// peer equals the disk once it has caught up. Each block's hash must be sent once, and as data only that
+/// block and those that the guest has `changed`.
+fn damage_and_converge(world: &mut World, peer: Peer, changed: &[u64]) {
     let damage = WriteOp::Data {
         offset: 5 * 4096,
         data: vec![0xee; 512].into(),
     };
     world.volume(Some(peer)).replica().apply(damage).unwrap();
     world.converge(peer);
+    let data = blocks_in(world.take_data(peer));
+    let mut expected = [changed, &[5]].concat();
+    expected.sort_unstable();
+    assert_eq!(data, expected, "only the blocks that differ are sent");
+    expected.extend(0..SECTORS / 8);
+    expected.sort_unstable();
+    let copied = blocks_in(world.take_copied(peer));
+    assert_eq!(copied, expected, "each block is compared once");
+}
+
+/// Returns the blocks in order, each as often as it occurs.
+fn blocks_in(ranges: Vec<ByteRange>) -> Vec<u64> {
+    let ranges = ranges.into_iter().map(BlockRange::covering);
+    let mut blocks = Vec::from_iter(ranges.flat_map(BlockRange::numbers));
+    blocks.sort_unstable();
+    blocks
 }
 
 #[test]
@@ -34,7 +51,7 @@ fn a_disk_returns_whole_to_a_damaged_image_although_its_new_owner_lost_power() {
         assert!(world.flush());
         world.crash(None, Fault::PowerCut);
         world.write(80..88);
-        damage_and_converge(&mut world, Peer::Destination);
+        damage_and_converge(&mut world, Peer::Destination, &[2, 10]);
     });
 }
 
@@ -46,7 +63,7 @@ fn a_disk_returns_whole_to_a_damaged_image_from_a_third_host() {
         world.write(8..16);
         world.hand_over(Peer::Standby);
         world.write(80..88);
-        damage_and_converge(&mut world, Peer::Destination);
+        damage_and_converge(&mut world, Peer::Destination, &[1, 10]);
     });
 }
 
@@ -57,7 +74,7 @@ fn a_standby_returns_whole_to_a_damaged_image() {
         world.converge(Peer::Standby);
         world.return_standby();
         world.write(24..32);
-        damage_and_converge(&mut world, Peer::Standby);
+        damage_and_converge(&mut world, Peer::Standby, &[3]);
     });
 }
 

@@ -219,7 +219,7 @@ pub(super) fn remaining_to_return<'a>(
 }
 
 /// Whether `retired` is a copy whose host is about to store its final checkpoint. If that host were
-/// powered off now, a return to it would have to compare hashes.
+/// powered off now, an imported disk could not return into its file.
 fn is_retiring(cluster: &Cluster, retired: &Retired) -> bool {
     let is_recent = clock::unix_seconds().abs_diff(retired.since) <= RETIRING_SECONDS_MAX;
     retired.is_tracked

@@ -76,11 +76,6 @@ impl Volume {
         // This may forget a standby's checkpoint.
         let early_blocks = self.replica.early_blocks()?;
         let state = self.state.get();
-        // A standby's checkpoint may cover a catch-up that is staged beside the image.
-        if !state.staging.is_empty() {
-            tracing::info!("a catch-up is unfinished, so there is no final checkpoint");
-            return Ok(());
-        }
         let own = state.checkpoint.filter(|_| state.point.is_some());
         let checkpoint = handed_over
             .or(own.filter(|_| state.epochs.won == Epoch::UNINITIALIZED))

@@ -3,20 +3,24 @@
 //! A return compares hashes, which are a 256th of the data, and sends the blocks that differ.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_acceptance::{Connection, Guest, Layout, Pattern};
 use tidewater_device::Request;
 use tidewater_rig::{
-    Builder, Cluster, Evacuation, FileSystem, MoveState, PowerLoss, Role, StandbyState, TIMEOUT,
-    have_root, wait_for, wait_until,
+    Builder, Cluster, Evacuation, FileSystem, Move, MoveState, PowerLoss, Role, StandbyState,
+    TIMEOUT, have_root, wait_for, wait_until,
 };
 
 use crate::harness::{ClusterExt, MIB, finish, run_scenario, three_hosts, with_cluster};
 
 const SIZE_BYTES: u64 = 64 * MIB;
+/// What a move of an idle disk may send besides hashes and data.
+const FRAMING_BYTES: u64 = 12 << 10;
+/// What it may send to say where each block of data belongs.
+const SPAN_BYTES: u64 = 16;
 
 fn layout() -> Layout {
     Layout::scattered(SIZE_BYTES, 16 * MIB)
@@ -73,6 +77,36 @@ fn return_and_wait(cluster: &Cluster, id: &str) -> Result<Evacuation> {
         .json(&["evacuation", "return", id, "--wait"])?)
 }
 
+/// Brings the idle disk `db` back to ash by `bring_back`, and checks that its move has sent no more than
+/// the blocks that differed, and the hashes of the disk's data.
+fn ensure_only_changes_are_sent(
+    cluster: &Cluster,
+    bring_back: impl FnOnce() -> Result<Move>,
+) -> Result<()> {
+    let mut old = fs::read(cluster.image("db", "ash")?)?;
+    let source = cluster.image("db", &owner(cluster)?)?;
+    let source = File::open(source)?;
+    let sent = bring_back()?.bytes_sent;
+    let new = fs::read(cluster.image("db", "ash")?)?;
+    old.resize(new.len(), 0);
+    let blocks = old.chunks(4096).zip(new.chunks(4096));
+    let changed = blocks.filter(|(old, new)| old != new).count() as u64;
+    let hashes = source.metadata()?.blocks() * 512 / 256;
+    let allowed = changed * (4096 + SPAN_BYTES) + hashes + FRAMING_BYTES;
+    println!("{sent} of {allowed} bytes were sent, for {changed} blocks that differed");
+    ensure!(sent <= allowed, "more than the changes were sent");
+    Ok(())
+}
+
+/// Like [`return_and_wait`], for a return that must send only what has changed.
+fn return_with_only_changes(cluster: &Cluster, id: &str) -> Result<()> {
+    cluster.wait_until_up()?;
+    ensure_only_changes_are_sent(cluster, || {
+        let job = return_and_wait(cluster, id)?.moves.pop();
+        job.context("the return has no move")
+    })
+}
+
 /// Checks that ash owns the disk and has every byte right.
 fn ensure_returned(cluster: &Cluster, guest: &Guest) -> Result<()> {
     cluster.ensure_owner("db", "ash", guest)?;
@@ -127,7 +161,8 @@ fn a_vm_returns_under_its_guests_with_only_its_changes(cluster: &Cluster) -> Res
     assert_eq!(returned.moves.len(), 2);
     let idle = returned.moves.iter().find(|job| job.disk == "log");
     let hashes_bytes = layout().filled_bytes() / 256;
-    assert!(idle.context("log has no move")?.bytes_sent < hashes_bytes * 2);
+    let sent = idle.context("log has no move")?.bytes_sent;
+    ensure!(sent < hashes_bytes + FRAMING_BYTES, "{sent} bytes");
     for (disk, guest) in &guests {
         cluster.ensure_owner(disk, "ash", guest)?;
     }
@@ -192,7 +227,7 @@ fn a_return_waits_for_its_host_and_gives_way_to_another_evacuation_of_it() -> Re
             "{waiting}"
         );
         cluster.node("ash").start()?;
-        return_and_wait(cluster, &id)?;
+        return_with_only_changes(cluster, &id)?;
         ensure_returned(cluster, &guest)
     })
 }
@@ -215,7 +250,7 @@ fn both_hosts_may_lose_power_and_the_return_still_sends_only_changes() -> Result
         cluster.node("ash").start()?;
 
         let stale = cluster.image("db", away.name())?;
-        return_and_wait(cluster, &id)?;
+        return_with_only_changes(cluster, &id)?;
         cluster.ensure_owner("db", "ash", &guest)?;
         ensure!(fs::read(stale)? == fs::read(cluster.image("db", "ash")?)?);
         Ok(())
@@ -238,7 +273,7 @@ fn a_return_repairs_an_image_whose_change_a_power_cut_has_hidden() -> Result<()>
         cluster.node("ash").cut_power(PowerLoss::Total)?;
         cluster.node("ash").start()?;
 
-        return_and_wait(cluster, &id)?;
+        return_with_only_changes(cluster, &id)?;
         ensure_returned(cluster, &guest)
     })
 }
@@ -256,7 +291,7 @@ fn a_host_that_loses_power_before_its_image_is_final_is_compared_by_hash() -> Re
         writing.stop()?;
         cluster.operate(&format!("evacuation show {id} --wait"))?;
         ash.start()?;
-        return_and_wait(cluster, &id)?;
+        return_with_only_changes(cluster, &id)?;
         ensure_returned(cluster, &guest)
     })
 }
@@ -289,7 +324,7 @@ fn a_host_that_is_reverted_to_an_earlier_absence_is_not_given_the_later_record()
         let id = evacuate(cluster, &guest)?;
         let first_absence = ash.snapshot_device()?;
         change(cluster, &guest)?;
-        return_and_wait(cluster, &id)?;
+        return_with_only_changes(cluster, &id)?;
 
         let id = evacuate(cluster, &guest)?;
         ash.roll_back_device(&first_absence)?;
@@ -310,7 +345,7 @@ fn a_new_owner_whose_directory_was_copied_while_in_use_forgets_its_record() -> R
         let copied = away.snapshot()?;
         away.roll_back(&copied)?;
         away.start()?;
-        return_and_wait(cluster, &id)?;
+        return_with_only_changes(cluster, &id)?;
         ensure_returned(cluster, &guest)
     })
 }
@@ -333,7 +368,7 @@ fn a_disk_that_has_grown_moved_on_and_been_recovered_from_returns_by_a_plain_mov
         cluster.operate("host uncordon ash")?;
         cluster.operate("disk recover db --as rescued --from ash")?;
 
-        cluster.move_to("db", "ash")?;
+        ensure_only_changes_are_sent(cluster, || cluster.move_to("db", "ash"))?;
         let grown = Connection::open(&cluster.node("ash").copy_uri("db"))?;
         assert_eq!(grown.read(100 * MIB, 512)?[..], [9; 512]);
         ensure_returned(cluster, &guest)
@@ -360,7 +395,7 @@ fn an_imported_disk_returns_into_its_file_unless_that_was_changed() -> Result<()
         let id = evacuate(cluster, &guest)?;
         cluster.node("ash").restart()?;
         change(cluster, &guest)?;
-        return_and_wait(cluster, &id)?;
+        return_with_only_changes(cluster, &id)?;
         ensure_returned(cluster, &guest)?;
         assert_eq!(cluster.image("db", "ash")?, path);
 
@@ -371,7 +406,7 @@ fn an_imported_disk_returns_into_its_file_unless_that_was_changed() -> Result<()
         file.set_modified(modified)?;
         let edited = fs::read(&path)?;
         change(cluster, &guest)?;
-        return_and_wait(cluster, &id)?;
+        return_with_only_changes(cluster, &id)?;
         ensure_returned(cluster, &guest)?;
         assert_ne!(cluster.image("db", "ash")?, path);
         ensure!(fs::read(&path)? == edited, "the changed file was written");
@@ -414,7 +449,7 @@ fn an_imported_image_whose_volume_was_reverted_is_compared_by_hash() -> Result<(
         let ash = cluster.node("ash");
         let id = evacuate(cluster, &guest)?;
         cluster.reboot_machine("ash")?;
-        return_and_wait(cluster, &id)?;
+        return_with_only_changes(cluster, &id)?;
         ensure_returned(cluster, &guest)?;
 
         let snapshot = ash.snapshot_import_volume()?;
@@ -422,7 +457,7 @@ fn an_imported_image_whose_volume_was_reverted_is_compared_by_hash() -> Result<(
         ash.stop()?;
         ash.roll_back_import_volume(&snapshot)?;
         ash.start()?;
-        return_and_wait(cluster, &id)?;
+        return_with_only_changes(cluster, &id)?;
         ensure_returned(cluster, &guest)
     })
 }
@@ -436,12 +471,19 @@ fn a_standby_returns_with_only_its_changes() -> Result<()> {
             cluster
                 .cli()
                 .wait_for_standby("db", StandbyState::Current)?;
+            let old = File::open(cluster.image("db", "ash")?)?;
             let id = evacuate(cluster, &guest)?;
             cluster.node("ash").restart()?;
             change(cluster, &guest)?;
 
             assert!(return_and_wait(cluster, &id)?.moves.is_empty());
             assert_eq!(standby_host(cluster)?, "ash");
+            // No report counts a standby's bytes. The simulation checks what is sent to an old image.
+            let new = fs::metadata(cluster.image("db", "ash")?)?;
+            ensure!(
+                new.ino() == old.metadata()?.ino(),
+                "the old image is not used"
+            );
             cluster.operate("standby promote db")?;
             ensure_returned(cluster, &guest)
         })?;
@@ -573,7 +615,7 @@ fn a_return_that_waits_for_its_host_holds_up_no_evacuation_of_the_disks_owner() 
         cluster.cli().evacuate(&["--host", &away, "--wait"])?;
 
         cluster.node("ash").start()?;
-        return_and_wait(cluster, &id)?;
+        return_with_only_changes(cluster, &id)?;
         ensure_returned(cluster, &guest)
     })
 }

@@ -553,7 +553,7 @@ impl Directory for Disk {
     }
 
     /// A simulated rollback is that of a block device, which leaves no trace in a file's metadata.
-    /// Only the image has any, and a write changes only `modified`, so that it hides no missing sync.
+    /// Only the image has any, and a write changes its times.
     fn metadata(&self, name: &Path) -> Option<Metadata> {
         let files = &self.0.lock().files;
         let image = files.names.get(name).map(|inode| &files.inodes[*inode]);
@@ -561,7 +561,7 @@ impl Directory for Disk {
             device: (0, 0),
             inode: 0,
             created: (0, 0),
-            changed: (0, 0),
+            changed: (image.map_or(0, Inode::modified), 0),
             modified: (image.map_or(0, Inode::modified), 0),
             was_last_written: true,
             can_revert_while_mounted: false,

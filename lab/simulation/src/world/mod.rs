@@ -391,6 +391,12 @@ impl World {
             .unwrap_or_default()
     }
 
+    /// Returns the bytes that the stream has sent as data since this was last called.
+    pub fn take_data(&mut self, peer: Peer) -> Vec<ByteRange> {
+        self.on_stream(peer, |stream| Ok(std::mem::take(&mut stream.data)))
+            .unwrap_or_default()
+    }
+
     /// Checks that the standby equals the disk at its recovery point, and that its snapshot readers
     /// have not changed.
     pub fn check_standby(&mut self) {
