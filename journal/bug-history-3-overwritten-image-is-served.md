@@ -1,6 +1,6 @@
 # An image that was overwritten while its agent was stopped was served
 
-Date: 2027-01-05. Findings: history 3 and suspicions 8. Status: fixed for tracked disks, and open as review 141 for the others.
+Date: 2027-01-05. Findings: history 3 and suspicions 8. Status: fixed for tracked disks. Review 141 is about the others.
 
 Found by the review of 7da652d4.
 
@@ -42,5 +42,4 @@ counts as the same (`an_image_whose_time_was_rounded_down_keeps_its_backlog`).
 
 ## What is left
 
-A disk with no replica and no backup has no log, so its last writes are unknown after a crash (review 141). Its samples would have to be withdrawn durably before the guest overwrites
-them, which puts a sync into the path of untracked writes. That has not been tried. A tracked owner also has no sample until one of its own writes is durable, or while the guest is rewriting all four.
+A disk with no replica and no backup has no log, and is the subject of [review 141](bug-review-141-untracked-image-is-overwritten.md). A tracked owner also has no sample until one of its own writes is durable, or while the guest is rewriting all four.

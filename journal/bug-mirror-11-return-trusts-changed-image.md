@@ -23,8 +23,12 @@ A change record cannot shorten that comparison, so owners no longer keep one for
 ## Test
 
 `a_return_repairs_an_image_whose_change_a_power_cut_has_hidden`, in `lab/acceptance/tests/acceptance/returns.rs`, fails on 19d6aebb. Three tests in `lab/simulation/tests/returns.rs` required
-that only the recorded blocks be read. They now damage another block, and require an equal copy. The acceptance tests no longer count the change records that were used, and their idle disk may be
-sent its hashes. The mutants `any-change-record`, `unsynced-final-checkpoint` and `final-checkpoint-in-catch-up` broke rules on which no data depends any more, and are gone.
+that only the recorded blocks be read. They now damage another block, and require an equal copy, each block's hash exactly once, and as data exactly the blocks that differ.
+The acceptance tests used to count the change records that were used. They now allow a return the blocks that differed, a 256th of the source's data, and 12 KiB for its frames. No report
+counts a standby's bytes, so that test checks that the old image is taken over.
+
+The mutant `unsynced-final-checkpoint` is caught by `a_final_checkpoint_still_fits_its_image_after_a_power_cut`, because an imported disk would otherwise not return into its file.
+`any-change-record` and `final-checkpoint-in-catch-up` are gone, together with the code that they changed.
 
 ## Cost
 
@@ -33,6 +37,4 @@ record took 0.025. That misses the target of 0.1, and has not been measured agai
 
 ## What is left
 
-After that power cut the return still takes the imported file for untouched, and so overwrites the other program's bytes with the disk's (review 140). Only a digest of the whole file
-could show such a write. It would have to be read before the host is called safe, which a prepared evacuation exists to avoid. Never writing to the file after a reboot would also do, but
-then no imported disk would return into its file after its host had been patched. Neither has been tried.
+After that power cut the return still takes the imported file for untouched, which is [review 140](bug-review-140-return-overwrites-edited-file.md).

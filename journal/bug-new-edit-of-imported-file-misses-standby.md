@@ -1,6 +1,6 @@
 # An edit of an imported file does not reach its standby
 
-Date: 2027-01-05. Finding: review 142. Status: open.
+Date: 2027-01-06. Findings: review 281, which is fixed, and review 142, which is open.
 
 Found by the fixer of durability 1, while trying the same edit on a disk with a standby.
 
@@ -11,11 +11,28 @@ shown as current without it, and a promotion changed the disk back. No write of 
 
 ## Cause
 
-Only the time of the last write shows such an edit, unless it overwrites one of [the samples](bug-history-3-overwritten-image-is-served.md). In both cases the copy's files, and all that the
-file system says about the image, are what they could be had nobody written to it. So the backlog is trusted.
+Only the time of the last write shows such an edit, unless it overwrites one of [the samples](bug-history-3-overwritten-image-is-served.md). That time was compared only with the one that an orderly close had stored.
 
-## What a fix would take
+## Fix
 
-Only reading the whole file can tell the two cases apart. Every imported disk would have to lose its backlogs at every reboot, and at every crash of its agent. Its moves and standbys would then be
-compared by hash each time, and its next backup would be a full one, although the documents promise that the record of changes survives those events. A comparison in the background that keeps the
-backlogs would only shorten the time in which a promotion is wrong. Neither has been tried.
+After a crash it is compared with the times of the intent log and the state file (`volume/volume/image_file.rs`). If the log says that every batch is durable, the agent has written the log after the image, so
+any later time is another program's. Otherwise, and after a reboot or on another file system, the image must be a minute later. The logs are then replayed as usual, and the backlogs are dropped. Nothing is quarantined.
+
+## Test
+
+`an_imported_file_that_was_edited_after_a_kill_serves_without_its_backlog`, in `crates/volume/tests/parted_images.rs`, fails without the fix.
+
+## Cost
+
+An imported owner reads its intent log once more after a crash. A clock that has jumped, a file server whose clock is a minute ahead, or a crash after a write has stalled for a minute can cost a comparison by hash and a full backup.
+
+## What is left
+
+An edit within that minute is missed. So is one whose times a power cut has undone.
+
+**The attempt.** An imported owner dropped its backlogs whenever its file system had been mounted anew. The story then passed. But that happens at every reboot, so it breaks two promises for every
+imported disk: that a move or a standby goes on from where it was after a crash (P24), and that the record of changes for backups survives a power cut (P103). It was not kept.
+
+**Why no narrower rule exists.** After that power cut, the copy's files and the image's attributes are exactly what an ordinary reboot leaves. Only reading the whole file can tell the two apart. An owner that keeps those
+promises calls its standby current before it can have read the file, and a promotion in that time changes the disk. A comparison in the background only shortens that time, and
+[scrubbing](../docs/protection.md) is such a comparison.

@@ -496,6 +496,17 @@ impl MoveReport {
     pub fn is_waiting_for_room(&self) -> bool {
         (self.error.as_ref()).is_some_and(|error| error.contains("No space left"))
     }
+
+    /// Whether the last stream ended because a drive at either end could not read or write a sector.
+    pub fn has_drive_error(&self) -> bool {
+        const WORDS: [&str; 4] = [
+            "Input/output error",
+            "Remote I/O error",
+            "No data available",
+            "Invalid or incomplete multibyte",
+        ];
+        (self.error.as_ref()).is_some_and(|error| WORDS.iter().any(|words| error.contains(words)))
+    }
 }
 
 /// How far a move has got at its source.

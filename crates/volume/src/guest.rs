@@ -270,7 +270,10 @@ impl Volume {
         let _write_barrier = self.write_barrier.read();
         let staged = match self.tracker() {
             Some(tracker) => tracker.stage(write, Patience::Any)?,
-            None => self.image().apply_if_room(write).map(|()| Staged::Yes)?,
+            None => {
+                self.withdraw_sample(&write.bytes())?;
+                self.image().apply_if_room(write).map(|()| Staged::Yes)?
+            }
         };
         if staged == Staged::Yes {
             self.count_write(write);
@@ -382,8 +385,8 @@ impl Volume {
         let _write_barrier = self.write_barrier.try_read().ok_or(would_block)?;
         let Some(tracker) = self.tracker() else {
             let image = self.image();
-            let data =
-                (write.data()).filter(|_| image.has_whole_reserve() && !image.has_preserver());
+            let is_plain = !image.has_preserver() && !self.last_write.covers(&write.bytes());
+            let data = (write.data()).filter(|_| image.has_whole_reserve() && is_plain);
             let parts = vec![data.ok_or(would_block)?.clone()];
             return Ok(Started::Queued(
                 self.image().submit_write(write.bytes().start, parts),

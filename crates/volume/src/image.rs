@@ -577,6 +577,11 @@ impl Image {
         self.sync_counter.is_some()
     }
 
+    /// Whether the image needs a sync counter, and its file system has refused that.
+    pub(crate) fn has_refused_sync_counter(&self) -> bool {
+        (self.sync_counter.as_deref()).is_some_and(SyncCounter::was_refused)
+    }
+
     /// Refuses every later change of the sync counter.
     pub(crate) fn close_sync_counter(&self) {
         if let Some(sync_counter) = &self.sync_counter {
@@ -602,6 +607,19 @@ impl Image {
     /// file does not count.
     pub fn check_readable(&self) -> io::Result<()> {
         self.own_failure().map_or(Ok(()), |_| self.check())
+    }
+
+    /// Fails if another program has cut the file short, and then takes no more writes. What lies past the
+    /// file's end reads as zeroes, so no read would show that.
+    pub fn check_length(&self) -> io::Result<()> {
+        // The file grows before the size does.
+        let size_bytes = self.size_bytes();
+        if self.file.length()? < size_bytes {
+            (self.failure).get_or_init(|| "the image has been cut short".to_owned());
+            self.store_failure();
+            return self.check();
+        }
+        Ok(())
     }
 
     /// Records a failed sync.

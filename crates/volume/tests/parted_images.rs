@@ -242,3 +242,68 @@ fn an_image_that_lacks_a_durable_write_is_quarantined_for_good() {
         }
     }
 }
+
+/// Makes an owner that tracks no writes, and whose last write has been flushed and reported.
+fn create_untracked(is_imported: bool) -> (Files, Arc<Volume>) {
+    let (files, volume) = Files::create(is_imported);
+    volume.track_only(&[]).unwrap();
+    for value in [1, 2] {
+        write_and_flush(&volume, value);
+        volume.bump_durable_sequence().unwrap();
+    }
+    (files, volume)
+}
+
+#[test]
+fn an_untracked_image_that_lacks_its_last_write_after_a_kill_is_quarantined_for_good() {
+    let (files, volume) = create_untracked(false);
+    drop(volume);
+    files.edit(1, later());
+    for _ in 0..2 {
+        assert_eq!(files.open().epochs().validity, Validity::Quarantined);
+    }
+}
+
+#[test]
+fn an_untracked_imported_file_may_have_its_last_write_edited() {
+    let (files, volume) = create_untracked(true);
+    drop(volume);
+    files.edit(1, later());
+    assert_eq!(files.open().epochs().validity, Validity::Live);
+}
+
+#[test]
+fn an_imported_file_that_was_edited_after_a_kill_serves_without_its_backlog() {
+    for (is_settled, delay) in [(true, 0), (false, 100)] {
+        let (files, volume) = Files::create(true);
+        let data = vec![1; 4096].into();
+        (volume.write_blocking(&WriteOp::Data { offset: 4096, data })).unwrap();
+        volume.flush().unwrap();
+        if is_settled {
+            volume.tracker().unwrap().record_sync().unwrap();
+        }
+        drop(volume);
+        files.edit(7, later() + Duration::from_secs(delay));
+
+        let volume = files.open();
+        assert!(!has_backlog(&volume));
+        assert_eq!(volume.epochs().validity, Validity::Live);
+        assert_eq!(fs::read(&files.image).unwrap()[4095..4097], [7, 1]);
+    }
+}
+
+#[test]
+fn a_replica_whose_image_was_cut_short_cannot_ask_for_the_disk() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, identity) = (LocalDirectory(root.path().to_owned()), common::identity());
+    let volume = Volume::create(Arc::new(directory), &identity, 1 << 16).unwrap();
+    let image = (fs::File::options().write(true)).open(root.path().join(identity.image));
+    image.unwrap().set_len(4096).unwrap();
+
+    let epochs = DurableEpochs {
+        asked: Epoch(2),
+        ..DurableEpochs::default()
+    };
+    let error = volume.persist_epochs(epochs).unwrap_err();
+    assert!(error.to_string().contains("cut short"), "{error}");
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tidewater_ownership::{CopyId, DurableEpochs, Epoch, Position, Validity};
 use tidewater_simulation::{Disk, Fault, ImageSnapshot, interleaved, new_identity, seeds};
-use tidewater_volume::{PackedBlocks, ResumeState, Volume, WriteOp};
+use tidewater_volume::{Checkpoint, PackedBlocks, ResumeState, Volume, WriteOp};
 
 const SIZE_BYTES: u64 = 1 << 16;
 
@@ -247,5 +247,73 @@ fn no_backlog_is_trusted_that_was_rolled_back_before_the_counter_had_risen() {
         disk.revert_beside_image(snapshot);
         disk.restart();
         assert!(!has_backlog(&open(&disk).unwrap()));
+    });
+}
+
+/// Makes an owner whose image is beside its other files, and that tracks no writes.
+fn create_owner() -> (Disk, Arc<Volume>) {
+    let (disk, identity) = (Disk::default(), new_identity(CopyId(1)));
+    let volume = Arc::new(Volume::create(Arc::new(disk.clone()), &identity, SIZE_BYTES).unwrap());
+    volume.persist_epochs(first_epoch(Validity::Live)).unwrap();
+    (disk, volume)
+}
+
+fn first_epoch(validity: Validity) -> DurableEpochs {
+    DurableEpochs {
+        won: Epoch(1),
+        asked: Epoch(1),
+        validity,
+        ..DurableEpochs::default()
+    }
+}
+
+#[test]
+fn no_crash_quarantines_an_untracked_owner_whose_last_write_is_sampled() {
+    seeds(0..3000, || {
+        let (disk, mut volume) = create_owner();
+        for _ in 0..4 {
+            write_and_flush(&volume, fastrand::u8(..)).unwrap();
+            let fault = fastrand::choice([Fault::Kill, Fault::PowerCut]).unwrap();
+            disk.arm(fault, fastrand::u32(..60));
+            let _ = (volume.bump_durable_sequence()).and_then(|()| {
+                (0..20).try_for_each(|_| match fastrand::u8(..8) {
+                    0 => volume.write_blocking(&WriteOp::Zero {
+                        offset: 0,
+                        length: 4096,
+                    }),
+                    1 => track(&volume),
+                    2 => volume.track_only(&[]),
+                    3 | 4 => volume.flush().and_then(|()| volume.bump_durable_sequence()),
+                    _ => write(&volume, fastrand::u8(..)),
+                })
+            });
+            if !disk.is_down() {
+                disk.crash(fault);
+            }
+            disk.heal();
+            disk.restart();
+            volume = open(&disk).unwrap();
+            assert!(!is_quarantined(&volume));
+        }
+    });
+}
+
+#[test]
+fn a_final_checkpoint_still_fits_its_image_after_a_power_cut() {
+    seeds(0..50, || {
+        let (disk, volume) = create_owner();
+        write(&volume, 1).unwrap();
+        volume.persist_epochs(first_epoch(Validity::Stale)).unwrap();
+        let checkpoint = Checkpoint {
+            lineage: 1,
+            number: 1,
+            position: Position::default(),
+        };
+        volume.store_final_checkpoint(Some(checkpoint)).unwrap();
+        disk.crash(Fault::PowerCut);
+        disk.restart();
+        let volume = open(&disk).unwrap();
+        let is_intact = volume.final_checkpoint().is_some() && read(&volume) == 1;
+        assert!(is_intact, "a retired image outlasts a power cut");
     });
 }

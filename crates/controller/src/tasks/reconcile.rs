@@ -244,6 +244,12 @@ fn why_fail(cluster: &Cluster, record: &DiskRecord, job: &Move) -> Option<String
         .and_then(|report| report.error.clone())
         .or_else(|| Some(assess::source_problem(cluster, record)?.to_string()));
     let cause = error.map(|error| format!(" ({error})")).unwrap_or_default();
+    let are_up = cluster.is_up(from) && cluster.is_up(to);
+    if are_up && (cluster.move_report(record, job)).is_some_and(|it| it.has_drive_error()) {
+        return Some(format!(
+            "gave up after {seconds} s without progress, because of a drive's error on {from} or {to}{cause}"
+        ));
+    }
     Some(format!(
         "gave up after {seconds} s without contact between {from} and {to}{cause}"
     ))

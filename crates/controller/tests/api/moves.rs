@@ -21,6 +21,7 @@ on_both_registries! {
     a_move_needs_a_destination_with_room,
     a_move_without_its_peer_fails_after_its_time,
     a_move_whose_hosts_hear_each_other_outlasts_its_give_up_time,
+    a_move_that_gives_up_at_a_bad_sector_blames_the_drive,
     a_former_owner_is_needed_while_a_guest_is_forwarded_to_it,
     a_stale_copy_seeds_the_trip_back_or_a_recovery_and_expires,
     a_capped_rack_grants_its_uplink_to_those_who_send,
@@ -535,6 +536,25 @@ async fn a_restore_shows_the_figures_that_were_shown_after_its_backup(mut cluste
         (after.bytes_sent, after.pause_ms),
         (before.bytes_sent, before.pause_ms)
     );
+}
+
+async fn a_move_that_gives_up_at_a_bad_sector_blames_the_drive(mut cluster: Cluster) {
+    cluster.agent("ash").script(|report| {
+        for job in &mut report.moves {
+            job.peer_silent_seconds = 600.0;
+            job.error = Some("Input/output error (os error 5)".to_owned());
+        }
+    });
+    cluster.create("db", "ash").await;
+    let request = StartMove {
+        give_up_seconds: Some(4),
+        ..held("db", "birch")
+    };
+    let id = cluster.client.start_move(&request).await.unwrap().id;
+
+    let error = cluster.move_until(id, MoveState::Failed).await.error;
+    let error = error.unwrap();
+    assert!(error.contains("a drive's error"), "{error}");
 }
 
 async fn a_move_whose_hosts_hear_each_other_outlasts_its_give_up_time(mut cluster: Cluster) {

@@ -406,6 +406,11 @@ impl Inbound {
         let replica = self.volume.replica();
         let mut differing = Runs::new();
         let mut compared_bytes = 0;
+        let compares =
+            |span: &Span| matches!(span.content, Content::Hashes | Content::ExpectZeroes);
+        if spans.iter().any(compares) {
+            self.volume.image().check_length()?;
+        }
         for Span { bytes, content } in spans {
             if bytes.start >= bytes.end || bytes.end > self.volume.size_bytes() {
                 return Err(ProtocolError::SpanOutsideDisk.into());

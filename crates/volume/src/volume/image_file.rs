@@ -11,6 +11,7 @@ use std::sync::Arc;
 use tidewater_ownership::{Epoch, Validity};
 
 use super::closed_image::{self, Edit};
+use super::last_write;
 use super::succession::may_be_out_of_step;
 use crate::doubt::DoubtFile;
 use crate::error::VolumeError;
@@ -18,16 +19,20 @@ use crate::fingerprint::FileEvidence;
 use crate::image::Image;
 use crate::replica::remove_pins;
 use crate::state::{Cache, IDENTITY_FILE, Identity, Staging, State, StateFile};
-use crate::storage::{Directory, File};
+use crate::storage::{Directory, File, FileTime};
 use crate::sync_counter::{ROLLED_BACK, SyncCounter};
-use crate::tracking::{discard_logs, lacks_durable_write};
+use crate::tracking::{discard_logs, lacks_durable_write, last_logged};
+
+/// How much later than its log an image may seem to have been written by the agent itself. Linux makes a
+/// file's times durable within about 35 s, and the rest is a judgement.
+const LATE_WRITE_SECONDS: i64 = 60;
 
 /// Whether an image fits the copy's other files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fit {
     /// Nothing speaks against it.
     Matches,
-    /// It may hold unflushed writes of which they know nothing. The logs may be replayed, because that
+    /// It may hold unflushed writes, or an edit, of which they know nothing. The logs may be replayed, because that
     /// undoes no flushed write, but the backlogs may be incomplete.
     Unproven,
     /// It may hold writes of which they know nothing.
@@ -38,11 +43,13 @@ pub(super) enum Fit {
 
 /// Opens the image of an existing copy, and returns it together with how it fits.
 /// What follows from that, or a possible loss of unsynced writes, is stored in `state` before this returns.
+/// `last_stored` is when an earlier process last wrote the state file.
 pub(super) fn open(
     shared_directory: &Arc<dyn Directory>,
     identity: &Identity,
     state: &Arc<StateFile>,
     doubt: &DoubtFile,
+    last_stored: Option<FileTime>,
 ) -> io::Result<(Arc<Image>, Fit)> {
     let files = doubt.evidence();
     let directory = &**shared_directory;
@@ -80,7 +87,11 @@ pub(super) fn open(
         stored.epochs.won > Epoch::UNINITIALIZED && stored.epochs.validity == Validity::Live;
     let lacks_write = is_live_owner && are_logs_current && {
         let image = Image::new(Arc::clone(&file), stored.size_bytes, None);
+        // An operator may overwrite the last write of an imported file, but that changes the file's time.
+        let is_refused = sync_counter.as_ref().is_some_and(SyncCounter::was_refused);
+        let must_hold_last_write = !is_imported || (is_refused && is_as_closed);
         lacks_durable_write(directory, &state.get(), &image)?
+            || (must_hold_last_write && last_write::is_lacking(directory, &image)?)
     };
     let is_rolled_back = is_overwritten || lacks_write || (needs_counter && sync_counter.is_none());
     if is_rolled_back {
@@ -121,6 +132,10 @@ pub(super) fn open(
     let may_have_flushes = matches!((stored.cache, cache), (Cache::Held(then), Cache::Held(now)) if then != now)
         && stored.intents.is_some()
         && sync_counter.as_ref().is_some_and(SyncCounter::was_refused);
+    let has_exact_times = shares_space && files == FileEvidence::Untouched;
+    let may_be_edited = may_edit
+        && !is_as_closed
+        && is_later_than_logs(directory, identity, &stored, last_stored, has_exact_times);
     let fit = if is_rolled_back {
         Fit::RolledBack
     } else if is_ahead || may_have_flushes || may_be_out_of_step(identity, files) {
@@ -130,7 +145,7 @@ pub(super) fn open(
         );
         part(directory, state)?;
         Fit::Parted
-    } else if may_be_ahead && is_live_owner {
+    } else if (may_be_ahead || may_be_edited) && is_live_owner {
         Fit::Unproven
     } else {
         Fit::Matches
@@ -143,6 +158,8 @@ pub(super) fn open(
     if fit != Fit::RolledBack {
         closed_image::forget(directory)?;
     }
+
+    last_write::forget(directory)?;
 
     // A copy that will never serve again leaves its operator's file as it is.
     let is_live = state.get().epochs.validity == Validity::Live;
@@ -170,6 +187,29 @@ pub(super) fn open(
     // The last process may have died between a flush and the next report.
     image.raise_sync_counter()?;
     Ok((image, fit))
+}
+
+/// Whether a tracked image was written after the agent that crashed can have done so. A wrong clock can
+/// at worst cost a comparison by hash, or hide the edit.
+fn is_later_than_logs(
+    directory: &dyn Directory,
+    identity: &Identity,
+    state: &State,
+    last_stored: Option<FileTime>,
+    has_exact_times: bool,
+) -> bool {
+    let Some((image, (logged, is_settled))) =
+        (directory.metadata(&identity.image)).zip(last_logged(directory, state))
+    else {
+        return false;
+    };
+    // An image that grows is followed by a change of the state file, and not of the log.
+    let (seconds, nanos) = last_stored.map_or(logged, |stored| stored.max(logged));
+    let slack = match has_exact_times && is_settled {
+        true => 0,
+        false => LATE_WRITE_SECONDS,
+    };
+    image.modified > (seconds.saturating_add(slack), nanos)
 }
 
 fn is_open_in_qemu(error: &io::Error) -> bool {

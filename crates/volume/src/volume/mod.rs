@@ -5,6 +5,7 @@ mod closed_image;
 mod final_checkpoint;
 mod image_file;
 mod interrupted;
+mod last_write;
 mod released_import;
 mod sequence;
 mod succession;
@@ -15,11 +16,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position};
+use tidewater_ownership::{Attachments, CopyId, DurableEpochs, Epoch, Position, Validity};
 
 pub use self::backups::ChangedBlocks;
 pub use self::final_checkpoint::FinalCheckpoint;
 use self::image_file::Fit;
+use self::last_write::LastWrite;
 pub use self::succession::Succession;
 use crate::attachments::AttachmentsFile;
 use crate::differences::DifferencesFile;
@@ -30,7 +32,7 @@ use crate::image::Image;
 use crate::io_wait::IoWaits;
 use crate::notes::NotesFile;
 use crate::replica::Replica;
-use crate::state::{Cache, IDENTITY_FILE, Identity, State, StateFile, mark_loss};
+use crate::state::{Cache, IDENTITY_FILE, Identity, STATE_FILE, State, StateFile, mark_loss};
 use crate::storage::{Directory, Slot, block_on};
 use crate::sync_ack::SyncAckWaiter;
 use crate::thread_shares::ThreadShares;
@@ -68,6 +70,7 @@ pub struct Volume {
     notes: NotesFile,
     unreadable: UnreadableBlocks,
     differences: DifferencesFile,
+    pub(crate) last_write: LastWrite,
     image: Arc<Image>,
     replica: Replica,
     gate: Gate,
@@ -188,8 +191,10 @@ impl Volume {
         // A process that died while making this copy may have left its names only in the cache.
         directory.sync()?;
         let doubt = DoubtFile::open(&directory, &identity)?;
+        // Opening the state file rewrites it.
+        let last_stored = (directory.metadata(Path::new(STATE_FILE))).map(|file| file.modified);
         let state = Arc::new(StateFile::open(&directory)?);
-        let (image, fit) = image_file::open(&directory, &identity, &state, &doubt)?;
+        let (image, fit) = image_file::open(&directory, &identity, &state, &doubt, last_stored)?;
         let replica = Replica::recover(&directory, &state, &image)?;
         if doubt.evidence() == FileEvidence::Replaced || fit != Fit::Matches {
             replica.discard_change_records()?;
@@ -216,6 +221,7 @@ impl Volume {
             notes,
             unreadable: UnreadableBlocks::open(&directory)?,
             differences: DifferencesFile::open(&directory)?,
+            last_write: LastWrite::default(),
             lost_writes: (state.get().cache == Cache::Lost).into(),
             is_image_rolled_back: fit == Fit::RolledBack,
             tracker: RwLock::new(tracker),
@@ -380,6 +386,11 @@ impl Volume {
     /// says.
     pub fn persist_epochs(&self, epochs: DurableEpochs) -> io::Result<()> {
         epochs.assert_follows(&self.epochs());
+        // A replica must not take the disk if it could not be opened again.
+        let is_replica = self.epochs().won == Epoch::UNINITIALIZED;
+        if is_replica && epochs.asked > self.epochs().asked && epochs.validity == Validity::Live {
+            self.image.check_length()?;
+        }
         if epochs.won > self.epochs().won {
             self.doubt.end_at(Position {
                 epoch: epochs.won,
@@ -435,6 +446,7 @@ impl Volume {
         let tracker = match self.tracker() {
             Some(tracker) => tracker,
             None => {
+                self.withdraw_sample(&(0..u64::MAX))?;
                 let tracker = Tracker::create(
                     &self.directory,
                     &self.state,
@@ -543,6 +555,7 @@ impl Volume {
         self.unreadable.close();
         self.differences.close();
         self.doubt.close();
+        self.last_write.close();
         let was_open = self.state.check_open().is_ok();
         let result = self.flush_and_record_losses();
         self.image.close_sync_counter();
@@ -599,6 +612,7 @@ impl Volume {
         self.written_since_bump.store(true, Ordering::Relaxed);
         if !write.payload().is_empty() {
             self.image.record_write(write.blocks());
+            self.last_write.note(write);
         }
         self.writes.fetch_add(1, Ordering::Relaxed);
         self.written_bytes

@@ -52,6 +52,9 @@ impl Volume {
         let Some(tracker) = self.tracker() else {
             if has_flushed {
                 self.image.raise_sync_counter()?;
+                if let Err(error) = self.sample_last_write() {
+                    tracing::warn!(%error, "cannot store a checksum of the last write");
+                }
             }
             return self
                 .state

@@ -1,0 +1,33 @@
+# A return overwrites an edit of an imported file
+
+Date: 2027-01-06. Finding: review 140. Status: open.
+
+Found by the fixer of durability 1.
+
+## How it shows
+
+Another program writes to an imported file while its disk is away and its agent is down, and flushes with `fdatasync`. The host loses power before the file's times are durable. The return
+takes the file for untouched, and replaces those bytes with the disk's. [The disk is right](bug-mirror-11-return-trusts-changed-image.md), and only the other program's write is lost.
+
+## Cause
+
+The file's attributes and the copy's files are exactly what they would be after an ordinary reboot. The return does see that the block differs from the disk, but so does every block that the guest has written since.
+Only a record of the file's whole contents can tell the two cases apart.
+
+## The attempt
+
+A retired copy read its whole image and stored a digest with its final checkpoint, and the return read the image again before it wrote to it. The story then passed. With 1.5 GiB on a drive
+in memory, and a busy machine, one evacuation took 7.2 s instead of 3.3 s, and its return 9.0 s instead of 6.6 s.
+
+It was not kept, because it does not hold for a disk of ordinary size:
+
+- An evacuation ends, and its host is safe to power off, only once the final checkpoints are stored. A prepared evacuation would have to read every imported file first, which is what preparing exists to avoid.
+- That wait ends after 10 s, and the host may then be powered off. A file that takes longer to read has no digest. Trusting it leaves the defect. Not trusting it
+  breaks the promise that a disk returns into a file that nothing has changed.
+
+Never writing to a file after a reboot breaks that promise too, for every host that has been patched.
+
+## What could still work
+
+The source could keep a digest for each region while the move reads it, and read only the regions again that the guest has written since. The return would also have to check the file without counting
+that time towards `--give-up`. That has not been built.
