@@ -255,6 +255,28 @@ fn a_small_file_that_was_read_after_its_sync_had_failed_survives_a_power_cut() {
     });
 }
 
+/// The first power cut can leave one copy of the value new and the other old. The second can tear the new one.
+#[test]
+fn a_large_value_that_was_read_after_a_power_cut_survives_another() {
+    seeds(0..20, || {
+        let name = Path::new("value");
+        for (first, second) in (0..4).flat_map(|first| (0..4).map(move |second| (first, second))) {
+            let disk = Disk::default();
+            let interrupt = |slot: &mut Slot<Vec<u8>>, byte, operations| {
+                disk.arm(Fault::PowerCut, operations);
+                let _interrupted = slot.store_large(&vec![byte; 2000]);
+                disk.crash(Fault::PowerCut);
+                disk.restart();
+                Slot::<Vec<u8>>::open(&disk, name).unwrap().unwrap()
+            };
+            let mut slot = Slot::create(&disk, name, &vec![1; 2000]).unwrap();
+            let (mut slot, read) = interrupt(&mut slot, 2, first);
+            let (_, last) = interrupt(&mut slot, 3, second);
+            assert!(last[0] >= read[0], "{} came after {}", last[0], read[0]);
+        }
+    });
+}
+
 /// After a promotion, an image that was closed without an error becomes the standby, and is not compared.
 #[test]
 fn a_copy_whose_commits_do_not_reach_its_image_fails_to_close() {

@@ -65,7 +65,7 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
     }
 
     /// Returns the file and its value, if it exists. This makes the value durable, and repairs a
-    /// damaged copy of it if the drive allows.
+    /// damaged or older copy of it if the drive allows.
     pub fn open(directory: &dyn Directory, name: &Path) -> io::Result<Option<(Self, T)>> {
         let Some(file) = directory.open(name)? else {
             return Ok(None);
@@ -81,8 +81,9 @@ impl<T: Serialize + DeserializeOwned> Slot<T> {
         // A crash may have come between the write and its sync. What is read now is relied on.
         file.sync()?;
         let (first, second) = both.split_at(COPY_BYTES);
-        for (damaged, sound, offset) in [(first, second, 0), (second, first, COPY_BYTES as u64)] {
-            if parse(damaged).is_none() {
+        for (copy, sound, offset) in [(first, second, 0), (second, first, COPY_BYTES as u64)] {
+            // An older copy would come back if the next store tore the other one.
+            if parse(copy) < parse(sound) {
                 match file.write_at(&[sound], offset).and_then(|()| file.sync()) {
                     Err(error) if is_media_error(&error) => {
                         tracing::warn!(%error, file = %name.display(), "cannot repair a file");
