@@ -41,7 +41,7 @@ A host's entry now also stores its last 16 former directories. One of those gets
 it is turned away once the registered agent has been heard since its own first try. An agent that is superseded exits with 2, which systemd does not restart. The tests are
 `a_machine_that_was_replaced_does_not_get_the_name_back_while_its_successor_is_down` and the two after it. To give a name back on purpose, an operator must now delete the file `id`.
 
-The old machine can still take the name if its agent starts while its successor is down and both have one address, because that looks just like a drive that is mounted again. A restore from
+The old machine could still take the name if its agent started while its successor was down and both had one address, which was [review 300](bug-review-300-replaced-machine-at-the-same-address.md). A restore from
 before the replacement forgets the former directory too, and so does `host remove`. Those two cases were [review 30](bug-review-30-replaced-machine-takes-name-after-restore.md).
 
 By reading, a restore or a rollback does not otherwise stop the rightful agent: a leader that loads the registry again forgets who was up, and the agent registers again after 5 s. A refused compare-and-swap is only repeated. A host can

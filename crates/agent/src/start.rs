@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
-use tidewater_api::agent::{AgentId, AgentKey, Registration, this_boot};
+use tidewater_api::agent::{AgentId, AgentKey, Registration, this_boot, this_machine};
 use tidewater_api::drives::DriveList;
 use tidewater_api::{Client, ClientError};
 use tidewater_ownership::HostName;
@@ -333,8 +333,11 @@ fn identify(data: &Path, reserve: &Reserve) -> AgentId {
         }
         id
     });
-    let boot = this_boot();
-    AgentId { directory, boot }
+    AgentId {
+        directory,
+        boot: this_boot(),
+        machine: this_machine(),
+    }
 }
 
 /// Describes this host to the controller. A wildcard address is replaced by the machine's name.

@@ -53,15 +53,28 @@ pub struct AgentId {
     pub directory: u64,
     /// A hash of the kernel's id of this boot, or zero if that is unknown.
     pub boot: u64,
+    /// A hash of the id that the operating system got when it was installed, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub machine: Option<u64>,
 }
 
 /// The [`AgentId::boot`] of the machine that this process runs on.
 pub fn this_boot() -> u64 {
-    let id = std::fs::read("/proc/sys/kernel/random/boot_id");
-    id.map_or(0, |id| {
-        let hash = blake3::hash(&id);
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
-    })
+    hash_of_id("/proc/sys/kernel/random/boot_id").unwrap_or(0)
+}
+
+/// The [`AgentId::machine`] of the machine that this process runs on.
+pub fn this_machine() -> Option<u64> {
+    hash_of_id("/etc/machine-id")
+}
+
+fn hash_of_id(path: &str) -> Option<u64> {
+    let id = std::fs::read(path).ok().filter(|id| !id.is_empty())?;
+    let hash = blake3::hash(&id);
+    hash.as_bytes()
+        .first_chunk()
+        .copied()
+        .map(u64::from_le_bytes)
 }
 
 /// Says which agent a request for orders or for a compare-and-swap comes from.

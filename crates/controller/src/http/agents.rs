@@ -192,6 +192,7 @@ fn register(cluster: &Cluster, host: &HostName, report: &Report) -> ApiResult<Re
         drives,
         registration: new.clone(),
         directory,
+        machine: cluster.catalog.machine_to_store(report),
         former_directories: known.map_or_else(Vec::new, |it| it.directories_before(directory)),
         protocol_version: report.protocol_version,
         cordoned: known.is_some_and(|entry| entry.cordoned),
@@ -253,8 +254,15 @@ fn expect_succession(
     // directory may return to the registered machine, as it does when its drive is mounted again.
     let is_former = has_had_name
         || (report.agent).is_some_and(|agent| entry.former_directories.contains(&agent.directory));
+    // A machine that replaces another often gets its address too, so only its id tells the two apart.
+    let machine = report.agent.and_then(|agent| agent.machine);
+    let is_registered_machine = is_same_place(old, new)
+        && entry
+            .machine
+            .zip(machine)
+            .is_none_or(|(one, other)| one == other);
     let was_accepted = is_former || (report.agent.is_some() && report.echo.is_some());
-    if (is_former && !is_same_place(old, new)) || (is_rival && was_accepted) {
+    if (is_former && !is_registered_machine) || (is_rival && was_accepted) {
         Err(ApiError::superseded(format!(
             "the name {host} has been given to the agent at {at}. To give it back to this one, stop \
              the other, and delete the file `id` in this one's --data"

@@ -307,6 +307,11 @@ impl Catalog {
         agent.map(|agent| agent.directory)
     }
 
+    /// Likewise the id of its machine.
+    pub(crate) fn machine_to_store(&self, report: &tidewater_api::agent::Report) -> Option<u64> {
+        self.directory_to_store(report).and(report.agent?.machine)
+    }
+
     /// Whether the stored result of a request may have been lost since its first try, which was
     /// sent when the registry was at `first_mark`. Without that mark, any cold start may have lost it.
     pub(crate) fn may_have_lost_results(&self, first_mark: Option<RegistryMark>) -> bool {

@@ -285,6 +285,10 @@ pub(crate) struct HostEntry {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "previous-version", serde(skip))]
     pub directory: Option<u64>,
+    /// The [`tidewater_api::agent::AgentId::machine`] of the registered agent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "previous-version", serde(skip))]
+    pub machine: Option<u64>,
     /// The ids of the directories that had the name before it, the latest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[cfg_attr(feature = "previous-version", serde(skip))]

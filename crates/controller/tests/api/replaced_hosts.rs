@@ -12,6 +12,7 @@ on_both_registries!(
     a_machine_that_was_replaced_does_not_get_the_name_back_while_its_successor_is_down,
     a_machine_that_was_replaced_at_its_own_address_and_boots_again_is_turned_away,
     a_directory_gets_the_name_back_on_the_registered_machine,
+    only_the_registered_machine_gets_a_former_directory_in_at_the_registered_address,
     a_restore_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_removal_does_not_give_the_name_back_to_a_machine_that_was_replaced,
     a_machine_that_was_removed_does_not_oust_one_that_has_joined_again,
@@ -20,6 +21,11 @@ on_both_registries!(
 
 /// Starts an agent `elm` at `address`, with the directory and the boot of this `number`.
 fn start(cluster: &Cluster, number: u64, address: &str) -> Agent {
+    start_on(cluster, None, number, address)
+}
+
+/// Like [`start`], on a `machine` that may have an id.
+fn start_on(cluster: &Cluster, machine: Option<u64>, number: u64, address: &str) -> Agent {
     let mut agent = Agent::new("elm", "e", cluster.new_client(&cluster.security));
     agent.registration.peer_address = address.to_owned();
     let key = AgentKey::new(number, &agent.registration);
@@ -28,6 +34,7 @@ fn start(cluster: &Cluster, number: u64, address: &str) -> Agent {
         report.agent = Some(AgentId {
             directory: number,
             boot: number,
+            machine,
         });
     });
     agent.start();
@@ -36,7 +43,12 @@ fn start(cluster: &Cluster, number: u64, address: &str) -> Agent {
 
 /// Like [`start`] at the usual address, and returns once the agent has registered.
 async fn install(cluster: &mut Cluster, number: u64) -> Client {
-    let agent = start(cluster, number, "elm:7001");
+    install_on(cluster, None, number).await
+}
+
+/// Like [`install`], on a `machine` that may have an id.
+async fn install_on(cluster: &mut Cluster, machine: Option<u64>, number: u64) -> Client {
+    let agent = start_on(cluster, machine, number, "elm:7001");
     let client = agent.client.clone();
     cluster.agents.insert("elm", agent);
     until(async || client.orders(&name("elm"), None).await.ok()).await;
@@ -126,6 +138,22 @@ async fn a_directory_gets_the_name_back_on_the_registered_machine(mut cluster: C
     }
 }
 
+async fn only_the_registered_machine_gets_a_former_directory_in_at_the_registered_address(
+    mut cluster: Cluster,
+) {
+    install_on(&mut cluster, Some(1), 1).await;
+    cluster.agent("elm").stop().await;
+    install_on(&mut cluster, Some(2), 2).await;
+    cluster.stop_until_down("elm").await;
+
+    let mut old = start_on(&cluster, Some(1), 1, "elm:7001");
+    expect_superseded(&old).await;
+    old.stop().await;
+
+    // The old machine's drive is moved to the new machine.
+    install_on(&mut cluster, Some(2), 1).await;
+}
+
 async fn the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard(mut cluster: Cluster) {
     install(&mut cluster, 2).await;
     // This process plays the old machine.
@@ -135,6 +163,7 @@ async fn the_libvirt_service_of_a_machine_that_was_replaced_is_not_heard(mut clu
         report.agent = Some(AgentId {
             directory: 1,
             boot: this_boot(),
+            machine: None,
         });
     });
     old.start();

@@ -207,7 +207,13 @@ async fn a_caller_two_versions_away_and_an_unknown_option_are_refused(cluster: C
 async fn only_a_host_with_a_proof_makes_a_restored_registry_finish_its_upgrade_again(
     mut cluster: Cluster,
 ) {
-    let agent = |directory| Some(AgentId { directory, boot: 1 });
+    let agent = |directory| {
+        Some(AgentId {
+            directory,
+            boot: 1,
+            machine: None,
+        })
+    };
     cluster.agents["ash"].script(move |report| report.agent = agent(1));
     until(async || cluster.agents["ash"].state.lock().standing).await;
     let mut backup = cluster.backup().await;
@@ -236,6 +242,7 @@ async fn an_upgrade_is_finished_only_once_the_hosts_could_remind_a_registry_of_i
     let agent = AgentId {
         directory: 1,
         boot: 1,
+        machine: None,
     };
     cluster.agents["ash"].script(move |report| {
         (report.agent, report.free_bytes) = (Some(agent), 1);
