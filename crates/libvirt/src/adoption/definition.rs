@@ -93,6 +93,15 @@ impl<'a> Definition<'a> {
                 "Tidewater has no equivalent of {target}'s <{setting}>"
             ));
         }
+        // The guest has laid its data out for these sectors, whatever the stored definition says by now.
+        let sector = child(running, "blockio").and_then(|it| it.attribute("logical_block_size"));
+        if let Some(bytes) = sector.filter(|bytes| *bytes != "512") {
+            return Err(format!(
+                "{target} has sectors of {bytes} bytes, and Tidewater's have 512, so the guest would \
+                 misread its partition table at its next boot. Leave <blockio> as it is, and copy the \
+                 data to a new disk from inside the guest"
+            ));
+        }
         let location = |disk| {
             let source = child(disk, "source");
             ["file", "dev", "pool", "volume"].map(|name| source.and_then(|it| it.attribute(name)))
@@ -455,6 +464,18 @@ mod tests {
         // The documents let an operator remove this setting without a restart.
         let with_serial = format!("{ORIGINAL}<serial>a1</serial>");
         assert_eq!(checked(&with_serial, ORIGINAL), Ok(()));
+    }
+
+    #[test]
+    fn a_disk_whose_guest_sees_larger_sectors_is_refused_whatever_is_stored() {
+        let with = |sizes: &str| format!("{ORIGINAL}<blockio {sizes}/>");
+        let large = with("logical_block_size='4096'");
+        for stored in [&large, ORIGINAL] {
+            let refusal = checked(&large, stored).unwrap_err();
+            assert!(refusal.contains("sectors of 4096 bytes"), "{refusal}");
+        }
+        let usual = with("logical_block_size='512' physical_block_size='4096'");
+        assert_eq!(checked(&usual, ORIGINAL), Ok(()));
     }
 
     #[test]

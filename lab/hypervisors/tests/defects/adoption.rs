@@ -281,6 +281,36 @@ fn a_hot_plugged_encrypted_disk_is_not_copied_in_the_clear() -> Result<()> {
     })
 }
 
+/// The operator removes `<blockio>` from the stored definition, as the first refusal used to advise.
+#[test]
+#[ignore = "scripts/defects runs it"]
+fn a_disk_with_large_sectors_does_not_get_small_ones() -> Result<()> {
+    Site::run(|site| {
+        let ash = site.host("ash");
+        start_on_qcow2(site, 1)?;
+        ash.shell(
+            r#"qemu-img create -q -f raw /srv/images/data.raw 8M
+            disk="<disk type='file' device='disk'><driver name='qemu' type='raw'/>
+              <source file='/srv/images/data.raw'/><target dev='vdb' bus='virtio'/>"
+            echo "$disk<blockio logical_block_size='4096' physical_block_size='4096'/></disk>" |
+              virsh attach-device web /dev/stdin --live
+            echo "$disk</disk>" | virsh attach-device web /dev/stdin --config"#,
+        )?;
+        let code = attempt(site, ADOPT, 60);
+        ensure!(
+            code != 0,
+            "DEFECT: `vm adopt` exited 0, so the next boot finds sectors of 512 bytes in place of 4096"
+        );
+        ensure!(
+            code == 1
+                && ash
+                    .shell("virsh dumpxml --inactive web")?
+                    .contains("data.raw")
+        );
+        Ok(())
+    })
+}
+
 /// An evacuation or a move begins a migration while the adoption has the guest paused for its last disk.
 #[test]
 #[ignore = "scripts/defects runs it"]
