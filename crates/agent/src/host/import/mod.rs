@@ -43,6 +43,11 @@ pub(crate) enum ImportError {
          or the program that uses it (`fuser -v FILE` names it), and try again"
     )]
     InUse,
+    #[error(
+        "it does not belong to the agent's user, so the agent cannot tell whether another program has \
+         it open for writing. Give it to that user with `chown`, and try again"
+    )]
+    NotOwned,
     #[error("it was written while it was being converted. Stop the program that uses it")]
     Changed,
     #[error(transparent)]
@@ -107,6 +112,10 @@ impl ImportPolicy<'_> {
         // The agent must be able to write the file, but must not be a writer while it looks for others.
         drop(ImportedFile::open(&path)?);
         let image = self.open_unused(&path)?;
+        // An unseen writer would go on writing to the disk itself.
+        if image.other_users()? == OtherUsers::OwnerOnly {
+            return Err(ImportError::NotOwned);
+        }
         let size_bytes = image.file().metadata()?.len();
         if !is_declared_raw && let Some(format) = detect_format(image.file(), size_bytes)? {
             return Err(ImportError::NotRaw(format));
@@ -179,7 +188,7 @@ fn wait_until_unused(image: &ImportedFile, path: &Path) -> Result<(), ImportErro
     loop {
         match image.other_users()? {
             OtherUsers::None => return Ok(()),
-            OtherUsers::Unknown => {
+            OtherUsers::OwnerOnly | OtherUsers::Unknown => {
                 tracing::warn!(
                     path = %path.display(),
                     "QEMU is not using this image, but the agent cannot tell whether another \
@@ -200,4 +209,35 @@ fn detect_format(file: &fs::File, size_bytes: u64) -> io::Result<Option<&'static
     file.read_exact_at(&mut head, 0)?;
     file.read_exact_at(&mut tail, size_bytes - probe_bytes)?;
     Ok(format::detect(&head, &tail))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+
+    use super::*;
+
+    #[test]
+    fn a_raw_image_whose_writers_only_its_owner_can_see_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(4096).unwrap();
+        if std::os::unix::fs::chown(file.path(), Some(65534), None).is_err() {
+            eprintln!("SKIPPED: only root can give a file away");
+            return;
+        }
+        let check = || {
+            // The packaged agent has no capabilities. Each thread has its own.
+            let mut own = capabilities(None).unwrap();
+            own.effective.remove(CapabilitySet::LEASE);
+            set_capabilities(None, own).unwrap();
+            let policy = ImportPolicy {
+                allowed: None,
+                own_copies: &[],
+                copies: &[],
+            };
+            policy.check(file.path(), true)
+        };
+        let checked = thread::scope(|scope| scope.spawn(check).join().unwrap());
+        assert!(matches!(checked, Err(ImportError::NotOwned)), "{checked:?}");
+    }
 }

@@ -45,8 +45,9 @@ pub enum OtherUsers {
     None,
     /// The file is open for writing, or a program holds a lock on it.
     Some,
-    /// Nobody holds a lock, but the kernel does not say whether the file is open. It answers only
-    /// the file's owner, and only on a local file system.
+    /// Nobody holds a lock, and the kernel tells only the file's owner whether the file is open.
+    OwnerOnly,
+    /// Nobody holds a lock, and the file system does not say whether the file is open.
     Unknown,
 }
 
@@ -117,7 +118,8 @@ impl ImportedFile {
             Ok(()) => fcntl(&self.0, libc::F_SETLEASE, libc::F_UNLCK).map(|()| OtherUsers::None),
             Err(error) => match error.raw_os_error() {
                 Some(libc::EAGAIN) => Ok(OtherUsers::Some),
-                Some(libc::EACCES | libc::EINVAL) => Ok(OtherUsers::Unknown),
+                Some(libc::EACCES) => Ok(OtherUsers::OwnerOnly),
+                Some(libc::EINVAL) => Ok(OtherUsers::Unknown),
                 _ => Err(error),
             },
         }
