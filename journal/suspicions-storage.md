@@ -1,0 +1,30 @@
+# Suspicions about files, images and guests' rings
+
+Date: 2027-01-06. All came from reading 7da652d4. "Not reached" means that nobody has reproduced the case or ruled it out.
+
+| suspicion | verdict |
+| --- | --- |
+| Two power cuts bring back an older value of a small file than one that was relied on. | Reproduced in the simulation, and fixed. See below. |
+| `disk import` does not see a writer that takes no locks. | Reproduced. It is fixed for local files as [review 302](bug-review-302-import-beside-an-unseen-writer.md), and open for network file systems as review 303. |
+| `disk resize` skips a standby that is down, which then cannot grow. | It still does. The harm was that such a standby could not be recovered, which [upgrades 5](bug-upgrades-5-standby-that-could-not-grow.md) has fixed. |
+| A former owner that loses power just after a promotion becomes a standby with any subset of its unflushed sectors. | It does, and by reading that breaks no promise. It is what a power cut at the handoff would have left, and `point_after_restart` then claims no position beyond the start of the epoch. |
+| A client that closes its sending side while the server has no room loses its unread requests. | It does ([hang-ups.md](hang-ups.md)). None of them was acknowledged, so nothing is lost. |
+| A vhost-user server is killed between a store and the logging of its page, during a migration. | **Not reached.** By reading it can still happen. See below. |
+| A mounted ZFS dataset is rolled back by unflushed writes alone. | **Not reached.** Nothing has been run on ZFS, and docs/rollbacks.md lists the case. |
+| A stream that looks up the extents of a hung import, or spills a catch-up, holds up the streams on its thread. A receiver's last error is lost. | Not reached. These would cost time or a message, and no data. |
+
+## Two power cuts in one small file
+
+A `Slot` holds its value twice, and a value above one sector is written to the first copy before the second. A power cut between the two left the first new and the second old. `Slot::open` returned the new value, and repaired
+only a copy that was damaged. If another power cut tore the first copy in the next store, the old value came back.
+
+The attachments were no longer exposed, because they have been written again at each opening since [suspicions 18](bug-suspicions-18-fence-confirmed-from-page-cache.md). A standby's pins and the list of unreadable blocks still were.
+`Slot::open` now repairs an older copy too, which costs one write and one sync after such a power cut. `a_large_value_that_was_read_after_a_power_cut_survives_another` in `lab/simulation/tests/failed_storage.rs` was seen to
+fail without that. It has no story on the real binary.
+
+## A store that is not logged
+
+A server that starts before the migration ends marks the whole used ring as dirty, so the case needs the agent to stay dead until then. Every store but the one to the used index is invisible to the driver, and a destination that
+lacks it sees a server that died one store earlier, which it recovers from. If the lost store is the used index, the guest may have collected a completion that the destination does not know of, and that request would run again.
+
+No order of the two steps closes this, because QEMU can clear a mark and send the page between an earlier mark and the store. The kill must fall within a few instructions.
