@@ -1,6 +1,6 @@
 # A fenced guest came back to life when it was migrated
 
-Date: 2027-01-05. Finding: exports 2. Status: fixed.
+Date: 2027-01-05. Finding: exports 2. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

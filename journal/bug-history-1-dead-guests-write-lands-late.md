@@ -1,6 +1,6 @@
 # A dead guest's write landed after its successor had flushed or read that block
 
-Date: 2027-01-05. Finding: history 1. Status: partly fixed.
+Date: 2027-01-05. Finding: history 1. Status: partly fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

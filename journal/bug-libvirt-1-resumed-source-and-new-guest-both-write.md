@@ -1,6 +1,6 @@
 # A source that had resumed and the migrated guest both wrote
 
-Date: 2027-01-05. Finding: libvirt 1. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 1. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

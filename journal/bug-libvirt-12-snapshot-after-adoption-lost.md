@@ -1,6 +1,6 @@
 # A snapshot between an adoption and the next boot made that boot lose all later writes
 
-Date: 2027-01-05. Finding: libvirt 12. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 12. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # With Debian 12's own QEMU and libvirt, a restart of an agent hung guests in silence
 
-Date: 2027-01-05. Finding: libvirt 21. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 21. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A migration to a libvirtd that hung could not be called off
 
-Date: 2027-01-05. Finding: libvirt 25. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 25. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

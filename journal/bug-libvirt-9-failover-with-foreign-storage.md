@@ -1,6 +1,6 @@
 # A failover started a VM whose storage it could not fence
 
-Date: 2027-01-05. Finding: libvirt 9. Status: fixed.
+Date: 2027-01-05. Finding: libvirt 9. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

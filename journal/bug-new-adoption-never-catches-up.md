@@ -1,6 +1,6 @@
 # An adoption whose guest outwrote the copy never ended, and raised no alert
 
-Date: 2027-01-05. Finding: review 102. Status: fixed.
+Date: 2027-01-05. Finding: review 102. Status: fixed. Found in session 1, during the fixes of the defects from the review of 7da652d4.
 
 ## How it showed
 

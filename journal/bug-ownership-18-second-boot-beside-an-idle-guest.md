@@ -1,6 +1,6 @@
 # A second boot takes the disk from an idle NBD guest, or writes beside the migrated VM
 
-Date: 2027-01-05. Finding: ownership 18. Status: partly fixed.
+Date: 2027-01-05. Finding: ownership 18. Status: partly fixed. Found by the review of 7da652d4.
 
 ## How it shows
 

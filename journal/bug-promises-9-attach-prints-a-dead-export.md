@@ -1,6 +1,6 @@
 # After a power cut, `disk attach` printed an export that never worked
 
-Date: 2027-01-05. Finding: promises 9. Status: fixed.
+Date: 2027-01-05. Finding: promises 9. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

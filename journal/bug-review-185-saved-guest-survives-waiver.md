@@ -21,6 +21,8 @@ every copy stores it. Such starts are a forced one, one of a rebooted owner that
 `a_start_that_may_lose_flushed_writes_fences_every_guest_and_leaves_its_host_attached` in `ownership/tests/roll_call.rs`. `a_loss_of_flushed_writes_follows_a_guest_that_had_stopped` in `vhost` now replaces the
 attachment, where it raised the count.
 
+The new numbers at first made libvirt's hook give the wrong reason for refusing saved memory, which `it_is_not_resumed_over_a_disk_that_has_gone_back_in_time` showed. The hook now names the loss first.
+
 ## Cost
 
 When a rebooted owner starts because of a waiver, its running, paused and saved guests all get errors until they boot again. That holds even if the owner had shut down in order, and nothing was in fact lost.

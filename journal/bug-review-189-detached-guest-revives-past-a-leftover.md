@@ -20,4 +20,4 @@ A plain `disk attach` is for a guest that boots, so it now counts as a replaceme
 
 ## Cost
 
-A VM gets errors if it arrives paused, its disk is attached there again without `--migrating`, and it leaves before it has run.
+A VM gets errors if it arrives paused, its disk is attached there again without `--migrating`, and it leaves before it has run. So it does after [a second such attach](bug-review-263-restore-bars-a-vm-that-arrived-paused.md).

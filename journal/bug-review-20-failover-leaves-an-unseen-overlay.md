@@ -1,6 +1,6 @@
 # A failover started an adopted VM without an overlay that had not been reported
 
-Date: 2027-01-05. Finding: review 20. Status: fixed where a survivor can know of it. The rest is open as review 100.
+Date: 2027-01-05. Finding: review 20. Status: fixed where a survivor can know of it. The rest is open as review 100. Found in session 1, during the fixes of the defects from the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A `disk attach` that was repeated just after a power cut printed a dead export
 
-Date: 2027-01-05. Finding: review 51. Status: fixed.
+Date: 2027-01-05. Finding: review 51. Status: fixed. Found in session 1, during the fixes of the defects from the review of 7da652d4.
 
 ## How it showed
 

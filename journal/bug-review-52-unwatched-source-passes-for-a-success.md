@@ -1,6 +1,6 @@
 # A source that had resumed unwatched passed for a migration that succeeded
 
-Date: 2027-01-05. Finding: review 52. Status: fixed.
+Date: 2027-01-05. Finding: review 52. Status: fixed. Found in session 1, during the fixes of the defects from the review of 7da652d4.
 
 ## How it showed
 

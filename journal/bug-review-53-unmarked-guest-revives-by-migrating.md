@@ -1,6 +1,6 @@
 # A fenced guest from before the upgrade came back to life when it was migrated
 
-Date: 2027-01-05. Finding: review 53. Status: fixed.
+Date: 2027-01-05. Finding: review 53. Status: fixed. Found in session 1, during the fixes of the defects from the review of 7da652d4.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A failover started a VM with the template's UEFI variables
 
-Date: 2027-01-05. Finding: review 70. Status: fixed.
+Date: 2027-01-05. Finding: review 70. Status: fixed. Found in session 1, during the fixes of the defects from the review of 7da652d4.
 
 ## How it showed
 

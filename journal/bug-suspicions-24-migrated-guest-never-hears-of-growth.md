@@ -1,6 +1,6 @@
 # A VM that was paused while its disk grew, and was then migrated, was never told
 
-Date: 2027-01-05. Finding: suspicions 24. Status: fixed.
+Date: 2027-01-05. Finding: suspicions 24. Status: fixed. Found by the review of 7da652d4.
 
 ## How it showed
 

@@ -69,15 +69,21 @@ impl Lineage {
         })
     }
 
-    /// Bars the guests that have been replaced. This comes before each request to attach the disk.
+    /// Bars the guests that have been replaced. This comes before each request to attach the disk, and after a
+    /// takeover that leaves a later attachment.
     pub(crate) fn forget_replaced(&mut self) {
         self.replaced.clear();
     }
 
     /// Follows a change of the attachments from `before` to `after`.
     pub(crate) fn follow(&mut self, before: &Attachments, after: &Attachments, ending: Ending) {
-        let ended = rightful(before).map(|attachment| attachment.number);
-        let ended = ended.filter(|number| after.get(*number).is_none());
+        // Once an attachment has ended, nothing records a write that outdates what its guest has read.
+        let may_be_outdated = |attachment: &Attachment| {
+            attachment.stage == NewcomerStage::Reading
+                && after.writer().is_some_and(|it| it < attachment.number)
+        };
+        let ended = rightful(before).filter(|it| after.get(it.number).is_none());
+        let ended = (ended.filter(|it| !may_be_outdated(it))).map(|it| it.number);
         match ending {
             Ending::Left => self.sources.extend(ended),
             Ending::Fenced | Ending::Replaced => self.replaced.extend(ended),

@@ -430,6 +430,25 @@ fn a_detached_guest_cannot_follow_one_that_has_booted_on_a_leftover_attachment()
 }
 
 #[test]
+fn a_guest_that_a_takeover_has_fenced_cannot_arrive_on_a_later_attachment() {
+    let (birch, cedar) = (|| migrate("birch"), || migrate("cedar"));
+    assert_eq!(ancestors(&[birch(), cedar(), take_over(2)]), [2]);
+    let detach = Change::Detach(host("ash"));
+    assert_eq!(ancestors(&[birch(), cedar(), detach, take_over(2)]), [2]);
+}
+
+#[test]
+fn a_guest_that_has_read_cannot_come_from_a_host_that_was_detached_before_the_writers() {
+    let after = |first, second| {
+        let reading = step(2, NewcomerStep::MarkReading);
+        let [first, second] = [first, second].map(|name| Change::Detach(host(name)));
+        ancestors(&[migrate("birch"), reading, migrate("cedar"), first, second])
+    };
+    assert_eq!(after("birch", "ash"), [1]);
+    assert_eq!(after("ash", "birch"), [1, 2]);
+}
+
+#[test]
 fn a_guest_that_was_stopped_on_a_later_attachment_than_the_writers_cannot_come_back() {
     let stops = [
         attach("ash", AttachMode::Force),

@@ -17,6 +17,8 @@ pub struct Provenance {
     pub attachment: u32,
     /// The other attachments from which a guest may come.
     pub ancestors: Vec<u32>,
+    /// Whether a guest's arrival must count as a read, because another guest may still write.
+    pub is_unread: bool,
     /// Whether every server that the guest may migrate to understands a ring that names an attachment.
     pub is_carried: bool,
     /// Whether a guest whose rings name no attachment has been replaced, or may have been.

@@ -45,6 +45,11 @@ const BATCH_BYTES: usize = 128 << 10;
 /// A polling thread returns to its runtime this often. A turn of the runtime takes about 3 µs, in
 /// which nothing is noticed, and the thread's other connections wait for as long as this.
 const POLL_SLICE: Duration = Duration::from_micros(15);
+/// The read that stands for an arriving guest's cache. A read of the first 4 KiB would pass for a hypervisor's.
+const ARRIVAL_READ: Request = Request::Read {
+    offset: 4096,
+    length: 512,
+};
 
 /// Serves one hypervisor until it disconnects, and then waits for its running requests to end. Those that
 /// have not reached the disk are cancelled.
@@ -57,6 +62,7 @@ pub async fn serve(socket: UnixStream, disk: &impl Disk) -> io::Result<()> {
     let mut session = Session {
         disk,
         device: None,
+        has_had_request: false,
         setup: &setup,
         running: FuturesUnordered::new(),
         held_bytes: 0,
@@ -83,10 +89,12 @@ struct Session<'a, D: Disk> {
     disk: &'a D,
     /// The open device, and the write session that it was opened for.
     device: Option<(WriteSessionId, Arc<D::Device>)>,
+    /// Whether the guest has made a request on this connection.
+    has_had_request: bool,
     /// The state that the hypervisor's messages build. Only this thread uses it. It is in a mutex
     /// because the `vhost` crate's message handler requires that.
     setup: &'a Mutex<Setup>,
-    running: FuturesUnordered<BoxFuture<'static, (Job, Result<Outcome, WritesLost>)>>,
+    running: FuturesUnordered<BoxFuture<'static, Finished>>,
     /// The sum of `held_bytes` over the running requests.
     held_bytes: usize,
     /// The ring that was looked at last. Rings are served round-robin, so that none is starved.
@@ -96,6 +104,9 @@ struct Session<'a, D: Disk> {
     guest_state: GuestState,
     size_notifier: SizeNotifier,
 }
+
+/// A request that has finished, and its result. It has no job if the server has made it by itself.
+type Finished = (Option<Job>, Result<Outcome, WritesLost>);
 
 /// What is needed to complete a request once it has finished.
 struct Job {
@@ -185,18 +196,34 @@ impl<'a, D: Disk> Session<'a, D> {
                     }
                 }
                 write_session = self.disk.current_write_session(), if needs_write_session => {
-                    let mut setup = self.setup();
-                    setup.provenance = self.disk.provenance(write_session);
-                    setup.check_inherited(SessionState::Bound(write_session));
-                    if let Some(inflight) = &setup.inflight {
-                        inflight.bind(write_session);
-                    }
+                    self.bind(write_session);
                 }
                 Some(()) = OptionFuture::from(unmap_at.map(sleep_until)) => {
                     self.setup().memory.unmap_removed();
                 }
                 () = kicked, if !needs_write_session => {}
             }
+        }
+    }
+
+    /// Binds the guest to a write session, and checks where it has come from.
+    ///
+    /// A guest that arrives brings a cache along, which another guest's write would outdate. So the server reads on
+    /// its behalf, and the disk then treats it like any guest that has read.
+    fn bind(&mut self, write_session: WriteSessionId) {
+        let setup = &mut *self.setup();
+        let has_arrived = setup.has_inherited() || setup.has_past();
+        setup.provenance = self.disk.provenance(write_session);
+        setup.check_inherited(SessionState::Bound(write_session));
+        if let Some(inflight) = &setup.inflight {
+            inflight.bind(write_session);
+        }
+        if has_arrived
+            && setup.provenance.is_unread
+            && let Some(device) = self.device(setup.session_state())
+        {
+            let reading = async move { (None, execute(&*device, ARRIVAL_READ).await) };
+            self.running.push(reading.boxed());
         }
     }
 
@@ -267,7 +294,7 @@ impl<'a, D: Disk> Session<'a, D> {
     }
 
     /// Returns a request that has finished. The caller must poll `running` again before it sleeps.
-    fn next_finished(&mut self) -> Option<(Job, Result<Outcome, WritesLost>)> {
+    fn next_finished(&mut self) -> Option<Finished> {
         self.running.next().now_or_never().flatten()
     }
 
@@ -321,12 +348,13 @@ impl<'a, D: Disk> Session<'a, D> {
                 _ => 0,
             };
         self.held_bytes += held_bytes;
-        let job = Job {
+        self.has_had_request = true;
+        let job = Some(Job {
             ring,
             head,
             writable: chain.writable,
             held_bytes,
-        };
+        });
         let outcome = match (command, self.device(setup.session_state())) {
             (Ok(Command::Disk(request)), Some(device)) => {
                 return self
@@ -356,7 +384,7 @@ impl<'a, D: Disk> Session<'a, D> {
     }
 
     /// Completes `first` and other requests that have already finished, then interrupts the guest.
-    fn complete_finished(&mut self, first: (Job, Result<Outcome, WritesLost>)) {
+    fn complete_finished(&mut self, first: Finished) {
         let setup = &mut *self.setup();
         self.polling.found_work(Instant::now);
         let others = std::iter::from_fn(|| self.running.next().now_or_never().flatten());
@@ -364,8 +392,9 @@ impl<'a, D: Disk> Session<'a, D> {
             .chain(others)
             .take(COMPLETIONS_PER_INTERRUPT_MAX)
         {
-            self.held_bytes -= job.held_bytes;
             let outcome = outcome.unwrap_or_else(|lost| mark_writes_lost(setup, &lost));
+            let Some(job) = job else { continue };
+            self.held_bytes -= job.held_bytes;
             let written_bytes = block::reply(&job.writable, &outcome, &setup.memory);
             let code = setup.code();
             let ring = &mut setup.rings[job.ring];
@@ -375,6 +404,10 @@ impl<'a, D: Disk> Session<'a, D> {
         }
         for ring in &mut setup.rings {
             ring.call_if_due(&setup.memory);
+        }
+        // An idle guest needs no connection to an owner, which would keep that host from being powered off.
+        if !self.has_had_request {
+            self.device = None;
         }
     }
 

@@ -15,7 +15,7 @@ use std::{fs, io};
 
 use tidewater_device::BlockDevice;
 use tidewater_ownership::{
-    AttachmentNumber, DiskId, DiskName, DiskRecord, Epoch, Requester, WriteSession,
+    AttachmentNumber, DiskId, DiskName, DiskRecord, Epoch, NewcomerStage, Requester, WriteSession,
 };
 use tidewater_transport::check_open;
 use tidewater_vhost::{GuestState, Provenance, WriteSessionId};
@@ -304,6 +304,8 @@ impl tidewater_vhost::Disk for Hypervisor {
             disk: id[1] & u64::from(u32::MAX),
             attachment: own.0,
             ancestors: ancestors.into_iter().map(|number| number.0).collect(),
+            is_unread: (record.attachments.get(own))
+                .is_some_and(|it| it.stage == NewcomerStage::Unread),
             is_carried,
             needs_attachment: is_carried && !lineage.admits_founder(own, &record.attachments),
         }

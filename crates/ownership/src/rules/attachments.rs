@@ -77,7 +77,14 @@ impl DiskRecord {
             NewcomerStep::TakeOver => Ending::Replaced,
             _ => Ending::Fenced,
         };
-        self.change_attachments(ending, |list| list.advance(attachment, step))
+        self.change_attachments(ending, |list| list.advance(attachment, step))?;
+        // A guest that this has fenced may be on its way to the later attachment.
+        if let (Ending::Replaced, Some(lineage), [_, _, ..]) =
+            (ending, &mut self.lineage, self.attachments.live())
+        {
+            lineage.forget_replaced();
+        }
+        Ok(())
     }
 
     /// Updates a record that may have been rolled back with the attachments that a copy has stored.

@@ -21,6 +21,7 @@ pub(crate) struct State {
     /// The oldest attachment from which a guest may come. The present one is the second word of the session.
     pub first_attachment: u32,
     pub id: u64,
+    pub is_unread: bool,
     pub has_no_lineage: bool,
     pub executed: Vec<Request>,
     /// Whether the server has said that the hypervisor has gone.
@@ -103,6 +104,7 @@ impl Disk for Ram {
             disk: state.id,
             attachment,
             ancestors: (state.first_attachment..attachment).collect(),
+            is_unread: state.is_unread,
             is_carried: !state.has_no_lineage,
             needs_attachment: state.first_attachment > 0,
         }

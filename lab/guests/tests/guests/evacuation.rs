@@ -225,6 +225,20 @@ fn the_example_succeeds_at_once_for_a_vm_that_it_has_migrated_already() -> Resul
 }
 
 #[test]
+fn the_example_does_not_resume_a_copy_whose_source_has_ended() -> Result<()> {
+    run_scenario(three_hosts()?, |cluster| {
+        let _guest = start(cluster, "cedar", DISK)?;
+        qmp(cluster, "cedar", "stop")?;
+        // The usual stand-in for ssh would refuse to resume a QEMU that has no twin.
+        let script = r#"VM_SSH="sh -c 'sh -c \"\$2\"' ssh" TIDEWATER_VM=web TIDEWATER_DISKS=db \
+            TIDEWATER_FROM=birch TIDEWATER_TO=cedar qemu-vm migrate"#;
+        ensure!(!succeeds(spawn(cluster, script)?)?, "it claims a success");
+        ensure!(qmp(cluster, "cedar", "query-status")?["status"] == "paused");
+        Ok(())
+    })
+}
+
+#[test]
 fn the_documented_libvirt_hook_leaves_one_attachment_and_reports_every_failure() -> Result<()> {
     run_scenario(three_hosts()?, |cluster| {
         let page = fs::read_to_string(repository().join("docs/guests.md"))?;

@@ -269,3 +269,23 @@ fn a_definition_outlives_a_power_cut_just_after_a_move() -> Result<()> {
         Ok(())
     })
 }
+
+/// A paused VM is migrated. Before it has run, its new host saves its memory and restores it, as at a reboot of that
+/// host, and it is migrated once more.
+#[test]
+fn a_vm_that_arrived_paused_goes_on_after_it_is_saved_and_restored() -> Result<()> {
+    Site::run(|site| {
+        site.start_vm("web", "ash", &["web"])?;
+        site.host("ash").shell("virsh suspend web")?;
+        operate(site, "vm move web --to birch --wait")?;
+        (site.host("birch")).shell("virsh managedsave web && virsh start web")?;
+        operate(site, "vm move web --to cedar --wait")?;
+        site.host("cedar").shell("virsh resume web")?;
+        ensure!(
+            writes_within(site, "web", "vda", 30),
+            "DEFECT: the resumed VM does not write. It says {:?}",
+            console(site, "web").lines().last()
+        );
+        Ok(())
+    })
+}

@@ -103,7 +103,14 @@ pub(crate) fn admit(
     let mut update = store(cluster, vm, &next)
         .expect(host, Some(cluster.host_entry(host)?))
         .note(format!("{vm} is admitted to {host} ({mode:?})"));
+    let is_home = entry.is_some_and(|it| it.host == *host);
     for record in records {
+        // A guest that starts where its machine already is replaces nobody. It may be resumed from memory that
+        // still names the attachment which it has migrated from, and only this mode keeps that in the lineage.
+        let mode = match (mode, record.attachments.live()) {
+            (AttachMode::Exclusive, [_]) if is_home => AttachMode::Migrating,
+            _ => mode,
+        };
         let mut changes = vec![Change::Attach(host.clone(), mode)];
         changes.extend(others.iter().cloned().map(Change::Detach));
         if record.vm.is_none() && record.foreground_move().is_none() {

@@ -64,10 +64,11 @@ pub(super) fn expect_unchanged(
     });
     let problem = if found.is_some_and(|it| it.id != record.id) {
         "has been replaced".to_owned()
+    } else if found.is_some_and(|it| record.may_have_gone_back_since(it.epoch)) {
+        // Such a start also replaces the attachments, so this reason comes first.
+        "was started from a copy that may lack flushed writes".to_owned()
     } else if !is_kept {
         format!("has not stayed attached to {host}, so another guest may have written it")
-    } else if found.is_some_and(|it| record.may_have_gone_back_since(it.epoch)) {
-        "was started from a copy that may lack flushed writes".to_owned()
     } else if cluster.is_serving(record) && record.approved.is_none() {
         return Ok(());
     } else {
