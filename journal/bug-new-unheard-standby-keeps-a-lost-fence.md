@@ -24,4 +24,4 @@ fence, and the assertions are the same. In the second the standby is replaced be
 
 ## Cost
 
-Such a standby is seeded again, and protects nothing until then. A promotion in the second between its return and the roll call is not held back.
+Such a standby is seeded again, and protects nothing until then. A promotion in the second between its return and the roll call was not held back, which is [review 320](bug-review-320-prompt-promotion-brings-a-lost-fence-back.md).

@@ -16,6 +16,9 @@ pub(crate) enum CopyError {
     /// The state machine did not answer a cutover with a request for the next epoch.
     #[error("the copy can't take the disk now")]
     CannotTakeDisk,
+    /// A replica would fence the running guest if it took the disk. A roll call is about to replace it.
+    #[error("the copy has attachments that the registry has forgotten")]
+    LostFence,
     /// A standby was asked to rebuild its owner, and may lack some acknowledged writes.
     #[error("the standby cannot prove that its recovery point is current")]
     PointNotCurrent,

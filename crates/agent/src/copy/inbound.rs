@@ -258,8 +258,13 @@ impl Receiver {
 impl HandoffTarget for Receiver {
     async fn prepare(&self, from: Epoch) -> io::Result<()> {
         crash::point("destination-before-prepare");
+        // This is read first, so that the record can lack part of it only after a restore.
+        let enforced = self.0.volume.gate().enforced_attachments();
         let located = self.0.locate().await;
         let cached_record = located.map_err(CopyError::NoController)?;
+        if !cached_record.record.attachments.includes(&enforced) {
+            return Err(CopyError::LostFence.into());
+        }
         let is_current = cached_record.record.epoch == from;
         let record = Arc::clone(&cached_record.record);
         self.0.record_cache.learn(cached_record);

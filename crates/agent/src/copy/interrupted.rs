@@ -6,6 +6,7 @@
 //! After a mere power cut, that only brings back writes which nobody had flushed.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -35,6 +36,8 @@ const SPANS_AT_ONCE: usize = 64;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long an owner tries to reach its standby, once an operator has said that it is not to wait.
 const OVERRULED_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an owner reads before it tells the operator why its disk is down. It is a judgement.
+const SLOW_AFTER: Duration = Duration::from_secs(5);
 
 /// On an owner that `record` has approved: takes back what the standby has of its interrupted writes.
 ///
@@ -49,16 +52,34 @@ pub(super) async fn take_back(copy: &LocalCopy, record: &DiskRecord) -> bool {
         .filter(|at| !copy.volume.differences().get().contains(&at.copy))
         .filter(|_| copy.volume.has_interrupted_writes());
     let is_overruled = record.gaps.has_overruled_since(copy.volume.epochs().won);
+    let disk = &record.name;
+    let way_out = format!(
+        "`tidewater standby remove {disk}` ends the wait. That loses a flushed write only if this host's \
+         storage has been rolled back"
+    );
+    let read = async |standby| {
+        let mut reading = pin!(read_back(copy, standby, is_overruled));
+        if let Ok(result) = timeout(SLOW_AFTER, &mut reading).await {
+            return result;
+        }
+        let why =
+            "it is still reading. A slow link, or a low cap on the standby's rack, delays that";
+        copy.set_error(WORK, format!("{why}. If it takes too long, {way_out}"));
+        reading.await
+    };
     let attempt = async {
         if let Some(standby) = standby
-            && let Err(error) = read_back(copy, standby, is_overruled).await
+            && let Err(error) = read(standby).await
         {
             if !is_overruled {
-                let advice = format!(
-                    "{error}. If that cannot be repaired, `tidewater standby remove {}` ends the wait. \
-                     That loses a flushed write only if this host's storage has been rolled back",
-                    record.name
-                );
+                let advice = match error {
+                    ReadError::Io(_) => format!(
+                        "this host's own storage refuses them: {error}. Free some space there, or repair it. \
+                         Otherwise first save the standby's data, which may be the only healthy copy, with \
+                         `tidewater disk recover {disk} --as NEW`. Then {way_out}"
+                    ),
+                    _ => format!("{error}. If that cannot be repaired, {way_out}"),
+                };
                 copy.set_error(WORK, advice);
                 sleep(RETRY_INTERVAL).await;
                 copy.doubts_renewed.fetch_add(1, Ordering::Relaxed);

@@ -35,6 +35,15 @@ async fn a_leader_that_only_one_of_many_hosts_can_reach_makes_way_for_another() 
     ensure_each_leads(cluster).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_only_half_of_the_hosts_can_reach_makes_way_for_another() {
+    let mut cluster = patiently(Cluster::start(Kind::Etcd)).await;
+    for host in ["birch", "beech"] {
+        cluster.agent(host).stop().await;
+    }
+    ensure_each_leads(cluster).await;
+}
+
 /// Starts a leader that the other controller cannot reach, and then that other controller.
 async fn ensure_each_leads(mut cluster: Cluster) {
     cluster.kill_controllers().await;

@@ -178,6 +178,64 @@ fn an_owner_takes_a_large_trim_back_from_its_async_standby_without_reading_it() 
     })
 }
 
+/// Cuts the owner's power while 64 MiB that its asynchronous standby has are not synced.
+fn lose_a_burst_of_writes(cluster: &Cluster) -> Result<()> {
+    cluster.cli().disk_create("db", 128 * MIB, "ash")?;
+    write_and_flush(cluster, "ash", OLD)?;
+    cluster.operate("standby add db --to cedar")?;
+    cluster
+        .cli()
+        .wait_for_standby("db", StandbyState::Current)?;
+    let guest = connect(cluster, "ash", "db")?;
+    for mib in 8..72 {
+        guest.write(mib * MIB, &vec![NEW; 1 << 20])?;
+    }
+    wait_until("the standby to have it", TIMEOUT, || {
+        Ok(connect(cluster, "cedar", "db")?.read(71 * MIB, 512)?[0] == NEW)
+    })?;
+    cluster.node("ash").cut_power(PowerLoss::Total)
+}
+
+/// Starts the owner, and waits for an alert that says `words`. The tracker syncs the image every few seconds.
+/// If it had just done so, the owner has nothing to wait for, and serves instead.
+fn ensure_owner_serves_or_says(cluster: &Cluster, words: &str) -> Result<()> {
+    cluster.node("ash").start()?;
+    wait_until("the owner to serve or to say why not", TIMEOUT, || {
+        let mut alerts = cluster.cli().alerts()?.into_iter();
+        Ok(
+            alerts.any(|it| it.kind == "copy_error" && it.message.contains(words))
+                || cluster.cli().disk("db")?.epoch > 1,
+        )
+    })
+}
+
+#[test]
+fn an_owner_that_is_slow_to_take_its_writes_back_says_how_to_end_the_wait() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        lose_a_burst_of_writes(cluster)?;
+        cluster.operate("rack set south --uplink 100KB")?;
+        ensure_owner_serves_or_says(cluster, "`tidewater standby remove db`")?;
+        cluster.operate("standby remove db")?;
+        ensure_served(cluster, "ash", OLD)
+    })
+}
+
+#[test]
+fn an_owner_with_no_room_for_the_writes_it_takes_back_says_to_save_the_standby() -> Result<()> {
+    with_faulty_devices(|cluster| {
+        let ash = cluster.node("ash");
+        lose_a_burst_of_writes(cluster)?;
+        ash.restore_power()?;
+        ash.fill_file_system()?;
+        ensure_owner_serves_or_says(cluster, "`tidewater disk recover db --as NEW`")?;
+        cluster.operate("disk recover db --as saved")?;
+        let saved = connect(cluster, "cedar", "saved")?;
+        assert_eq!(saved.read(71 * MIB, 512)?[0], NEW);
+        cluster.operate("standby remove db")?;
+        ensure_served(cluster, "ash", OLD)
+    })
+}
+
 /// Reverts the owner's device to a moment between a write and its flush.
 fn lose_a_flushed_write(cluster: &Cluster) -> Result<()> {
     let ash = cluster.node("ash");

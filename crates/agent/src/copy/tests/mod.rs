@@ -53,6 +53,28 @@ async fn a_handoff_passes_on_a_write_that_was_never_flushed() {
 }
 
 #[tokio::test]
+async fn a_replica_with_a_fence_that_the_registry_has_forgotten_is_not_handed_the_disk() {
+    let cluster = Cluster::start().await;
+    let Cluster { ash, birch, .. } = &cluster;
+    cluster.hold_move(birch).await;
+    let attach = Change::Attach(cluster.cedar.location.host.clone(), AttachMode::Force);
+    let forgotten = cluster.registry.record().apply(&attach, 0).unwrap().record;
+    let gate = birch.copy.volume.gate();
+    gate.learn_attachments(&forgotten.attachments);
+    gate.await_enforced(|it| *it == forgotten.attachments).await;
+
+    cluster.registry.order(&Change::ReleaseHold(MOVE));
+
+    until("an attempt has ended", || {
+        let status = ash.copy.status.borrow();
+        birch.is_serving() || (status.outgoing_move.iter()).any(|it| it.last_abort.is_some())
+    })
+    .await;
+    assert!(!birch.is_serving());
+    ash.write(8).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_disk_whose_name_another_has_taken_is_moved_all_the_same() {
     let cluster = Cluster::start().await;
     let mut namesake = cluster.registry.record();
