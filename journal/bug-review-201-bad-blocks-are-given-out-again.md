@@ -23,5 +23,5 @@ adjacent bad blocks in that way. A file that has been given a bad block is [set 
 
 ## Cost
 
-One more sync for each block that is moved. Recovery may take several tries, which are two seconds apart. It was tried with up to 15 bad blocks. A directory sets only 16 files aside, so many more
-blocks may still keep the copy closed, and so may an XFS that was made without reflinks.
+One more sync for each block that is moved. Recovery may take several tries, which are two seconds apart. It was tried with up to 15 bad blocks. [Review 295](bug-review-295-many-bad-blocks-keep-a-disk-down.md) has since dealt with more.
+An XFS that was made without reflinks may still keep the copy closed.

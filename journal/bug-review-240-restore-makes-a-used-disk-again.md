@@ -36,4 +36,4 @@ because the answers are the same. The model now lets a disk stay down if no epoc
 
 A creation does not go on after a cold start of the registry if its host had not heard of it yet, or if its agent has restarted too. Its command has exited 3, and the operator deletes
 the disk and makes it again. If it was part of `vm recover`, the VM's other disks stay until they are deleted too. An agent of the previous version reports only templates and conversions,
-so a recovery on its host does not outlast a cold start either.
+so a recovery on its host does not outlast a cold start either. [Review 292](bug-review-292-half-filled-image-is-never-deleted.md) and [review 293](bug-review-293-restart-fails-an-adoption.md) came of this.

@@ -18,7 +18,7 @@ A recovery read a stale copy's image as it was. Only a return checked the file, 
 A stale copy stores the inode of its imported file and the time of the last write, in a new file `released`, once it has made its own last write. A recovery compares these before and after
 it reads, and fails if they differ. The time of the last change is not used, because libvirt changes a file's owner and label without touching its contents.
 
-A change still goes unnoticed if it is made before the copy learns that it is stale, or if the file is written in place and given its old time back.
+That missed a change which was made before the copy learnt that it was stale, and one after which the file got its old time back. [Review 290](bug-review-290-import-is-reused-unseen.md) has since closed both gaps.
 
 ## Test
 

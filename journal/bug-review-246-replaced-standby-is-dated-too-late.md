@@ -15,7 +15,7 @@ Every stale copy was dated by its retirement, which is right only for a former o
 
 ## Fix
 
-A copy that has a recovery point is dated by that point.
+A copy that has a recovery point is dated by that point. [Review 291](bug-review-291-former-owner-is-dated-too-late.md) has since corrected the dates of former owners.
 
 ## Test
 

@@ -50,12 +50,11 @@ impl CopyTask {
         if self.copy.volume.epochs().validity == Validity::Stale {
             // Nothing waits for this, because the copy may have been replaced for a device that hangs.
             let volume = Arc::clone(&self.copy.volume);
+            let was_watched = self.copy.local_role() != LocalRole::Unknown;
             tokio::task::spawn_blocking(move || {
                 if let Err(error) = volume.track_only(&[]) {
                     tracing::debug!(%error, "cannot remove the logs of a stale copy");
-                } else if volume.epochs().won > Epoch::UNINITIALIZED
-                    && let Err(error) = volume.release_import()
-                {
+                } else if let Err(error) = volume.release_import(was_watched) {
                     tracing::warn!(%error, "a change of the imported file would go unnoticed");
                 }
             });

@@ -120,6 +120,24 @@ pub(super) fn list_ids<Id: std::str::FromStr>(directory: &Path) -> io::Result<Ve
     Ok(entries.into_iter().filter_map(id).collect())
 }
 
+/// An empty file in the directory of a new disk's first copy, for as long as its image is being filled.
+pub(crate) const FILLING_FILE: &str = "filling";
+
+/// Deletes the images that were left half filled. A creation that goes on begins anew, and one that has been
+/// given up is in no record any more.
+fn delete_half_filled(drive: &Path) -> io::Result<()> {
+    for copy in list_ids(&copies_root(drive))? {
+        let directory = copy_directory(drive, copy);
+        // A thread that is still filling this image can no longer finish once the file is gone.
+        if fs::remove_file(directory.join(FILLING_FILE)).is_ok()
+            && let Err(error) = fs::remove_dir_all(&directory)
+        {
+            tracing::warn!(%copy, %error, "cannot delete a half-filled image");
+        }
+    }
+    Ok(())
+}
+
 pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
     sync_plain(&fs::File::open(path)?)
 }
@@ -198,6 +216,7 @@ impl Candidate {
         }
         // A drive that has lost this directory is damaged, and must not be taken for empty.
         fs::read_dir(&root)?;
+        delete_half_filled(&self.path)?;
         // An older agent must refuse the drive from now on, because it may get files of a newer format.
         let directory = LocalDirectory(self.path.clone());
         Slot::<HostName>::upgrade(&directory, Path::new(HOST_FILE))?;

@@ -14,7 +14,7 @@ use tidewater_volume::{
 };
 
 use crate::context::Context;
-use crate::drives::drive::{copies_root, sync_directory};
+use crate::drives::drive::{FILLING_FILE, copies_root, sync_directory};
 use crate::drives::{Drive, DriveError};
 use crate::host::fill::FillError;
 use crate::host::import::{ImportError, ImportPolicy};
@@ -44,8 +44,8 @@ pub(crate) enum StoreError {
     #[error("the copy to recover from is gone")]
     SourceGone,
     #[error(
-        "{} has been changed, replaced or removed since the disk left it. If it still holds what you \
-         want, import a copy of it",
+        "{} has been changed, replaced or removed since the disk left it, or the agent was down then \
+         and cannot tell. If it still holds what you want, import a copy of it",
         .0.display()
     )]
     SourceReused(PathBuf),
@@ -261,6 +261,8 @@ impl CopyStore {
     /// Makes the empty image of a new disk, which [`CopyStore::create_filled`] later turns into a copy.
     pub(super) fn begin_filling(&self, copy: CopyId, size_bytes: u64) -> io::Result<NewImage> {
         let directory = self.drive.with_reserve(self.clear(copy)?.0);
+        fs::File::create(self.path(copy).join(FILLING_FILE))?;
+        sync_directory(&self.path(copy))?;
         let share = self.context.drives.share_of(self.drive.device);
         NewImage::create(directory, Path::new(IMAGE_FILE), size_bytes, &share.queue)
     }
@@ -272,7 +274,15 @@ impl CopyStore {
             size_bytes,
             ..record.clone()
         };
-        self.create(LocalDirectory(self.path(copy)), &record, copy)
+        self.create(self.end_filling(copy)?, &record, copy)
+    }
+
+    /// Durably notes that the image is complete, so that the next start does not delete it.
+    fn end_filling(&self, copy: CopyId) -> io::Result<LocalDirectory> {
+        let path = self.path(copy);
+        fs::remove_file(path.join(FILLING_FILE))?;
+        sync_directory(&path)?;
+        Ok(LocalDirectory(path))
     }
 
     /// Makes a new disk with the bytes of `source`: a standby's recovery point, or a former owner's
@@ -284,7 +294,7 @@ impl CopyStore {
         source: &Volume,
         held: Option<Arc<SnapshotReader>>,
     ) -> Result<Volume, StoreError> {
-        let expect_unchanged = || match source.is_import_reused()? {
+        let expect_unchanged = || match source.may_import_be_reused()? {
             true => Err(StoreError::SourceReused(source.identity().image.clone())),
             false => Ok(()),
         };
@@ -327,7 +337,7 @@ impl CopyStore {
         // Only the file through which they were written knows whether the drive has dropped them.
         image.sync()?;
         drop(image);
-        Ok(self.create(LocalDirectory(self.path(copy)), record, copy)?)
+        Ok(self.create(self.end_filling(copy)?, record, copy)?)
     }
 
     /// Checks that the image could grow to `size_bytes`, and changes nothing. A file system refuses

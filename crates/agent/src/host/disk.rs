@@ -30,7 +30,25 @@ const IMPORT_PERMIT_TIME: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Finds any copy on this host.
-pub(crate) type Finder = Arc<dyn Fn(CopyId) -> Option<Arc<LocalCopy>> + Send + Sync>;
+#[derive(Clone)]
+pub(crate) struct Finder(pub Arc<super::Host>);
+
+impl Finder {
+    pub(super) fn copy(&self, id: CopyId) -> Option<Arc<LocalCopy>> {
+        self.0.copy(id)
+    }
+
+    /// Like [`Finder::copy`], but waits for a copy that was found at start-up and is still being opened.
+    async fn once_opened(&self, id: CopyId) -> Option<Arc<LocalCopy>> {
+        for disk in self.0.disks() {
+            let has_found_it = disk.unopened.lock().iter().any(|found| found.copy == id);
+            if has_found_it {
+                disk.opened.cancelled().await;
+            }
+        }
+        self.copy(id)
+    }
+}
 
 /// A copy that has just been opened or made, and the drive that it is on.
 pub(super) struct Stored {
@@ -476,7 +494,7 @@ impl Disk {
             Origin::Qcow2 { path } => self.convert_qcow2(record, path).await,
             Origin::Template { disk, name } => self.copy_template(record, disk, name, find).await,
             Origin::Recovery { from } | Origin::CommonPoint { from, .. } => {
-                let source = find(from).ok_or(StoreError::SourceGone)?;
+                let source = find.once_opened(from).await.ok_or(StoreError::SourceGone)?;
                 let mut held = None;
                 if let Origin::CommonPoint { cut, .. } = record.origin {
                     let reader = (self.context.common_points).held_reader(

@@ -88,8 +88,7 @@ impl Host {
         let mut disks = self.disks.lock();
         let (disk, _) = disks.entry(id).or_insert_with(|| {
             let disk = Arc::new(Disk::new(&self.context));
-            let host = Arc::clone(self);
-            let find = Arc::new(move |id| host.copy(id));
+            let find = disk::Finder(Arc::clone(self));
             let task = self.context.runtime.spawn(Arc::clone(&disk).run(find));
             (disk, task.abort_handle())
         });

@@ -107,9 +107,12 @@ impl Image {
         offset: u64,
         data: Bytes,
     ) -> io::Result<()> {
-        let shared = self.share_sound_block(directory, offset, &data);
+        // Each try that fails takes one bad block out of use.
+        let mut tries =
+            (0..REFUSED_BLOCKS_MAX).map(|_| self.share_sound_block(directory, offset, &data));
+        let shared = tries.find(|shared| !shared.as_ref().is_err_and(is_media_error));
         directory.remove(Path::new(TRIAL_FILE))?;
-        if shared.is_ok() {
+        if matches!(shared, Some(Ok(()))) {
             return Ok(());
         }
         (self.reserve).spend(0, || self.file.punch(offset..offset + BLOCK_BYTES))?;

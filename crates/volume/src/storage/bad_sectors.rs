@@ -16,8 +16,11 @@ use crate::units::{BLOCK_BYTES, BlockRange, in_memory, overlap, within};
 /// judgement, and covers a few damaged neighbours.
 const PROBE_DISTANCE_BYTES: u64 = 16 * BLOCK_BYTES;
 
-/// How many files with a bad sector one directory keeps. The value is a judgement.
-const SET_ASIDE_MAX: u64 = 16;
+/// How many files with a bad sector one directory keeps, if they are logs. The value is a judgement.
+const LOGS_SET_ASIDE_MAX: u64 = 16;
+/// The same for files of a few blocks. Each block that is moved out of an image may end up in one of them, so
+/// this is twice the most that one recovery moves.
+const SMALL_FILES_SET_ASIDE_MAX: u64 = 512;
 
 /// Whether `error` says that the device or the file system cannot read or write some blocks. Direct I/O
 /// passes on the kind of failure that the drive has named.
@@ -98,13 +101,22 @@ pub(crate) fn write_over(file: &dyn File, parts: &[&[u8]], offset: u64) -> io::R
 /// would meet the same sector in that file, and also in a new one, to which a file system gives the blocks
 /// that were freed last. A drive that fails as a whole uses up the names, so they are then used again.
 pub(crate) fn set_aside_if_bad(directory: &dyn Directory, name: &Path, error: &io::Error) {
+    set_aside(directory, name, error, SMALL_FILES_SET_ASIDE_MAX);
+}
+
+/// Like [`set_aside_if_bad`], for a file that may be large.
+pub(crate) fn set_log_aside_if_bad(directory: &dyn Directory, name: &Path, error: &io::Error) {
+    set_aside(directory, name, error, LOGS_SET_ASIDE_MAX);
+}
+
+fn set_aside(directory: &dyn Directory, name: &Path, error: &io::Error, names: u64) {
     if !is_media_error(error) {
         return;
     }
     let aside = |number| PathBuf::from(format!("bad-sector.{number}"));
     let is_unused = |number: &u64| matches!(directory.open(&aside(*number)), Ok(None));
-    let number = (0..SET_ASIDE_MAX).find(is_unused);
-    let number = number.map_or_else(|| directory.salt().map(|it| it % SET_ASIDE_MAX), Ok);
+    let number = (0..names).find(is_unused);
+    let number = number.map_or_else(|| directory.salt().map(|it| it % names), Ok);
     if let Err(error) = number.and_then(|number| directory.rename(name, &aside(number))) {
         tracing::debug!(%error, file = %name.display(), "cannot set a file aside");
     }

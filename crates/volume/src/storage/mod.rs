@@ -34,7 +34,9 @@ use tidewater_ownership::DiskId;
 use crate::error::VolumeError;
 use crate::units::{BLOCK_BYTES, ByteRange};
 
-pub(crate) use bad_sectors::{is_media_error, read_around, read_each_block, set_aside_if_bad};
+pub(crate) use bad_sectors::{
+    is_media_error, read_around, read_each_block, set_aside_if_bad, set_log_aside_if_bad,
+};
 pub(crate) use catch_ups::Place;
 pub use drive_cache::{DriveCache, UnsyncedWrites, WriteInFlight, failed_flushes};
 pub(crate) use drive_cache::{Flush, FlushWatcher};

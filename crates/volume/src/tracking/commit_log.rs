@@ -27,7 +27,7 @@ use tidewater_ownership::Sequence;
 use crate::error::{Corruption, VolumeError};
 use crate::storage::{
     Directory, File, Operation, block_on, is_media_error, read_each_block, reuse_or_create,
-    set_aside_if_bad,
+    set_log_aside_if_bad,
 };
 use crate::units::{BLOCK_BYTES, ByteRange, in_memory};
 use crate::write_op::WriteOp;
@@ -73,7 +73,7 @@ impl CommitLog {
             let mut zeroes = Buffer::new(in_memory(length));
             zeroes.fill(0);
             let written = block_on(Arc::clone(&file).submit(Operation::write(0, zeroes.freeze())));
-            written.inspect_err(|error| set_aside_if_bad(directory, name, error))?;
+            written.inspect_err(|error| set_log_aside_if_bad(directory, name, error))?;
         }
         file.sync()?;
         directory.sync()?;

@@ -23,7 +23,7 @@ use super::samples::{Sample, Sampler};
 use crate::crash;
 use crate::error::VolumeError;
 use crate::state::StateFile;
-use crate::storage::{Directory, File, Writer, reuse_or_create, set_aside_if_bad};
+use crate::storage::{Directory, File, Writer, reuse_or_create, set_log_aside_if_bad};
 use crate::units::{BlockRange, PackedBlocks, Runs};
 use crate::write_op::WriteOp;
 
@@ -318,8 +318,9 @@ impl Successor {
 
     /// Like [`Successor::write_some`], with about `bytes` of the snapshot.
     fn write(&self, draft: &mut Draft, bytes: u64) -> io::Result<()> {
-        (self.write_draft(draft, bytes))
-            .inspect_err(|error| set_aside_if_bad(&*self.directory, &file_name(self.salt), error))
+        (self.write_draft(draft, bytes)).inspect_err(|error| {
+            set_log_aside_if_bad(&*self.directory, &file_name(self.salt), error)
+        })
     }
 
     fn write_draft(&self, draft: &mut Draft, bytes: u64) -> io::Result<()> {

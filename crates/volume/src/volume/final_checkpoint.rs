@@ -71,7 +71,7 @@ impl Volume {
         self.image.sync()?;
         // An ordinary sync may leave out the time of the last change.
         self.image.sync_attributes()?;
-        self.release_import()?;
+        self.release_import(true)?;
 
         // This may forget a standby's checkpoint.
         let early_blocks = self.replica.early_blocks()?;

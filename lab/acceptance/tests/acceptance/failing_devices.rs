@@ -98,6 +98,15 @@ fn a_write_that_the_image_refuses_for_a_while_is_still_read_and_moves_with_the_d
 /// XFS gives the blocks that were freed last to the next write, and here those are bad.
 #[test]
 fn a_flushed_write_is_moved_off_several_bad_blocks_on_xfs() -> Result<()> {
+    move_a_flushed_write_on_xfs::<{ 4 * 4096 }>()
+}
+
+#[test]
+fn a_flushed_write_is_moved_off_forty_bad_blocks_on_xfs() -> Result<()> {
+    move_a_flushed_write_on_xfs::<{ 40 * 4096 }>()
+}
+
+fn move_a_flushed_write_on_xfs<const BYTES: usize>() -> Result<()> {
     if !have_root() {
         return Ok(());
     }
@@ -111,7 +120,7 @@ fn a_flushed_write_is_moved_off_several_bad_blocks_on_xfs() -> Result<()> {
         cli.wait_for_standby("db", StandbyState::Current)?;
         let guest = Connection::open(&ash.copy_uri("db"))?;
         let write_and_flush = |value| {
-            guest.write(0, &[value; 4 * 4096])?;
+            guest.write(0, &[value; BYTES])?;
             guest.execute(Request::Flush)
         };
         let image = cluster.image("db", "ash")?;
@@ -129,9 +138,9 @@ fn a_flushed_write_is_moved_off_several_bad_blocks_on_xfs() -> Result<()> {
 
         ash.restart()?;
         let read = wait_for("the disk to be served", TIMEOUT, || {
-            Connection::open(&ash.copy_uri("db"))?.read(0, 4 * 4096)
+            Connection::open(&ash.copy_uri("db"))?.read(0, BYTES.try_into()?)
         })?;
-        ensure!(read[..] == [2; 4 * 4096], "the write was lost");
+        ensure!(read[..] == [2; BYTES], "the write was lost");
         Ok(())
     })
 }

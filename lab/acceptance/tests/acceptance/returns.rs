@@ -440,6 +440,127 @@ fn a_disk_is_recovered_from_its_former_imported_file_unless_that_was_changed() -
 }
 
 #[test]
+fn nothing_is_recovered_from_an_imported_file_whose_time_was_put_back() -> Result<()> {
+    with_cluster(|cluster| {
+        let (path, _guest) = import(cluster)?;
+        cluster.operate("evacuate --host ash --wait")?;
+        cluster.operate("host uncordon ash")?;
+        cluster.operate("disk recover db --as db-2 --from ash")?;
+
+        let file = File::options().write(true).open(&path)?;
+        let modified = file.metadata()?.modified()?;
+        file.write_all_at(b"another tenant's", 0)?;
+        file.set_modified(modified)?;
+        let refusal = cluster.refusal("disk recover db --as db-3 --from ash")?;
+        ensure!(refusal.contains("has been changed"), "{refusal}");
+        Ok(())
+    })
+}
+
+#[test]
+fn nothing_is_recovered_from_an_imported_file_that_was_left_while_its_agent_was_down() -> Result<()>
+{
+    with_cluster(|cluster| {
+        let ash = cluster.node("ash");
+        ash.kill();
+        ash.start_with(|agent| {
+            agent.env("TIDEWATER_CRASH_AT", "source-before-retire");
+        })?;
+        cluster.wait_until_up()?;
+        let (path, _guest) = import(cluster)?;
+        cluster.operate("move start db --to birch --wait")?;
+        wait_until("ash to crash", TIMEOUT, || Ok(ash.exit_status().is_some()))?;
+
+        let file = File::options().write(true).open(&path)?;
+        file.write_all_at(b"another tenant's", 0)?;
+        drop(file);
+        ash.start()?;
+        let mut tries = 0;
+        // The copy is refused for other reasons until its agent has reported it as stale.
+        wait_until("the file to be refused", TIMEOUT, || {
+            tries += 1;
+            let recover = format!("disk recover db --as db-{tries} --from ash");
+            Ok(cluster.refusal(&recover)?.contains("cannot tell"))
+        })
+    })
+}
+
+#[test]
+fn a_former_owner_has_a_date_only_if_the_registry_knows_of_its_move() -> Result<()> {
+    with_cluster(|cluster| {
+        cluster.operate("disk create db --size 4M --host ash")?;
+        cluster.operate("move start db --to birch --wait")?;
+        let disk = cluster.operate("disk recover db --as db-2 --from ash")?;
+        ensure!(disk["recovered_from"]["point_taken_at"].is_string());
+
+        cluster.replace_registry(None)?;
+        wait_until("both copies to be listed", TIMEOUT, || {
+            let disk = cluster.operate("disk show db")?;
+            Ok(disk["serving"] == true && disk["copies"][1]["role"] == "stale")
+        })?;
+        let disk = cluster.operate("disk recover db --as db-3 --from ash")?;
+        ensure!(disk["recovered_from"]["point_taken_at"].is_null(), "{disk}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_forgotten_standby_is_recovered_from_if_it_is_newer_than_the_recorded_one() -> Result<()> {
+    with_cluster(|cluster| {
+        let backup = cluster.sandbox().path("registry.json");
+        cluster.operate("disk create db --size 4M --host ash")?;
+        cluster.operate("standby add db --to cedar")?;
+        (cluster.cli()).wait_for_standby("db", StandbyState::Current)?;
+        cluster.back_up_registry(&backup)?;
+        cluster.node("cedar").kill();
+        let guest = Connection::open(&cluster.node("ash").copy_uri("db"))?;
+        guest.write(0, &[2; 4096])?;
+        guest.execute(Request::Flush)?;
+        cluster.operate("evacuate --host cedar --wait")?;
+
+        cluster.node("ash").kill();
+        cluster.replace_registry(Some(&backup))?;
+        cluster.node("cedar").start()?;
+        cluster.wait_until_up()?;
+        wait_until("the disk to wait for ash", TIMEOUT, || {
+            let disk = cluster.operate("disk show db")?;
+            Ok(disk["waiting"]["command"] == "tidewater host waive ash")
+        })?;
+        wait_for("the waiver", TIMEOUT, || cluster.operate("host waive ash"))?;
+        wait_until("the wait to end", TIMEOUT, || {
+            Ok(cluster.operate("disk show db")?["waiting"].is_null())
+        })?;
+        let disk = cluster.operate("disk recover db --as db-2")?;
+        ensure!(disk["recovered_from"]["host"] == "birch", "{disk}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_recovery_waits_for_a_restarted_agent_to_open_its_source() -> Result<()> {
+    with_cluster(|cluster| {
+        for number in 0..60 {
+            cluster.operate(&format!("disk create db{number} --size 1M --host ash"))?;
+        }
+        cluster.operate("evacuate --host ash --wait")?;
+        cluster.operate("host uncordon ash")?;
+        cluster.node("ash").kill();
+        let recover = |n| cluster.begin(&format!("disk recover db{n} --as new{n} --from ash"));
+        let mut commands = (52..60).map(recover).collect::<Result<Vec<_>>>()?;
+        // On a busy machine ash may be shown as down first, which ends the commands.
+        wait_until("a recovery to be recorded", TIMEOUT, || {
+            Ok(commands[0].try_wait()?.is_some() || cluster.operate("disk show new52").is_ok())
+        })?;
+        cluster.node("ash").start()?;
+        for command in commands {
+            let (_, answer) = crate::harness::finish(command)?;
+            ensure!(!answer.to_string().contains("is gone"), "{answer}");
+        }
+        Ok(())
+    })
+}
+
+#[test]
 fn an_imported_image_whose_volume_was_reverted_is_compared_by_hash() -> Result<()> {
     if !have_root() {
         return Ok(());

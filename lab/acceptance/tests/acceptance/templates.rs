@@ -40,6 +40,24 @@ fn begin_and_stall(cluster: &Cluster, disk: &str, host: &str, stall: Duration) -
     Ok(command)
 }
 
+#[test]
+fn a_half_filled_image_is_deleted_although_the_registry_has_forgotten_it() -> Result<()> {
+    with_cluster(|cluster| {
+        let birch = cluster.node("birch");
+        template(cluster)?;
+        let mut command = begin_and_stall(cluster, "db", "birch", TIMEOUT)?;
+        command.kill()?;
+        command.wait()?;
+        birch.kill();
+        let count = || anyhow::Ok(fs::read_dir(birch.data_dir().join("copies"))?.count());
+        ensure!(count()? == 1);
+
+        cluster.replace_registry(None)?;
+        birch.start()?;
+        wait_until("the image to be deleted", TIMEOUT, || Ok(count()? == 0))
+    })
+}
+
 fn ensure_created(command: Child) -> Result<()> {
     let (code, answer) = finish(command)?;
     ensure!(code == Some(0), "it exited with {code:?}: {answer}");

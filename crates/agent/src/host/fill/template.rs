@@ -65,14 +65,14 @@ impl Disk {
     ) -> Result<Stored, StoreError> {
         let located = self.context.locate(disk, &name).await.ok();
         // Blocks can be shared only within one file system.
-        let local = located.and_then(|template| find(template.record.owner.copy));
+        let local = located.and_then(|template| find.copy(template.record.owner.copy));
         let beside = local.as_ref().map(|copy| (&copy.drive, 0));
         let drive = self.context.drives.choose(record.owner.copy, 0, beside)?;
         let template = Template {
             disk,
             name,
             context: Arc::clone(&self.context),
-            find: Arc::clone(find),
+            find: find.clone(),
         };
         let copy = async move |filler: &Filler| Ok(template.copy_with_retries(filler).await?);
         self.fill(record, drive, copy).await
@@ -118,7 +118,10 @@ impl Template {
             _ => return Err(FillError::TemplateDeleted(self.name.clone())),
         };
         if owner.host == *self.context.name() {
-            let copy = (self.find)(owner.copy).ok_or_else(|| unreadable("its copy is not open"))?;
+            let copy = self
+                .find
+                .copy(owner.copy)
+                .ok_or_else(|| unreadable("its copy is not open"))?;
             return Ok(Frozen::Local {
                 frozen: FrozenTemplate::take(copy).await.map_err(unreadable)?,
                 can_share: true.into(),

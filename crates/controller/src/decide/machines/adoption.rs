@@ -194,6 +194,13 @@ pub(super) fn advance(cluster: &Cluster, vm: &str, entry: &VmEntry) -> Option<Re
         if record.epoch == Epoch::UNINITIALIZED || !cluster.catalog.is_settled(record) {
             return None;
         } else if record.attachments.on(host).is_none() {
+            if record.is_written_off() && record.last_known_owner().0 == Epoch::UNINITIALIZED {
+                let disk = &record.name;
+                return fail(format!(
+                    "no copy of {disk} has been found since the registry restarted. If the domain \
+                     still uses its original, run `tidewater disk delete {disk}` and adopt it again"
+                ));
+            }
             let attach = [Change::Attach(host.clone(), AttachMode::Exclusive)];
             let so_far = update.unwrap_or_else(|| cluster.new_update());
             match revise_within(cluster, so_far, record, &attach, None) {

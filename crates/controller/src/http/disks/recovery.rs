@@ -4,7 +4,7 @@ use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use jiff::Timestamp;
 use tidewater_api::agent::CopyState;
-use tidewater_api::{CopyRole, Disk, RecoverDisk, RecoveredFrom};
+use tidewater_api::{CopyRole, Disk, MoveState, RecoverDisk, RecoveredFrom};
 use tidewater_ownership::{Change, CopyLocation, DiskName, DiskRecord, HostName, Origin, Retired};
 use utoipa_axum::routes;
 
@@ -17,6 +17,7 @@ use crate::controller::Caller;
 use crate::decide;
 use crate::failure::{ApiError, ApiResult};
 use crate::http::reply::{REPORT_TIMEOUT, Reply, Routes, Shared};
+use crate::roll_call;
 use crate::store::Versioned;
 
 pub(in crate::http) fn routes() -> Routes {
@@ -183,6 +184,21 @@ fn choose_copy<'a>(
     Ok((record, whole.unwrap_or(kept)))
 }
 
+/// When a move took the disk from `old`, if that is how it was retired. A copy that a roll call or a rebuild
+/// has retired may have been out of date long before.
+fn handed_over_at(cluster: &Cluster, record: &DiskRecord, old: &Retired) -> Option<Timestamp> {
+    let retired_at = clock::from_unix_seconds(old.since);
+    let mut endings = (cluster.catalog.moves.values())
+        .filter(|entry| entry.disk == record.id && entry.from == old.location.host)
+        .filter_map(|entry| entry.ending.as_ref());
+    // One update stores both times, but that of the retirement has only whole seconds.
+    let is_its_move = endings.any(|ending| {
+        ending.state == MoveState::Completed
+            && ending.at.duration_since(retired_at).abs().as_secs() < 2
+    });
+    is_its_move.then_some(retired_at)
+}
+
 /// Whether a former owner may have put writes in its image after its sync standby had taken the disk.
 fn may_be_overtaken(cluster: &Cluster, record: &DiskRecord, source: &CopyLocation) -> bool {
     let retired = record.retired_copy(source.copy);
@@ -216,7 +232,8 @@ fn expect_not_overtaken(
 }
 
 /// Chooses among the copies that are not kept. The standby's recovery point is preferred, unless the standby
-/// that it has just replaced has a newer one. Any other copy is used only if `from` names its host.
+/// that it has just replaced, or one that the registry has forgotten, has a newer one. Any other copy is used
+/// only if `from` names its host.
 fn choose_unkept<'a>(
     cluster: &'a Cluster,
     record: &'a DiskRecord,
@@ -229,7 +246,12 @@ fn choose_unkept<'a>(
     let standby = record.standby.as_ref().map(|standby| &standby.location);
     let standby = standby.filter(|location| from.is_none_or(|from| location.host == *from));
     let seeded = standby.filter(|location| assess::is_seeded(cluster, record, location));
-    if let Some(standby) = seeded.or_else(|| decide::forgotten_standby(cluster, record, from)) {
+    let forgotten = decide::forgotten_standby(cluster, record, from);
+    let durable = |at: &CopyLocation| cluster.copy_report(at).map(|copy| copy.durable);
+    let newer = forgotten.filter(|at| {
+        durable(at) > seeded.and_then(durable) && roll_call::is_genuine(cluster, record, at)
+    });
+    if let Some(standby) = newer.or(seeded).or(forgotten) {
         let (_, from) = described(
             standby,
             CopyRole::Standby,
@@ -264,10 +286,9 @@ fn choose_unkept<'a>(
         .clone()
         .filter(|retired| retired.kept.is_none() && Some(&retired.location.host) == from);
     if let Some(newest) = named.max_by_key(|retired| retired.owned) {
-        // A former owner was current until it was retired. A standby may have stopped long before that.
         let taken_at = assess::point_taken_at(cluster, &newest.location)
-            .unwrap_or_else(|| clock::from_unix_seconds(newest.since));
-        return Ok(described(&newest.location, CopyRole::Stale, Some(taken_at)));
+            .or_else(|| handed_over_at(cluster, record, newest));
+        return Ok(described(&newest.location, CopyRole::Stale, taken_at));
     }
 
     let why = match (standby, from) {
